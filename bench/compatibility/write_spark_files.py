@@ -38,6 +38,10 @@ def main() -> None:
     for timestamp_type in ("INT96", "TIMESTAMP_MICROS", "TIMESTAMP_MILLIS"):
         write_file(spark, f"legacy_{timestamp_type.lower()}", ANCIENT_VALUES, timestamp_type)
     write_file(spark, "intervals", INTERVALS, "INT96")
+    spark.sql("CREATE TABLE strings (code CHAR(3), name STRING COLLATE UTF8_LCASE) USING parquet")
+    spark.sql("INSERT INTO strings VALUES ('ab', 'x')")
+    write_file(spark, "strings", "TABLE strings", "INT96")
+    spark.sql("DROP TABLE strings")
     spark.stop()
 
 

@@ -74,7 +74,10 @@ public record FileOptions(SortedMap<String, String> values) {
   /** An option whose other values would change the result allows only its default. */
   private static final Map<String, String> SPARK_OPTIONS =
       Map.ofEntries(
-          entry(FORMAT, "parquet|csv|json|text|textfile"),
+          entry(FORMAT, "parquet|csv|json|text|textfile|opencsv"),
+          entry("separatorchar", "(?s).+"),
+          entry("quotechar", "(?s).+"),
+          entry("escapechar", "(?s).+"),
           entry(PARTITION_INFERENCE, FLAG),
           entry(TIMESTAMP_TYPE, "(?i)timestamp_[ln]tz"),
           entry("serialization.format", "(?s).+"),

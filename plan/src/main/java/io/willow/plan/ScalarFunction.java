@@ -219,6 +219,13 @@ public enum ScalarFunction {
   CONV("conv", "VARCHAR, INTEGER, INTEGER -> VARCHAR"),
   ENCODE("encode", "VARCHAR, VARCHAR -> BINARY"),
   DECODE("decode", "BINARY, VARCHAR -> VARCHAR"),
+  /**
+   * Takes the input, the key, the mode, the padding, the initialization vector and the
+   * authenticated data.
+   */
+  AES_ENCRYPT("", "BINARY, BINARY, VARCHAR, VARCHAR, BINARY, BINARY -> BINARY"),
+  /** Like AES_ENCRYPT, but the vector is the start of the input. */
+  AES_DECRYPT("", "BINARY, BINARY, VARCHAR, VARCHAR, BINARY -> BINARY"),
   UNHEX("unhex", "VARCHAR -> BINARY"),
   BASE64("base64", "BINARY -> VARCHAR"),
   UNBASE64("unbase64", "VARCHAR -> BINARY"),
@@ -289,6 +296,12 @@ public enum ScalarFunction {
   TO_JSON(""),
   /** Encodes a result row as a JSON array on one line. */
   JSON_ROW("", "ANY?... -> VARCHAR"),
+
+  // XML. Each takes a document and an XPath expression.
+  XPATH("xpath", "VARCHAR, VARCHAR -> ARRAY<VARCHAR>"),
+  XPATH_STRING("xpath_string", "VARCHAR, VARCHAR -> VARCHAR"),
+  XPATH_BOOLEAN("xpath_boolean", "VARCHAR, VARCHAR -> BOOLEAN"),
+  XPATH_NUMBER("xpath_number xpath_double", "VARCHAR, VARCHAR -> DOUBLE"),
 
   // Structs, arrays and maps.
   /** Takes the fields of the call's struct type. */

@@ -18,6 +18,53 @@ class ScriptTest {
   private final TestCluster cluster = TestCluster.getShared();
 
   @Test
+  void variablesAndTemporaryFunctionsLastUntilTheScriptEnds() {
+    assertThat(
+            queryText(
+                """
+  DECLARE n INT DEFAULT 5;
+  DECLARE doubled = n * 2;
+  SET VAR n = n + 1.9;
+  CREATE TEMPORARY FUNCTION label(v INT, prefix STRING DEFAULT 'x') RETURNS STRING RETURN prefix || v;
+  SELECT label(session.n), label(n, 'column '), doubled FROM VALUES (1) t(n)
+  """))
+        .isEqualTo("[[x6, column 1, 10]]");
+    assertThatThrownBy(() -> queryText("DECLARE t = now(); SELECT t"))
+        .hasMessageContaining("each statement would evaluate it again");
+    assertThatThrownBy(
+            () ->
+                queryText("DECLARE n = 1; CREATE TEMP VIEW v AS SELECT n; SET VAR n = 2; TABLE v"))
+        .hasMessageContaining("while a temporary view or function uses it");
+  }
+
+  @Test
+  void viewsKeepTheirColumnsAndTypes() {
+    assertThat(
+            queryText(
+                """
+  CREATE TABLE changing AS SELECT 1 AS n;
+  CREATE VIEW changing_view AS SELECT n FROM changing;
+  CREATE TEMPORARY VIEW v AS SELECT * FROM changing;
+  ALTER TABLE changing ADD COLUMNS (`added-later` INT);
+  CREATE OR REPLACE TABLE changing AS SELECT 1.5 AS n, 2 AS `added-later`;
+  SELECT * FROM v, changing_view
+  """))
+        .isEqualTo("[[1.5, 1]]");
+  }
+
+  @Test
+  void charColumnKeepsItsPaddingRuleUnlessItIsCast() {
+    assertThat(
+            queryText(
+                """
+  CREATE TABLE codes (c CHAR(3));
+  INSERT INTO codes VALUES ('a');
+  SELECT c = 'a', string(c) = 'a', decode(c, 'a', 1) FROM codes GROUP BY GROUPING SETS ((c), (c))
+  """))
+        .isEqualTo("[[true, false, 1], [true, false, 1]]");
+  }
+
+  @Test
   void multiInsertRunsEachClause() {
     cluster.queryRows(
         """

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -71,15 +73,62 @@ class SparkFilesTest {
     Path directory = Files.createDirectories(cluster.getFilesDirectory().resolve("lines"));
     Files.writeString(directory.resolve("a.csv"), "z\ny\n");
     Files.writeString(directory.resolve("b c.csv"), "x\n");
+    // The rows of a file that Willow may have written are numbered by value, and come first.
+    Files.writeString(directory.resolve("part-00000.csv"), "q\np\n");
     assertThat(
             cluster.queryRows(
                 "SELECT monotonically_increasing_id(), _c0, _metadata.file_name, endswith(input_file_name(), '/a.csv') FROM csv.`file://"
                     + directory
                     + "` ORDER BY 1"))
         .containsExactly(
-            List.of("0", "z", "a.csv", "true"),
-            List.of("1", "y", "a.csv", "true"),
-            List.of("2", "x", "b%20c.csv", "false"));
+            List.of("0", "p", "part-00000.csv", "false"),
+            List.of("1", "q", "part-00000.csv", "false"),
+            List.of("2", "z", "a.csv", "true"),
+            List.of("3", "y", "a.csv", "true"),
+            List.of("4", "x", "b%20c.csv", "false"));
+  }
+
+  /** The expected rows are Spark's. In a script, {@code $D} is the directory of the file. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " | ",
+      quoteCharacter = '\0',
+      textBlock =
+          """
+ p=1/a.csv | p,z~5,7 | CREATE TEMP VIEW v USING csv OPTIONS (path '$D', header true); TABLE v | [[1, 7]]
+ p=01/a.json | {"id":1} | CREATE TEMP VIEW v (p STRING, id INT) USING json OPTIONS (path '$D'); TABLE v | [[1, 01]]
+ a.csv | a~1~a | CREATE TEMP VIEW v USING csv OPTIONS (path '$D', header true, inferSchema true); SELECT max(typeof(a)), count(a) FROM v | [[int, 1]]
+ p=2026-03-01 10%3A00%3A00/a.csv | 2026-03-01 10:00:00 | SET spark.sql.timestampType=TIMESTAMP_NTZ; CREATE TEMP VIEW v USING csv OPTIONS (path '$D', inferSchema true); SELECT typeof(_c0), typeof(p) FROM v | [[timestamp_ntz, timestamp_ntz]]
+ a.csv | 1/3/2026 x | SET spark.sql.legacy.timeParserPolicy=LEGACY; CREATE TEMP VIEW v (d DATE) USING csv OPTIONS (path '$D', dateFormat 'dd/MM/yyyy'); TABLE v | [[2026-03-01]]
+ a.json | {"a":1},~{"a":2} x | SELECT * FROM json.`$D` ORDER BY 1 | [[1], [2]]
+ a.txt | xéy | SELECT hex(value) FROM text.`$D` | [[78E979]]
+ a#.txt | x | SELECT substring_index(input_file_name(), '/', -1) FROM text.`$D` | [[a%23.txt]]
+ a | 1,abcdef | CREATE TABLE serde_format (n INT, s VARCHAR(3)) ROW FORMAT SERDE 'org.apache.hadoop.hive.serde2.lazy.LazySimpleSerDe' WITH SERDEPROPERTIES ('serialization.format' = ',') LOCATION '$D'; TABLE serde_format | [[1, abc]]
+ a | "a,""b",,x | CREATE TABLE open_csv (a STRING, b STRING) ROW FORMAT SERDE 'org.apache.hadoop.hive.serde2.OpenCSVSerde' LOCATION '$D'; SELECT a, length(b) FROM open_csv | [[a,"b, 0]]
+ """)
+  void textFileReadsAsInSpark(String file, String lines, String script, String expectedRows)
+      throws IOException {
+    Path directory = Files.createTempDirectory(cluster.getFilesDirectory(), "text");
+    Files.createDirectories(directory.resolve(file).getParent());
+    Files.writeString(
+        directory.resolve(file), lines.replace('~', '\n'), StandardCharsets.ISO_8859_1);
+    assertThat(cluster.queryRows(script.replace("$D", directory.toString())))
+        .hasToString(expectedRows);
+  }
+
+  @Test
+  void appliesCharTypesOfTheFooterAndRefusesCollationsAndMissingDefaults() throws IOException {
+    attachResource("strings");
+    assertThat(cluster.queryRows("SELECT code = 'ab' FROM strings"))
+        .containsExactly(List.of("true"));
+    assertThatThrownBy(() -> cluster.queryRows("SELECT name FROM strings"))
+        .hasMessageContaining("STRING with a collation");
+    assertThatThrownBy(
+            () ->
+                cluster.queryRows(
+                    "CREATE TABLE defaulted (n INT DEFAULT 7) USING parquet LOCATION '%s'; TABLE defaulted"
+                        .formatted(cluster.getFilesDirectory().resolve("strings.parquet"))))
+        .hasMessageContaining("DEFAULT of column n");
   }
 
   private void attachResource(String table) throws IOException {

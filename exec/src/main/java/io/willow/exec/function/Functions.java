@@ -24,6 +24,8 @@ public final class Functions {
           JsonFunctions::create,
           TextFormatFunctions::create,
           HyperLogLogFunctions::create,
+          XmlFunctions::create,
+          AesFunctions::create,
           RegexFunctions::create);
 
   private Functions() {}

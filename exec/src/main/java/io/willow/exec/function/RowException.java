@@ -50,7 +50,8 @@ public final class RowException extends RuntimeException {
           case DIVIDE -> " in " + String.join(" / ", values);
           case MODULO -> " in " + String.join(" % ", values);
           case CAST -> ": " + values.getFirst() + ". TRY_CAST returns NULL instead";
-          case RAISE_ERROR -> "";
+          // The arguments of AES include its key.
+          case RAISE_ERROR, AES_ENCRYPT, AES_DECRYPT -> "";
           default -> " in " + function.displayName() + "(" + String.join(", ", values) + ")";
         };
     return new WillowException(code, getMessage() + context);

@@ -27,7 +27,8 @@ final class ColumnProfile {
           DataType.BOOLEAN, DataType.BIGINT, DataType.DOUBLE, DataType.DATE, DataType.TIMESTAMP);
 
   /** Postal codes, telephone numbers and long ids would lose digits as numbers. */
-  static final Pattern DIGIT_CODE = Pattern.compile("0\\d+|\\+\\d{7,}|\\d{20,}|9[3-9]\\d{17}");
+  static final Pattern DIGIT_CODE =
+      Pattern.compile("0\\d+|\\+\\d{7,}|-?(\\d{20,}|9[3-9]\\d{17}|92[3-9]\\d{16}|922[4-9]\\d{15})");
 
   /** Codes such as C536379 show that their column is text, even if most values are digits. */
   private static final Pattern MIXED_CODE = Pattern.compile("(?=.*\\d)[\\w/-]{0,63}\\w");

@@ -30,6 +30,10 @@ final class HiveTextReader implements RecordReader {
     fieldIndexes = scan.getFieldIndexes();
     FileOptions options = scan.options();
     dialect = HiveDialect.ofOptions(options);
+    skipHeader(lines, options, isFileStart);
+  }
+
+  static void skipHeader(LineReader lines, FileOptions options, boolean isFileStart) {
     int headerLines = Integer.parseInt(options.get("skip.header.line.count").orElse("0"));
     for (int count = 0; isFileStart && count < headerLines; count++) {
       var _ = lines.readLine();

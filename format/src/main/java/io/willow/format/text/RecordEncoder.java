@@ -32,6 +32,10 @@ interface RecordEncoder {
     }
     return switch (options.getFormat()) {
       case "csv" -> new CsvEncoder(options, columns, charset, lineEnd);
+      case "opencsv" ->
+          throw new WillowException(
+              ErrorCode.UNSUPPORTED,
+              "Writing with OpenCSVSerde is not supported; declare the table USING csv");
       case "textfile" -> new HiveTextEncoder(options, charset, lineEnd);
       default -> new Lines(lineEnd.getBytes(UTF_8), new byte[8 << 10]);
     };

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 
 /** An open text file, whose compression and character set are known. */
@@ -18,6 +19,7 @@ final class TextFile {
   private final TextCodec codec;
   private final Charset charset;
   private final boolean hasWideCharacters;
+  private final boolean keepsBytes;
 
   TextFile(DataFile file, InputFile input, FileOptions options) {
     this.input = input;
@@ -31,6 +33,7 @@ final class TextFile {
     }
     codec = TextCodec.detect(file.location(), magic.array());
     charset = Charset.forName(options.get("encoding").orElse("UTF-8"));
+    keepsBytes = options.getFormat().equals("text") && !options.has("encoding");
     hasWideCharacters =
         HexFormat.of().formatHex(magic.array()).matches("(feff|fffe).*")
             || !new String(new byte[] {'\n'}, charset).equals("\n");
@@ -39,6 +42,13 @@ final class TextFile {
   /** Returns whether tasks may share a file of a table with {@code options}. */
   static boolean allowsSplitting(FileOptions options) {
     return !options.has("split") && !options.getFlag("multiline", false);
+  }
+
+  /** Like Spark, the format {@code text} keeps a line's bytes even if they are not UTF-8. */
+  Object toLineValue(String line, TextInput source) {
+    return keepsBytes && source.getCharset().equals(StandardCharsets.ISO_8859_1)
+        ? line.getBytes(StandardCharsets.ISO_8859_1)
+        : line;
   }
 
   TextInput openText() {
@@ -50,7 +60,7 @@ final class TextFile {
         new RangeInputStream(input, start, end - start),
         end - start,
         codec,
-        charset,
+        keepsBytes ? StandardCharsets.ISO_8859_1 : charset,
         /* replacesInvalidBytes= */ options.isSparkDialect());
   }
 

@@ -65,6 +65,10 @@ final class TextInput extends Reader {
     return Math.round((double) recordCount * totalBytes / Math.max(1, bytes.getConsumedBytes()));
   }
 
+  Charset getCharset() {
+    return charset;
+  }
+
   @Override
   public int read(char[] target, int offset, int length) {
     try {

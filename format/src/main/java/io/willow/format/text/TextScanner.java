@@ -88,16 +88,18 @@ public final class TextScanner {
           scan.options().isSparkDialect()
               ? new DeclaredCsvReader(input, scan, isFileStart)
               : new CsvRecordReader(text, input, scan, isFileStart);
+      case "opencsv" -> new OpenCsvReader(input, scan, isFileStart);
       case "textfile" -> new HiveTextReader(input, scan, isFileStart);
-      default -> openLines(new LineReader(input), format.fieldIndexes().indexOf(0));
+      default -> openLines(text, input, format.fieldIndexes().indexOf(0));
     };
   }
 
-  private static RecordReader openLines(LineReader lines, int column) {
+  private static RecordReader openLines(TextFile text, TextInput input, int column) {
+    LineReader lines = new LineReader(input);
     return row -> {
       String line = lines.readLine();
-      if (column >= 0) {
-        row[column] = line;
+      if (column >= 0 && line != null) {
+        row[column] = text.toLineValue(line, input);
       }
       return line == null ? RecordReader.Outcome.END : RecordReader.Outcome.ROW;
     };

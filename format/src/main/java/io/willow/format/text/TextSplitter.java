@@ -49,7 +49,8 @@ public final class TextSplitter {
     String corruptColumn = BadRecords.getTextColumnName(options);
     for (Field column : dataColumns.fields()) {
       boolean mustBeText =
-          options.getFormat().equals("text") || column.name().equalsIgnoreCase(corruptColumn);
+          options.getFormat().matches("text|opencsv")
+              || column.name().equalsIgnoreCase(corruptColumn);
       if (mustBeText
           ? !column.type().equals(DataType.VARCHAR)
           : column.type().isNested() && options.getFormat().equals("csv")) {

@@ -19,6 +19,7 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.parser.Definition;
 import io.willow.sql.parser.IntervalLiteral;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ExpressionNode;
@@ -296,6 +297,10 @@ final class ExpressionBinder {
     String name = call.name();
     if (call.hasAggregateClauses()) {
       throw Errors.createInvalid(name + " is not an aggregate function");
+    }
+    if (environment.getSettings().findFunction(name) instanceof Definition function
+        && !environment.isMacro()) {
+      return Definitions.bindFunction(name, function, bindArguments(call.arguments()), this);
     }
     if (new Operators(this).bindArithmeticFunction(name, call.arguments())
         instanceof Expression result) {

@@ -60,6 +60,20 @@ final class FunctionCalls {
             ? text
             : createCall(ScalarFunction.REPLACE, text, createString("\r\n"));
       }
+      case "aes_encrypt" -> createAesCall(ScalarFunction.AES_ENCRYPT, arguments, 6);
+      case "aes_decrypt" -> createAesCall(ScalarFunction.AES_DECRYPT, arguments, 5);
+      case "try_aes_decrypt" ->
+          Expressions.returnNullOnError(createAesCall(ScalarFunction.AES_DECRYPT, arguments, 5));
+      case "xpath_short", "xpath_int", "xpath_long" ->
+          Dialect.getCurrent()
+              .withAnsi(false)
+              .runInScope(
+                  () ->
+                      createCast(
+                          createCall(ScalarFunction.XPATH_NUMBER, arguments),
+                          name.endsWith("long")
+                              ? DataType.BIGINT
+                              : name.endsWith("int") ? DataType.INTEGER : DataType.SMALLINT));
       case "concat" -> createConcatenation(arguments);
       case "left" ->
           arguments.size() == 2 && arguments.getFirst().type().equals(DataType.BINARY)
@@ -193,6 +207,16 @@ final class FunctionCalls {
                   .orElseThrow(() -> Errors.createUnsupported("The function " + name)),
               arguments);
     };
+  }
+
+  private static Expression createAesCall(
+      ScalarFunction function, List<Expression> arguments, int parameterCount) {
+    Errors.checkArgumentCount(
+        function.name().toLowerCase(Locale.ROOT), arguments, 2, parameterCount);
+    List<String> defaults =
+        List.of("GCM", "DEFAULT", "", "").subList(arguments.size() - 2, parameterCount - 2);
+    return createCall(
+        function, Lists.concat(arguments, Lists.map(defaults, Expressions::createString)));
   }
 
   private static DataType findTextType(List<Expression> values) {

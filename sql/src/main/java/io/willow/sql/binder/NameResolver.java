@@ -85,6 +85,10 @@ final class NameResolver {
             : binder.scope.findColumn(names))
         .or(() -> findOuterColumn(identifier))
         .or(() -> mayBeString ? Optional.of(createString(names.getFirst())) : bindAlias(names))
+        .or(
+            () ->
+                Optional.ofNullable(binder.environment.getSettings().findVariable(names))
+                    .map(variable -> Definitions.bindVariable(variable, binder.environment)))
         .orElseGet(() -> bindPredefinedName(String.join(".", names)));
   }
 

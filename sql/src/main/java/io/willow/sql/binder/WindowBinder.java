@@ -102,16 +102,10 @@ final class WindowBinder {
       if (measure.function() != AggregateFunction.COUNT || measure.arguments().size() != 1) {
         throw Errors.createUnsupported("DISTINCT in this window function");
       }
-      ColumnReference value = measure.arguments().getFirst();
-      // A set keeps -0.0 beside 0.0, and adding 0.0 merges them.
-      Expression key =
-          value.type().isFloatingPoint()
-              ? Arithmetic.createOperation(ScalarFunction.ADD, value, Expressions.createInteger(0))
-              : value;
       Measure set =
           new Measure(
               AggregateFunction.COLLECT_SET,
-              List.of(binder.assignColumn(key)),
+              measure.arguments(),
               measure.filter(),
               false,
               List.of());
@@ -121,19 +115,36 @@ final class WindowBinder {
               addAggregate(set, partitionKeys, orderKeys, frame, frameOperands)),
           DataType.BIGINT);
     }
-    List<ColumnReference> operands = Lists.concat(frameOperands, measure.streamColumns().toList());
+    // Adding 0.0 merges -0.0 with 0.0, as a set does.
+    Measure normalized =
+        measure.function() == AggregateFunction.COLLECT_SET
+                && measure.arguments().getFirst().type().isFloatingPoint()
+            ? new Measure(
+                measure.function(),
+                List.of(binder.assignColumn(addZero(measure.arguments().getFirst()))),
+                measure.filter(),
+                measure.distinct(),
+                List.of())
+            : measure;
+    List<ColumnReference> operands =
+        Lists.concat(frameOperands, normalized.streamColumns().toList());
     return addWindow(
         new WindowCall(
             Function.AGGREGATE,
             List.of(),
             0,
-            measure.toCall(operands),
+            normalized.toCall(operands),
             false,
             frame,
             measure.getType()),
         partitionKeys,
         orderKeys,
         operands);
+  }
+
+  private static Expression addZero(Expression number) {
+    return Expressions.createOperation(
+        ScalarFunction.ADD, number, createCast(Expressions.createInteger(0), number.type()));
   }
 
   private ColumnReference addWindow(

@@ -18,8 +18,8 @@ record CreateBuilder(ParseContext context, Session session) {
         resolveName(context.readParts(tree.getRuleContext(IdentifierReferenceContext.class, 0)));
     QueryContext body = tree.getRuleContext(QueryContext.class, 0);
     // The text is parsed again by each job that reads the view, whose parameters must not apply.
-    ParsedQuery query =
-        session.wrapQuery(new QueryBuilder(context.withoutParameters()).buildQuery(body), context);
+    ParseContext isolated = context.withoutParameters();
+    ParsedQuery query = session.wrapQuery(new QueryBuilder(isolated).buildQuery(body), isolated);
     if (query.readsTemporaryView()) {
       throw context.createInvalid(
           tree, "The view " + name + " is stored, so it cannot read a temporary view");

@@ -41,7 +41,7 @@ final class ParseContext {
   }
 
   ParseContext withoutParameters() {
-    return new ParseContext(source, settings, Map.of(), extensions);
+    return new ParseContext(source, new SessionSettings(settings.values()), Map.of(), extensions);
   }
 
   /** Parses the whole text with {@code rule}. */

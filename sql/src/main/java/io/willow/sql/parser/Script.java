@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.AddTableColumnsContext;
 
 /**
  * Cuts a file of statements into jobs. The text of each job starts with the SET, USE and temporary
@@ -66,6 +67,7 @@ public final class Script {
         prefixLineCount += SourceText.countLineBreaks(text);
       } else {
         jobs.add(new Job(prefix + text, part.text));
+        prefix.append(formatEffectOnViews(part, session));
       }
       totalLength += prefix.length() + text.length();
       if (totalLength > MAX_TOTAL_JOB_CHARACTERS) {
@@ -73,6 +75,21 @@ public final class Script {
       }
     }
     return jobs;
+  }
+
+  private static String formatEffectOnViews(Part part, Session session) {
+    if (session.getTableScope().temporaryViews().isEmpty()
+        || JOB_KEYWORD.matcher(part.text).lookingAt()) {
+      return "";
+    }
+    try {
+      ParseContext context = session.createContext(part.text);
+      return StatementParser.parseTree(context) instanceof AddTableColumnsContext addition
+          ? ViewColumns.formatSetting(addition, context, session)
+          : "";
+    } catch (WillowException | StackOverflowError invalid) {
+      return "";
+    }
   }
 
   /** An invalid statement becomes a job, which fails and so skips the rest of its file. */

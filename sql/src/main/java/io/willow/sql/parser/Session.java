@@ -13,12 +13,13 @@ import org.apache.spark.sql.catalyst.parser.SqlBaseParser.IdentifierReferenceCon
 /** The variables, settings, current database and temporary views that apply to a statement. */
 final class Session {
   private static final String NAMESPACE = "(?:(?:hivevar|hiveconf|sparkconf|spark):)?";
-  private static final Pattern VARIABLE = Pattern.compile("\\$\\{" + NAMESPACE + "([\\w.]+)}");
+  private static final Pattern VARIABLE = Pattern.compile("\\$\\{" + NAMESPACE + "([^\\s{}]+)}");
 
   private final Map<String, String> parameters;
   private final Map<String, String> variables = new HashMap<>();
   private final Map<String, ParsedQuery> temporaryViews = new HashMap<>();
   private String database = "";
+  private final Map<String, Definition> definitions = new HashMap<>();
 
   Session(Map<String, String> parameters) {
     this.parameters = parameters;
@@ -56,6 +57,14 @@ final class Session {
     variables.put(key, value);
   }
 
+  void setDefinition(String key, Definition definition) {
+    definitions.put(key, definition);
+  }
+
+  void removeDefinition(String key) {
+    definitions.remove(key);
+  }
+
   /** An empty {@code name} resets all variables. */
   void resetVariable(String name) {
     variables.keySet().removeIf(key -> name.isEmpty() || key.equals(name));
@@ -78,7 +87,9 @@ final class Session {
     Map<String, String> settings = new HashMap<>(parameters);
     settings.putAll(variables);
     return new ParseContext(
-        matcher.appendTail(result).toString(), new SessionSettings(settings), parameters);
+        matcher.appendTail(result).toString(),
+        new SessionSettings(settings, definitions),
+        parameters);
   }
 
   /** Substitution is textual, so a parameter is restricted to characters that cannot add syntax. */

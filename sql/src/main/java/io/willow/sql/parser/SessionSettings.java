@@ -17,12 +17,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Spark settings that apply to a statement: those of SET, over the run's parameters. A setting
  * that changes results is either applied or refused.
+ *
+ * @param definitions the declared variables and temporary functions
  */
-public record SessionSettings(Map<String, String> values) {
+public record SessionSettings(Map<String, String> values, Map<String, Definition> definitions) {
   static final SessionSettings DEFAULT = new SessionSettings(Map.of());
 
   static final String TIME_ZONE = "spark.sql.session.timeZone";
@@ -83,7 +86,12 @@ public record SessionSettings(Map<String, String> values) {
           "spark.sql.parquet.binaryAsString",
           TIMESTAMP_TYPE);
 
+  public SessionSettings(Map<String, String> values) {
+    this(values, Map.of());
+  }
+
   public SessionSettings {
+    definitions = Map.copyOf(definitions);
     values =
         values.entrySet().stream()
             .sorted(Map.Entry.comparingByKey())
@@ -178,6 +186,14 @@ public record SessionSettings(Map<String, String> values) {
               ? "false|corrected|exception"
               : ".*";
     };
+  }
+
+  public @Nullable Definition findVariable(List<String> name) {
+    return definitions.isEmpty() ? null : definitions.get(Definition.toVariableKey(name));
+  }
+
+  public @Nullable Definition findFunction(String name) {
+    return definitions.isEmpty() ? null : definitions.get(Definition.toFunctionKey(name));
   }
 
   public Optional<String> findValue(String name) {

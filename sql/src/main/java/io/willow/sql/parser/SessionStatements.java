@@ -60,7 +60,9 @@ record SessionStatements(ParseContext context, Session session) {
         return dropView(drop.identifierReference());
       }
       default -> {
-        return isMaintenance(tree);
+        if (!new DefinitionStatements(context, session).tryApplyStatement(tree)) {
+          return isMaintenance(tree);
+        }
       }
     }
     context.checkExtensionsAreUsed();
@@ -69,6 +71,10 @@ record SessionStatements(ParseContext context, Session session) {
 
   private void applySet(ParserRuleContext tree) {
     String[] parts = getTextAfterKeyword(tree).split("\\s*=\\s*", 2);
+    // Without a value, SET only prints a setting.
+    if (parts.length == 1 && parts[0].matches("[\\w.:-]*")) {
+      return;
+    }
     if (parts.length < 2 || !parts[0].matches("\\S+")) {
       throw context.createError(
           ErrorCode.SYNTAX_ERROR, tree, "Syntax error: expected SET name=value");
@@ -78,7 +84,11 @@ record SessionStatements(ParseContext context, Session session) {
 
   private void setVariable(ParserRuleContext tree, String name, String value) {
     try {
-      session.setVariable(name, value);
+      if (name.startsWith(ViewColumns.SETTING_PREFIX)) {
+        ViewColumns.applySetting(name, value, getViews());
+      } else {
+        session.setVariable(name, value);
+      }
     } catch (WillowException refused) {
       throw context.createError(refused.code(), tree, String.valueOf(refused.getMessage()));
     }

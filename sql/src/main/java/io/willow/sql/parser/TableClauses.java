@@ -32,19 +32,29 @@ final class TableClauses {
           "json",
           "text",
           "textfile",
+          "opencsv",
           "sequencefile",
           "iceberg");
 
   /** The formats of Hive's serializer and input format classes, by a part of their names. */
   private static final Map<String, String> HIVE_CLASS_FORMATS =
       Map.of(
-          ".parquet.", "parquet",
-          ".orc.", "orc",
-          ".avro.", "avro",
-          ".JsonSerDe", "json",
-          ".LazySimpleSerDe", "textfile",
-          ".TextInputFormat", "textfile",
-          ".SequenceFileInputFormat", "sequencefile");
+          ".parquet.",
+          "parquet",
+          ".orc.",
+          "orc",
+          ".avro.",
+          "avro",
+          ".JsonSerDe",
+          "json",
+          ".LazySimpleSerDe",
+          "textfile",
+          ".OpenCSVSerde",
+          "opencsv",
+          ".TextInputFormat",
+          "textfile",
+          ".SequenceFileInputFormat",
+          "sequencefile");
 
   private final ParseContext context;
   private final ConstantBuilder constants;

@@ -1,0 +1,107 @@
+package io.willow.sql.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Dialect;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.parser.Definition;
+import io.willow.sql.syntax.ExpressionNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Expands the variables and temporary functions of a script. */
+final class Definitions {
+  private Definitions() {}
+
+  static Expression bindVariable(Definition variable, Environment caller) {
+    Expression value = bindBody(variable, variable.body(), new Scope(List.of()), caller);
+    DataType type =
+        variable.declaration() == null
+            ? variable.type()
+            : bindVariable(variable.declaration(), caller).type();
+    return type == null ? value : castValue(value, type);
+  }
+
+  static Expression bindFunction(
+      String name, Definition function, List<Expression> arguments, ExpressionBinder caller) {
+    List<Definition.Parameter> parameters = function.parameters();
+    Errors.checkArgumentCount(
+        name,
+        arguments,
+        Lists.filter(parameters, parameter -> parameter.defaultValue() == null).size(),
+        parameters.size());
+    // Columns stand for the arguments, so that the body sees none of the caller's names.
+    List<NamedColumn> placeholders = new ArrayList<>();
+    Map<Expression, Expression> values = new HashMap<>();
+    for (Definition.Parameter parameter : parameters) {
+      DataType type = parameter.field().type();
+      Expression value =
+          placeholders.size() < arguments.size()
+              ? arguments.get(placeholders.size())
+              : bindBody(
+                  function,
+                  requireNonNull(parameter.defaultValue()),
+                  new Scope(List.of()),
+                  caller.environment);
+      Expression argument = castValue(value, type);
+      Expression placeholder =
+          argument instanceof Literal
+              ? argument
+              : caller.environment.allocator().createColumn(type);
+      placeholders.add(new NamedColumn(name, parameter.field().name(), placeholder));
+      values.put(placeholder, argument);
+    }
+    Expression body =
+        bindBody(function, function.body(), new Scope(placeholders), caller.environment);
+    if (caller.lambdas.hasParameters() && hasLambda(body)) {
+      throw Errors.createUnsupported("A function with a lambda, called inside a lambda,");
+    }
+    return Expressions.substitute(
+        function.type() == null ? body : castValue(body, function.type()), values);
+  }
+
+  private static boolean hasLambda(Expression expression) {
+    return expression instanceof Call call
+        && (call.function() == ScalarFunction.LAMBDA
+            || call.arguments().stream().anyMatch(Definitions::hasLambda));
+  }
+
+  private static Expression castValue(Expression value, DataType type) {
+    return Dialect.getCurrent()
+        .withAnsi(true)
+        .runInScope(() -> FunctionCalls.createCheckedCast(value, type));
+  }
+
+  private static Expression bindBody(
+      Definition definition, ExpressionNode body, Scope parameters, Environment caller) {
+    // Definitions can expand exponentially, which the allocator's limit bounds.
+    var _ = caller.allocator().createColumn(DataType.BOOLEAN);
+    Environment environment =
+        new Environment(
+            caller.context(),
+            caller.allocator(),
+            definition.source(),
+            Map.of(),
+            null,
+            List.of(),
+            false);
+    return environment
+        .getSettings()
+        .createDialect(caller.context().getStartTime())
+        .runInScope(
+            () ->
+                new ExpressionBinder(
+                        new BoundQuery(Relation.Values.SINGLE_ROW, parameters.columns()),
+                        environment)
+                    .bindExpression(body));
+  }
+}

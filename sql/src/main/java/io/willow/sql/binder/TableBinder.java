@@ -1,5 +1,6 @@
 package io.willow.sql.binder;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;

@@ -182,7 +182,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
       case "spark.sql.columnNameOfCorruptRecord" -> "_corrupt_record";
       case OVERWRITE_MODE -> "static|dynamic";
       default ->
-          name.startsWith("spark.sql.legacy.") && !LENIENCY_SETTING.matcher(name).matches()
+          isLegacySetting(name) && !LENIENCY_SETTING.matcher(name).matches()
               ? "false|corrected|exception"
               : ".*";
     };
@@ -194,6 +194,12 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
 
   public @Nullable Definition findFunction(String name) {
     return definitions.isEmpty() ? null : definitions.get(Definition.toFunctionKey(name));
+  }
+
+  /** Some settings of the optimizer bring back a former wrong result. */
+  private static boolean isLegacySetting(String name) {
+    return name.startsWith("spark.sql.legacy.")
+        || (name.startsWith("spark.sql.optimizer.") && name.contains("Legacy"));
   }
 
   public Optional<String> findValue(String name) {

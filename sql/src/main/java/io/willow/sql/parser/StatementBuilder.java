@@ -49,7 +49,7 @@ record StatementBuilder(ParseContext context, Session session) {
       case FailNativeCommandContext command ->
           throw context.createUnsupported(
               tree, context.getText(command.unsupportedHiveNativeCommands()));
-      case CreateVariableContext _ -> throw context.createUnsupported(tree, "DECLARE");
+
       case VisitExecuteImmediateContext _ ->
           throw context.createUnsupported(tree, "EXECUTE IMMEDIATE");
       default ->

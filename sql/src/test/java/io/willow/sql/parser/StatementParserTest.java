@@ -49,7 +49,7 @@ class StatementParserTest {
           """
           FROM users |> SELECT tier => The pipe operator |> is not supported
           CREATE FUNCTION f AS 'a.B' => CREATE FUNCTION is not supported
-          DECLARE x INT => DECLARE is not supported
+          DECLARE x = (SELECT 1) => A variable with a subquery
           SELECT email COLLATE UNICODE FROM users => column 8: COLLATE is not supported
           SELECT TRANSFORM (tier) USING 'cat' FROM users => TRANSFORM with a script is not supported
           SELECT CAST(1 AS VARIANT) => The type VARIANT is not supported

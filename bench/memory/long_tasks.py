@@ -80,6 +80,18 @@ def read_losses(cluster: WillowCluster) -> list[tuple[str, float, str]]:
     return [(task, int(millis) / 1000, cause) for millis, task, cause in LOSS_PATTERN.findall(text)]
 
 
+def sum_losses(losses: list[tuple[str, float, str]]) -> dict[str, int]:
+    """Return the seconds that each task lost to one stop, over all of its parts."""
+    running_seconds: Counter[str] = Counter()
+    other_seconds: Counter[str] = Counter()
+    for task, seconds, cause in losses:
+        if cause.startswith("it ran on"):  # These parts shared the worker's one core.
+            running_seconds[task] = max(running_seconds[task], round(seconds))
+        elif cause not in ("LONG_TASK", "DISPLACED"):
+            other_seconds[task] += round(seconds)
+    return dict(running_seconds + other_seconds)
+
+
 def stop_workers(cluster: WillowCluster, run: Future[Any], mode: str, interval_seconds: float) -> list[dict[str, Any]]:
     """Stop and restart one worker after another until `run` ends, and return what each stop repeated."""
     stops: list[dict[str, Any]] = []
@@ -97,11 +109,8 @@ def stop_workers(cluster: WillowCluster, run: Future[Any], mode: str, interval_s
         cluster.run_command("cluster", "undrain", worker["id"])
         while not run.done() and time.monotonic() < start_time + interval_seconds:
             time.sleep(1)
-        lost_seconds: Counter[str] = Counter()
-        for task, seconds, cause in read_losses(cluster)[loss_count:]:
-            if cause != "LONG_TASK":
-                lost_seconds[task] += round(seconds)
-        stops.append({"drain_seconds": round(drain_seconds, 1), "lost_seconds_by_task": dict(lost_seconds)})
+        lost_seconds = sum_losses(read_losses(cluster)[loss_count:])
+        stops.append({"drain_seconds": round(drain_seconds, 1), "lost_seconds_by_task": lost_seconds})
     return stops
 
 

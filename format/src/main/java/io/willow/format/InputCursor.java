@@ -21,6 +21,9 @@ public final class InputCursor {
   private static final long MIN_PART_NANOS = 150_000_000;
   private static final int MAX_PART_COUNT = 512;
 
+  /** For a segment that is read from its start, such as that of a hot key. */
+  private static final int MAX_FIRST_STEP_ROWS = 16;
+
   /** Keeps the work that a checkpoint repeats below 7%. */
   private static final int CHECKPOINT_TO_SETUP_RATIO = 15;
 
@@ -119,6 +122,9 @@ public final class InputCursor {
     }
     segmentPosition = position;
     skipNanosPerRow = newSkipNanosPerRow;
+    if (skipNanosPerRow > 0) {
+      timer.limitNextStep(MAX_FIRST_STEP_ROWS);
+    }
     earlierNanos = timer.getTotalNanos();
     earlierRowCount = timer.getTotalRowCount();
     return true;

@@ -39,6 +39,11 @@ public final class StepTimer {
     }
   }
 
+  /** Makes the next step small, for rows that may cost far more than those so far. */
+  void limitNextStep(int maxRowCount) {
+    stepRowCount = Math.min(stepRowCount, maxRowCount);
+  }
+
   /** Adds time that the rows so far took outside their steps. */
   void addNanos(long nanos) {
     totalNanos += Math.max(1, nanos);

@@ -15,9 +15,27 @@ public record PhasePlan(List<Phase> phases, Map<Integer, List<Integer>> producer
   /** The partition count of intermediate hash and range outputs. */
   public static final int PARTITION_COUNT = 512;
 
-  /** A stage with scans has only its last phase, which its scans divide. */
-  public static int countIntermediatePhases(Stage stage) {
-    return stage.findNodes(PlanNode.Scan.class).isEmpty() ? of(stage).phases.size() - 1 : 0;
+  /**
+   * Returns, for each phase, the indexes of the phases that it reads. A stage with scans has only
+   * its last phase, which its scans divide.
+   */
+  public static List<List<Integer>> listPhaseInputs(Stage stage) {
+    if (!stage.findNodes(PlanNode.Scan.class).isEmpty()) {
+      return List.of(List.of());
+    }
+    PhasePlan plan = of(stage);
+    return plan.phases.stream()
+        .map(
+            phase ->
+                phase.stage().listExchanges().stream()
+                    .flatMap(exchange -> plan.listProducers(exchange).stream())
+                    .toList())
+        .toList();
+  }
+
+  /** Returns no indexes for an exchange that reads another stage. */
+  public List<Integer> listProducers(PlanNode.Exchange exchange) {
+    return producerIndexes.getOrDefault(exchange.id(), List.of());
   }
 
   public static PhasePlan of(Stage stage) {

@@ -136,12 +136,27 @@ final class AttemptLauncher {
   }
 
   boolean shouldHoldBack(StageExecution stage) {
-    return locality.shouldHoldBack(stage, attempts.getCount());
+    // A part that waits here, and not in a worker's queue, goes to the first core that is free.
+    return (stage.getNextPendingTask().isPart()
+            && stage.getRunningTasks().size() >= workers.getCapacity().coreCount())
+        || locality.shouldHoldBack(stage, attempts.getCount());
   }
 
   /** Starts the stage's next pending task, or delays it if no worker can run it now. */
   void startNextTask(StageExecution stage, boolean mayExceedSlots) {
     Task task = stage.getNextPendingTask();
+    if (task.isPart()
+        && tryStartAttempt(
+                stage,
+                task,
+                false,
+                null,
+                worker ->
+                    worker.getSlots().hasIdleCore() && !worker.getId().equals(task.failedWorkerId))
+            == null) {
+      waitReason = null;
+      return;
+    }
     TaskLocality.Choice local =
         locality.chooseTask(
             stage,
@@ -236,7 +251,7 @@ final class AttemptLauncher {
             id,
             inputs,
             task.range,
-            phases == null ? null : phases.listEarlierOutputs(task),
+            phases == null ? null : phases.collectInputs(task),
             stage.isDivisible,
             TaskInputs.estimateRowCounts(stage, task.slice),
             new TaskResources(

@@ -83,6 +83,7 @@ final class OutputReplicas {
         && intervalCounts.merge(
                 new TaskKey(stage.plan.id(), part.index), intervalCount, Double::sum)
             >= 1) {
+      stage.hasLongTask = true;
       stage.listAllParts(part.index).forEach(sibling -> replicateIfLong(stage, sibling));
     }
   }
@@ -109,6 +110,12 @@ final class OutputReplicas {
               });
     }
     return replicas.containsKey(output.id());
+  }
+
+  boolean isCopying(Task part) {
+    return part.output != null
+        && replicas.get(part.output.id()) instanceof Replica replica
+        && !replica.isComplete;
   }
 
   private boolean hasFailedTooOften(TaskAttemptId id) {

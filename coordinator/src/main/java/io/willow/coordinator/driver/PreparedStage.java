@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /**
  * What a driver needs to know about a stage. The operator tree is opaque to it.
  *
- * @param intermediatePhaseCount how many phases precede the last one in a divided task
+ * @param phaseInputs for each phase of a divided task, the indexes of those that it reads
  * @param minimumBytes a task's minimum reservation as a function of the worker's page size
  */
 public record PreparedStage(
@@ -24,7 +24,7 @@ public record PreparedStage(
     Output output,
     List<Scan> scans,
     List<Exchange> exchanges,
-    int intermediatePhaseCount,
+    List<List<Integer>> phaseInputs,
     IntToLongFunction minimumBytes) {
   /** Bounds the splits in a task's message and on its worker's heap. */
   private static final long MAX_ASSIGNMENT_BYTES = 48 << 10;

@@ -75,7 +75,8 @@ final class ShuffleRetention {
 
   private boolean isWorthFreeing(StageExecution stage) {
     ClusterCapacity capacity = workers.getCapacity();
-    return stage.statistics.outputBytes > capacity.poolBytes() * RETAINED_POOL_FRACTION
+    return !stage.hasLongTask
+        && stage.statistics.outputBytes > capacity.poolBytes() * RETAINED_POOL_FRACTION
         && stage.statistics.getCpuNanos() < MAX_RECOMPUTE_NANOS * capacity.coreCount();
   }
 

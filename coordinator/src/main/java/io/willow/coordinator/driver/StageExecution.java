@@ -82,6 +82,9 @@ final class StageExecution implements ShuffleClaim.Stage {
   /** Whether the job's result, or a consumer task that has yet to start, needs this stage. */
   boolean isNeeded;
 
+  /** Whether a task has worked for a checkpoint interval, so that its output must not be lost. */
+  boolean hasLongTask;
+
   /** Cleared if a part of a task has rows that only a whole task can process. */
   boolean isDivisible = true;
 
@@ -278,7 +281,7 @@ final class StageExecution implements ShuffleClaim.Stage {
   void startPhases(int taskIndex) {
     if (plan.scans().isEmpty() && !phasesByIndex.containsKey(taskIndex)) {
       phasesByIndex.put(
-          taskIndex, new TaskPhases(getParts(taskIndex).getFirst(), plan.intermediatePhaseCount()));
+          taskIndex, new TaskPhases(getParts(taskIndex).getFirst(), plan.phaseInputs()));
       updateCurrentPhase(taskIndex);
     }
   }

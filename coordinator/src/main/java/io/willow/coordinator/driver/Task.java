@@ -80,7 +80,7 @@ final class Task {
   /** Whether other parts have taken over the range. */
   boolean isReplaced;
 
-  /** The time that the attempt before this part predicted for it. */
+  /** A bound on the time of this part, as the attempt before it predicted. */
   long predictedMillis;
 
   /** When the running attempt may next be asked to end early. */
@@ -98,6 +98,10 @@ final class Task {
     Task part = new Task(index, slice, new InputRange(start, end), partShare);
     part.isCounted = isCounted;
     return part;
+  }
+
+  boolean isPart() {
+    return !range.equals(InputRange.ALL);
   }
 
   /** Returns the slice with the size of this part. */

@@ -101,7 +101,8 @@ final class TaskDivision {
           task.createPart(
               positions[index - 1], positions[index], isCovered ? coverage.share() : otherShare));
       parts.getLast().predictedMillis =
-          TimeUnit.NANOSECONDS.toMillis(coverage.remainingNanos())
+          2
+              * TimeUnit.NANOSECONDS.toMillis(coverage.remainingNanos())
               / Math.max(1, positions.length - 2);
       coveredPart = isCovered ? parts.getLast() : coveredPart;
     }
@@ -111,14 +112,22 @@ final class TaskDivision {
 
   private List<Long> chooseCutPositions(InputCoverage coverage) {
     List<Long> offered = coverage.cutPositions();
+    int idleCoreCount = Math.ceilDiv(workers.getPlacement().countIdleCores(), lastRequestCount);
     long usefulCount =
         Math.max(
-            (long) PARTS_PER_IDLE_CORE * workers.getPlacement().countIdleCores() / lastRequestCount,
+            (long) PARTS_PER_IDLE_CORE * idleCoreCount,
             Math.min(
                 coverage.remainingNanos() / MAX_PART_NANOS + 1, workers.getCapacity().coreCount()));
     int partCount = (int) Math.min(offered.size() + 1, Math.max(2, usefulCount));
+    // Parts start in order, so ever smaller ones let all cores finish at about the same time.
+    int exponent = partCount >= 2 * Math.max(2, idleCoreCount) ? 2 : 1;
     return IntStream.range(1, partCount)
-        .mapToObj(part -> offered.get((int) ((offered.size() + 1L) * part / partCount) - 1))
+        .mapToDouble(part -> 1 - Math.pow(1 - (double) part / partCount, exponent))
+        .mapToObj(
+            fraction ->
+                offered.get(
+                    Math.clamp(
+                        Math.round(fraction * (offered.size() + 1)) - 1, 0, offered.size() - 1)))
         .toList();
   }
 

@@ -104,8 +104,8 @@ final class TaskOutputs {
       task.outputRowCount = result.rowCount();
       stage.statistics.addIntermediatePart(result.statistics());
     }
-    freePhasesIfComplete(stage, task.index);
     replicas.onOutputAccepted(stage, task, coverage.intervalCount());
+    freeConsumedPhases(stage, task.index);
     if (task.range.isIntermediate()) {
       return;
     }
@@ -134,10 +134,11 @@ final class TaskOutputs {
     }
   }
 
-  private void freePhasesIfComplete(StageExecution stage, int taskIndex) {
+  /** Waits for copies, since losing an output without one would then repeat the earlier phases. */
+  private void freeConsumedPhases(StageExecution stage, int taskIndex) {
     if (stage.findPhases(taskIndex) instanceof TaskPhases phases
-        && stage.getParts(taskIndex).stream().allMatch(part -> part.output != null)) {
-      discardParts(stage, phases.parts);
+        && stage.listAllParts(taskIndex).stream().noneMatch(replicas::isCopying)) {
+      discardParts(stage, phases.listConsumedParts());
     }
   }
 
@@ -159,7 +160,7 @@ final class TaskOutputs {
         attempts.cancelAttempts(stage, task);
         stage.startPhases(task.index);
       }
-      case LONG_PAUSE -> task.failedWorkerId = attempt.worker().getId();
+      case DISPLACED -> task.failedWorkerId = attempt.worker().getId();
       case WIDE_ROW -> {
         stage.isDivisible = false;
         discardParts(stage, stage.listAllParts(task.index));
@@ -251,6 +252,9 @@ final class TaskOutputs {
 
   void onOutputCopied(WorkerSession worker, WorkerEvent.OutputCopied event) {
     replicas.onOutputCopied(worker, event);
+    if (graph.findStage(event.attemptId().stageId()) instanceof StageExecution stage) {
+      freeConsumedPhases(stage, event.attemptId().taskIndex());
+    }
   }
 
   void evacuateDrainingWorkers() {

@@ -5,57 +5,76 @@ import static java.util.Objects.requireNonNull;
 import io.willow.plan.InputRange;
 import io.willow.rpc.control.PhaseOutput;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The intermediate parts of one divided task. A part starts once all earlier phases are complete,
- * and only while the task lacks a part of its own output.
+ * The intermediate parts of one divided task. As with stages, a phase runs when its output is
+ * missing and a phase that has to run reads it. The first such phase is the current one.
  */
 final class TaskPhases {
-  private static final int NO_PHASE = Integer.MIN_VALUE;
+  private static final int NO_PHASE = -1;
 
   /** Ordered by range. They tile the positions of all intermediate phases. */
   final List<Task> parts = new ArrayList<>();
 
-  private int currentPhaseNumber = NO_PHASE;
+  private final List<List<Integer>> phaseInputs;
+  private final BitSet neededPhases = new BitSet();
+  private int currentPhase = NO_PHASE;
 
-  TaskPhases(Task task, int intermediatePhaseCount) {
-    for (int number = -intermediatePhaseCount; number < 0; number++) {
+  TaskPhases(Task task, List<List<Integer>> phaseInputs) {
+    this.phaseInputs = phaseInputs;
+    for (int number = 1 - phaseInputs.size(); number < 0; number++) {
       parts.add(new Task(task.index, task.slice, InputRange.ofPhase(number), 1));
     }
   }
 
+  private int getPhaseIndex(Task part) {
+    return phaseInputs.size() - 1 + part.range.getPhaseNumber();
+  }
+
   /** Call after any change of an output. Returns whether {@link #isCurrent} may have changed. */
   boolean updateCurrentPhase(List<Task> finalParts) {
-    int previous = currentPhaseNumber;
-    currentPhaseNumber =
-        finalParts.stream().allMatch(part -> part.output != null)
-            ? NO_PHASE
-            : parts.stream()
-                .filter(part -> part.output == null)
-                .mapToInt(part -> part.range.getPhaseNumber())
-                .findFirst()
-                .orElse(0);
-    return currentPhaseNumber != previous;
+    BitSet incompletePhases = new BitSet();
+    Stream.concat(parts.stream(), finalParts.stream())
+        .filter(part -> part.output == null)
+        .forEach(part -> incompletePhases.set(getPhaseIndex(part)));
+    int previous = currentPhase;
+    currentPhase = NO_PHASE;
+    neededPhases.clear();
+    neededPhases.set(phaseInputs.size() - 1);
+    for (int phase = phaseInputs.size() - 1; phase >= 0; phase--) {
+      if (neededPhases.get(phase) && incompletePhases.get(phase)) {
+        currentPhase = phase;
+        phaseInputs.get(phase).forEach(neededPhases::set);
+      }
+    }
+    return currentPhase != previous;
   }
 
   boolean isCurrent(Task part) {
-    return part.range.getPhaseNumber() == currentPhaseNumber;
+    return getPhaseIndex(part) == currentPhase;
   }
 
-  /** Returns the outputs of the phases before that of {@code reader}, which is current. */
-  List<PhaseOutput> listEarlierOutputs(Task reader) {
+  /** Returns the parts whose outputs no phase will read, unless a later output is lost. */
+  List<Task> listConsumedParts() {
+    return parts.stream().filter(part -> !neededPhases.get(getPhaseIndex(part))).toList();
+  }
+
+  /** Returns the outputs that {@code reader}, which is current, reads. */
+  Map<Integer, PhaseOutput> collectInputs(Task reader) {
+    List<Integer> inputs = phaseInputs.get(getPhaseIndex(reader));
     return parts.stream()
-        .filter(part -> part.range.getPhaseNumber() < reader.range.getPhaseNumber())
+        .filter(part -> inputs.contains(getPhaseIndex(part)))
         .collect(
             Collectors.groupingBy(
-                part -> part.range.getPhaseNumber(), TreeMap::new, Collectors.toList()))
-        .values()
-        .stream()
-        .map(TaskPhases::combineOutputs)
-        .toList();
+                this::getPhaseIndex,
+                TreeMap::new,
+                Collectors.collectingAndThen(Collectors.toList(), TaskPhases::combineOutputs)));
   }
 
   private static PhaseOutput combineOutputs(List<Task> phaseParts) {

@@ -133,7 +133,7 @@ final class StagePreparation {
                         exchange.broadcast(),
                         AdaptiveSlicing.findDivisibility(stage.root(), exchange)))
             .toList(),
-        PhasePlan.countIntermediatePhases(stage),
+        PhasePlan.listPhaseInputs(stage),
         pageBytes ->
             minimumsByPageSize.computeIfAbsent(
                 pageBytes,

@@ -34,7 +34,7 @@ class SplitListTest {
             PreparedStage.Output.SINGLE,
             List.of(new PreparedStage.Scan(0, splits)),
             List.of(),
-            0,
+            List.of(List.of()),
             _ -> 0);
     int nextIndex = 0;
     for (TaskSlice slice :

@@ -8,6 +8,7 @@ import io.willow.rpc.control.TaskInput;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
@@ -16,7 +17,7 @@ import java.util.stream.LongStream;
  * positions.
  */
 final class ModelContinuations {
-  static final int INTERMEDIATE_PHASE_COUNT = 2;
+  static final List<List<Integer>> PHASE_INPUTS = List.of(List.of(), List.of(0), List.of(1));
 
   private final SimulatedCluster cluster;
 
@@ -49,14 +50,14 @@ final class ModelContinuations {
     dividedCount++;
     return new TaskFailure.Abandoned(
         cluster.drawFault(0.2)
-            ? TaskFailure.Abandoned.Reason.LONG_PAUSE
+            ? TaskFailure.Abandoned.Reason.DISPLACED
             : TaskFailure.Abandoned.Reason.LONG_TASK);
   }
 
   /** Also puts the {@code rows} of a first phase in an order that no recomputation changes. */
   InputCoverage chooseCoverage(TaskAssignment task, List<Long> rows) {
     InputRange range = task.range();
-    if (List.of().equals(task.phaseOutputs())) {
+    if (Map.of().equals(task.phaseOutputs())) {
       rows.sort(null);
     }
     long fingerprint = cluster.bug == ProtocolBug.IGNORE_ROW_ORDER ? 0 : task.computeFingerprint();

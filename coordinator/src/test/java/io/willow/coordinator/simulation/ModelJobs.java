@@ -122,7 +122,7 @@ final class ModelJobs {
         output,
         scans,
         List.of(exchanges),
-        scans.isEmpty() ? ModelContinuations.INTERMEDIATE_PHASE_COUNT : 0,
+        scans.isEmpty() ? ModelContinuations.PHASE_INPUTS : List.of(List.of()),
         _ -> 1 << 20);
   }
 

@@ -366,7 +366,7 @@ final class SimulatedWorker extends SimulatedNode {
     }
     if (task.phaseOutputs() != null && !task.phaseOutputs().isEmpty()) {
       inputRows.clear();
-      inputRows.addAll(fetchPhaseRows(attempt, task.phaseOutputs().getLast()));
+      inputRows.addAll(fetchPhaseRows(attempt, task.phaseOutputs().values().iterator().next()));
     }
     InputCoverage coverage =
         cluster

@@ -34,8 +34,11 @@ public final class MeteredInput implements StageInput {
   /** Phases store each row several times, so idle cores repay them only if rows cost more. */
   private static final long MIN_DIVIDED_NANOS_PER_ROW = 600;
 
-  /** A discarded run is expensive, so a request needs a longer measurement than a cursor's. */
-  private static final long MIN_REQUEST_NANOS = 250_000_000;
+  /** A slower rate needs no long measurement, since no cold start explains it. */
+  private static final long MAX_UNCOMPILED_NANOS_PER_ROW = 50_000;
+
+  /** A discarded run is expensive, so it needs a longer measurement than a cursor's. */
+  private static final long MIN_MEASURED_NANOS = 250_000_000;
 
   /** Lets the first step of a stateful operator's output have 64 rows. */
   private static final long ASSUMED_OUTPUT_ROW_COUNT = 64 << 10;
@@ -210,10 +213,15 @@ public final class MeteredInput implements StageInput {
               > Math.max(policy.getOverdueNanos() - runNanos, policy.checkpointNanos() / 2)) {
         return true;
       }
-      return stepNanos > MIN_REQUEST_NANOS
-          && nanosPerRow > MIN_DIVIDED_NANOS_PER_ROW
-          && monitor.appliesTo(timer)
-          && remainingNanos > monitor.getMinRemainingNanos() + 4.0 * runNanos - 2.0 * stepNanos;
+      if (stepNanos < MIN_MEASURED_NANOS || nanosPerRow < MIN_DIVIDED_NANOS_PER_ROW) {
+        return false;
+      }
+      return (nanosPerRow > MAX_UNCOMPILED_NANOS_PER_ROW
+              && remainingNanos
+                  > Math.max(policy.checkpointNanos() / 2, MEASURED_INTERVAL_DIVISOR * runNanos))
+          || (monitor.appliesTo(timer)
+              && remainingNanos
+                  > monitor.getMinRemainingNanos() + 4.0 * runNanos - 2.0 * stepNanos);
     }
 
     @Override

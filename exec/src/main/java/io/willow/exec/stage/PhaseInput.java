@@ -64,7 +64,7 @@ public final class PhaseInput implements StageInput {
               phase.cursorNode() instanceof PlanNode.Values values ? values.rows().size() : 1));
     }
     PlanNode.Exchange input = phase.segmentedInputs().getFirst();
-    if (!listProducers(input).isEmpty()) {
+    if (!plan.listProducers(input).isEmpty()) {
       return groupPartitions();
     }
     // A map is on one worker, so a segment whose source is gone fails before its first row.
@@ -78,17 +78,13 @@ public final class PhaseInput implements StageInput {
         .toList();
   }
 
-  private List<Integer> listProducers(PlanNode.Exchange exchange) {
-    return plan.producerIndexes().getOrDefault(exchange.id(), List.of());
-  }
-
   private List<Segment> groupPartitions() {
-    List<Integer> countedProducers = listProducers(phase.segmentedInputs().getFirst());
+    List<Integer> countedProducers = plan.listProducers(phase.segmentedInputs().getFirst());
     int partitionCount = sources.getPartitionBytes(countedProducers.getFirst()).length;
     long[] bytes = new long[partitionCount];
     double[] rowCounts = new double[partitionCount];
     for (PlanNode.Exchange input : phase.segmentedInputs()) {
-      for (int producer : listProducers(input)) {
+      for (int producer : plan.listProducers(input)) {
         long[] producedBytes = sources.getPartitionBytes(producer);
         double rowsPerByte =
             countedProducers.contains(producer)
@@ -125,7 +121,7 @@ public final class PhaseInput implements StageInput {
 
   /** Returns a reader of all rows of {@code exchange}, which may be the output of a phase. */
   public Operator createReader(OperatorContext context, PlanNode.Exchange exchange) {
-    List<Integer> producers = listProducers(exchange);
+    List<Integer> producers = plan.listProducers(exchange);
     return producers.isEmpty()
         ? sources.createExchangeReader(context, exchange)
         : createReader(
@@ -136,7 +132,7 @@ public final class PhaseInput implements StageInput {
 
   private Operator createReader(
       OperatorContext context, PlanNode.Exchange exchange, Segment segment) {
-    List<Integer> producers = listProducers(exchange);
+    List<Integer> producers = plan.listProducers(exchange);
     return producers.isEmpty()
         ? sources.createMapReader(context, exchange, segment.first, segment.end)
         : new UnionOperator(
@@ -151,7 +147,7 @@ public final class PhaseInput implements StageInput {
   private OperatorFactory createFactory(OperatorContext context) {
     OperatorFactory factory = new OperatorFactory(context, sources);
     phase.stage().findNodes(PlanNode.Exchange.class).stream()
-        .filter(exchange -> !listProducers(exchange).isEmpty())
+        .filter(exchange -> !plan.listProducers(exchange).isEmpty())
         .forEach(exchange -> factory.replaceNode(exchange, createReader(context, exchange)));
     return factory;
   }

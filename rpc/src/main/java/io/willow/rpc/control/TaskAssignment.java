@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputs the input of each leaf of the stage, by plan node ID
  * @param range the part of those inputs to process
- * @param phaseOutputs of all earlier phases, or null if the task does not run in phases
+ * @param phaseOutputs by index, those that the phase reads, or null if the task does not run in
+ *     phases
  * @param exchangeRowCounts the estimated row count of each exchange, by plan node ID
  * @param replicaCandidates for a table write, workers in other failure domains in order of
  *     preference. Each file is copied to the first that works; empty means one copy only
@@ -27,7 +28,7 @@ public record TaskAssignment(
     TaskAttemptId attemptId,
     Map<Integer, TaskInput> inputs,
     InputRange range,
-    @Nullable List<PhaseOutput> phaseOutputs,
+    @Nullable Map<Integer, PhaseOutput> phaseOutputs,
     boolean mayEndEarly,
     Map<Integer, Long> exchangeRowCounts,
     TaskResources resources,
@@ -39,7 +40,7 @@ public record TaskAssignment(
    */
   public long computeFingerprint() {
     return Stream.ofNullable(phaseOutputs)
-        .flatMap(List::stream)
+        .flatMap(outputs -> new TreeMap<>(outputs).values().stream())
         .flatMapToLong(
             output ->
                 Stream.of(

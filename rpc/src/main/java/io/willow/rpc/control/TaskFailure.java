@@ -33,8 +33,8 @@ public sealed interface TaskFailure {
     public enum Reason {
       /** The task is long, so it should run in phases. */
       LONG_TASK,
-      /** The task was paused for far longer than it had run, so it should start again. */
-      LONG_PAUSE,
+      /** The task has hardly run, and its worker is draining or has long paused it. */
+      DISPLACED,
       /** A part's rows are too wide for its operators to run together, so the whole task should. */
       WIDE_ROW
     }

@@ -68,17 +68,14 @@ class LongTaskTest {
             List.of(
                 """
                 CREATE TABLE windowed AS SELECT max(v) AS m FROM (
-                  SELECT md5(repeat(string_agg(CAST(id AS STRING), ',') OVER (ORDER BY id RANGE 500 PRECEDING), 2000)) AS v
+                  SELECT md5(repeat(string_agg(CAST(id AS STRING), ',') OVER (ORDER BY id RANGE 500 PRECEDING), 100)) AS v
                   FROM range(1000000))"""));
     TestCluster.waitUntil(
         "the window runs on every worker",
         () ->
             getStages(runId)
                 .anyMatch(
-                    stage ->
-                        stage.plan().contains("Window")
-                            && stage.runningTaskCount() >= 3
-                            && stage.cpuSeconds() > 5));
+                    stage -> stage.plan().contains("Window") && stage.runningTaskCount() >= 3));
     for (String workerId : List.of("worker-2", "worker-3")) {
       cluster.runCommand("cluster", "drain", workerId);
       cluster.runCommand("cluster", "restart-node", workerId);

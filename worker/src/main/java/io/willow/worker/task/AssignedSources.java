@@ -76,7 +76,7 @@ record AssignedSources(
   }
 
   private PhaseOutput getPhaseOutput(int phaseIndex) {
-    return requireNonNull(assignment.phaseOutputs()).get(phaseIndex);
+    return requireNonNull(requireNonNull(assignment.phaseOutputs()).get(phaseIndex));
   }
 
   @Override

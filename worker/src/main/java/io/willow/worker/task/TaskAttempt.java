@@ -125,7 +125,7 @@ final class TaskAttempt {
     TaskSizing larger = sizing.growAfter(failure);
     if (isAbandoned) {
       outcome.completeExceptionally(
-          new AttemptAbandonedException(TaskFailure.Abandoned.Reason.LONG_PAUSE));
+          new AttemptAbandonedException(TaskFailure.Abandoned.Reason.DISPLACED));
     } else if (larger == null) {
       outcome.completeExceptionally(failure);
     } else {
@@ -182,6 +182,20 @@ final class TaskAttempt {
     return range;
   }
 
+  /** Ends the attempt as soon as that repeats no work. */
+  void evacuate() {
+    if (!requestEnd(0)
+        && getHandle() instanceof TaskHandle<TaskResult> current
+        && current.getStatistics().cpuNanos() == 0) {
+      abandon(current);
+    }
+  }
+
+  private void abandon(TaskHandle<TaskResult> current) {
+    isAbandoned = true;
+    current.cancel();
+  }
+
   /** See {@link TaskRunner#requestEnd}. */
   boolean requestEnd(long minRemainingNanos) {
     TaskRunner runner = startedRunner;
@@ -201,8 +215,7 @@ final class TaskAttempt {
     if (requestEnd(0)) {
       current.resume();
     } else if (pauseNanos > MIN_PAUSE_TO_WORK_RATIO * current.getStatistics().cpuNanos()) {
-      isAbandoned = true;
-      current.cancel();
+      abandon(current);
     }
   }
 

@@ -99,7 +99,11 @@ public final class TaskService {
         case WorkerCommand.EndTaskEarly end -> {
           if (job.stages.get(end.attemptId().stageId()) instanceof HeldStage stage
               && stage.unfinishedAttempts.get(end.attemptId()) instanceof TaskAttempt attempt) {
-            attempt.requestEnd(TimeUnit.MILLISECONDS.toNanos(end.minRemainingMillis()));
+            if (end.minRemainingMillis() == 0) {
+              blockingSteps.add(attempt::evacuate);
+            } else {
+              attempt.requestEnd(TimeUnit.MILLISECONDS.toNanos(end.minRemainingMillis()));
+            }
           }
         }
         case WorkerCommand.CopyOutput copy -> {
@@ -351,8 +355,12 @@ public final class TaskService {
   }
 
   /** Hands attempts that have been paused for long back to their drivers. */
-  public synchronized void endLongPauses() {
-    runningAttempts.forEach(attempt -> attempt.endIfPausedFor(LONG_PAUSE_NANOS));
+  public void endLongPauses() {
+    listRunningAttempts().forEach(attempt -> attempt.endIfPausedFor(LONG_PAUSE_NANOS));
+  }
+
+  private synchronized List<TaskAttempt> listRunningAttempts() {
+    return List.copyOf(runningAttempts);
   }
 
   public synchronized Map<Long, Long> getJobEpochs() {

@@ -138,7 +138,8 @@ final class AttemptLauncher {
   boolean shouldHoldBack(StageExecution stage) {
     // A part that waits here, and not in a worker's queue, goes to the first core that is free.
     return (stage.getNextPendingTask().isPart()
-            && stage.getRunningTasks().size() >= workers.getCapacity().coreCount())
+            && stage.getRunningTasks().size()
+                >= Math.min(workers.getCapacity().coreCount(), stage.maxRunningPartCount))
         || locality.shouldHoldBack(stage, attempts.getCount());
   }
 

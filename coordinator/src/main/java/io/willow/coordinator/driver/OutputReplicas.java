@@ -13,7 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -211,6 +213,7 @@ final class OutputReplicas {
             .map(Map.Entry::getKey)
             .toList();
     misplacedIds.forEach(this::removeReplica);
+    boolean hasUnmovedOutput = false;
     long pendingCount = replicas.values().stream().filter(replica -> !replica.isComplete).count();
     for (StageExecution stage : graph.getStages()) {
       for (Task part : stage.listAllParts()) {
@@ -220,7 +223,10 @@ final class OutputReplicas {
         }
         if (tryPromoteReplica(stage, part)) {
           retireOutput(output.worker(), output.id());
-        } else if (!replicas.containsKey(output.id())
+          continue;
+        }
+        hasUnmovedOutput = true;
+        if (!replicas.containsKey(output.id())
             && pendingCount++ < MAX_PENDING_DRAIN_COPIES
             && !tryStartCopy(stage, output, Set.of())
             && (hasFailedTooOften(output.id()) || workers.getCapacity().workerCount() == 0)) {
@@ -230,6 +236,9 @@ final class OutputReplicas {
     }
     restoreReplicas();
     freeRetiredOutputs();
+    if (!hasUnmovedOutput) {
+      endStaleReaders();
+    }
   }
 
   private boolean isDraining(WorkerSession worker) {
@@ -254,14 +263,36 @@ final class OutputReplicas {
             });
   }
 
+  /** Their continuations get the new holders. */
+  private void endStaleReaders() {
+    retiredOutputs.entrySet().stream()
+        .filter(entry -> isDraining(entry.getKey().worker))
+        .collect(
+            Collectors.toMap(
+                entry -> entry.getKey().id.stageId(), Map.Entry::getValue, Math::max, TreeMap::new))
+        .forEach(
+            (stageId, sinceMillis) ->
+                streamReaders(stageId)
+                    .filter(reader -> getStartMillis(reader) <= sinceMillis)
+                    .forEach(reader -> links.endAttemptEarly(reader, 0)));
+  }
+
   /** Consumers read a stage's output, and its own parts that of their earlier phases. */
-  private long findOldestReaderStart(int stageId) {
+  private Stream<Task.Attempt> streamReaders(int stageId) {
     StageExecution stage = graph.getStage(stageId);
     return Stream.concat(
-            stage.consumers.stream().flatMap(consumer -> consumer.listAllParts().stream()),
-            stage.listAllParts().stream().filter(part -> stage.findPhases(part.index) != null))
-        .flatMap(reader -> reader.attempts.stream())
-        .mapToLong(attempt -> attempt.isAdopted() ? Long.MIN_VALUE : attempt.startedAtMillis())
+            stage.consumers.stream().flatMap(consumer -> consumer.getRunningTasks().stream()),
+            stage.getRunningTasks().stream().filter(part -> stage.findPhases(part.index) != null))
+        .flatMap(reader -> reader.attempts.stream());
+  }
+
+  private static long getStartMillis(Task.Attempt attempt) {
+    return attempt.isAdopted() ? Long.MIN_VALUE : attempt.startedAtMillis();
+  }
+
+  private long findOldestReaderStart(int stageId) {
+    return streamReaders(stageId)
+        .mapToLong(OutputReplicas::getStartMillis)
         .min()
         .orElse(Long.MAX_VALUE);
   }

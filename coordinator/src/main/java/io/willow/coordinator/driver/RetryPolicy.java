@@ -59,7 +59,10 @@ final class RetryPolicy {
         execution.getRetention().restoreFreedInput(stage, task);
         handleLostInput(worker, task, lost);
       }
-      case TaskFailure.DiskFull _ -> workers.suspendPlacement(worker, FULL_DISK_BACKOFF_MILLIS);
+      case TaskFailure.DiskFull _ -> {
+        workers.suspendPlacement(worker, FULL_DISK_BACKOFF_MILLIS);
+        execution.getOutputs().reduceDiskUse(stage, task);
+      }
       case TaskFailure.ReplicaUnavailable _ ->
           workers.suspendPlacement(worker, WORKER_BACKOFF_MILLIS);
       case TaskFailure.Internal internal -> {

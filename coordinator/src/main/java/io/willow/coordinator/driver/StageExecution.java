@@ -85,7 +85,12 @@ final class StageExecution implements ShuffleClaim.Stage {
   /** Whether a task has worked for a checkpoint interval, so that its output must not be lost. */
   boolean hasLongTask;
 
-  /** Cleared if a part of a task has rows that only a whole task can process. */
+  /** Lowered when the parts of a task fill a disk. */
+  int maxRunningPartCount = Integer.MAX_VALUE;
+
+  int lonePartDiskFullCount;
+
+  /** Cleared if the parts of a task need more memory or disk space than there is. */
   boolean isDivisible = true;
 
   /** Whether {@link PushMerges} may merge the output. Set before the first task starts. */

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts at most one output for each range of a task, and keeps it until it is lost or freed. */
 final class TaskOutputs {
+  private static final int MAX_LONE_PART_DISK_FULL_COUNT = 2;
+
   private final EventLoop loop;
   private final ClusterState state;
   private final WorkerRegistry workers;
@@ -161,11 +163,29 @@ final class TaskOutputs {
         stage.startPhases(task.index);
       }
       case DISPLACED -> task.failedWorkerId = attempt.worker().getId();
-      case WIDE_ROW -> {
-        stage.isDivisible = false;
-        discardParts(stage, stage.listAllParts(task.index));
-        stage.mergeParts(task.index);
-      }
+      case WIDE_ROW -> restartUndivided(stage, task);
+    }
+  }
+
+  private void restartUndivided(StageExecution stage, Task task) {
+    stage.isDivisible = false;
+    discardParts(stage, stage.listAllParts(task.index));
+    stage.mergeParts(task.index);
+  }
+
+  /**
+   * Phases store their rows, and each part of a window its whole partition. So if a disk is full,
+   * fewer parts run at a time, and at last the whole task does, which needs the least space.
+   */
+  void reduceDiskUse(StageExecution stage, Task task) {
+    if (stage.findPhases(task.index) == null) {
+      return;
+    }
+    stage.maxRunningPartCount =
+        Math.max(1, Math.min(stage.maxRunningPartCount, stage.getRunningTasks().size() + 1) / 2);
+    if (stage.getRunningTasks().isEmpty()
+        && ++stage.lonePartDiskFullCount > MAX_LONE_PART_DISK_FULL_COUNT) {
+      restartUndivided(stage, task);
     }
   }
 

@@ -25,8 +25,8 @@ final class UncommittedBlockRepairs {
   private final WorkerRegistry workers;
   private final Map<BlockId, Copy> pendingCopies = new HashMap<>();
 
-  /** A block is copied at most once, so that no reply can belong to an earlier copy. */
-  private final Set<BlockId> copiedBlocks = new HashSet<>();
+  /** These are not copied again, so that no reply can belong to an earlier copy. */
+  private final Set<BlockId> unansweredBlocks = new HashSet<>();
 
   UncommittedBlockRepairs(WorkerRegistry workers) {
     this.workers = workers;
@@ -64,7 +64,7 @@ final class UncommittedBlockRepairs {
             .findFirst()
             .map(workers::findAvailable)
             .orElse(null);
-    if (source == null || !copiedBlocks.add(block.blockId())) {
+    if (source == null || !unansweredBlocks.add(block.blockId())) {
       return null;
     }
     List<WorkerSession> targets =
@@ -85,11 +85,16 @@ final class UncommittedBlockRepairs {
 
   /** Returns whether a copy that was started here has failed. */
   boolean endCopy(WorkerSession source, WorkerEvent.BlockReplicated event) {
-    return pendingCopies.remove(event.blockId(), new Copy(source.getId(), event.targetWorkerId()))
-        && event.error() != null;
+    if (!pendingCopies.remove(event.blockId(), new Copy(source.getId(), event.targetWorkerId()))) {
+      return false;
+    }
+    unansweredBlocks.remove(event.blockId());
+    return event.error() != null;
   }
 
-  /** The outputs of these copies name the worker, and are lost because they have had their copy. */
+  /**
+   * The outputs of these copies name the worker, and are lost because the copies stay unanswered.
+   */
   void abandonCopies(String workerId) {
     pendingCopies
         .values()

@@ -417,8 +417,9 @@ class ClusterSimulationTest {
   /** One job holds up to 48 rows at once, and the five disks together hold 80. */
   @Test
   void fullSpillDisksDelayJobsThatFitAlone() {
-    for (long seed = 0; seed < 20; seed++) {
-      SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
+    for (long seed = 0; seed < 40; seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seed % 20, ProtocolBug.NONE);
+      cluster.continuations.isEnabled = seed >= 20;
       cluster.workers.forEach(worker -> worker.spillBudgetBytes = 16 * SimulatedWorker.ROW_BYTES);
       cluster.submitRun(createIndependentJobs(9));
       cluster.waitForJobs();

@@ -62,6 +62,9 @@ final class Combiner implements Revocable, AutoCloseable {
 
   private boolean isBusy;
 
+  /** Whether the table stays small unless more groups pay for themselves at once. */
+  private boolean limitsTableEarly;
+
   /** The groups that are not yet emitted as results. */
   private @Nullable ArenaCursor resultCursor;
 
@@ -75,6 +78,7 @@ final class Combiner implements Revocable, AutoCloseable {
     this.reservation = reservation;
     this.overflow = overflow;
     this.isPartial = aggregation.isPartial();
+    this.limitsTableEarly = isPartial;
 
     this.isInputIntermediate = aggregation.isInputIntermediate();
     this.keyColumns = aggregation.keyColumns().stream().mapToInt(Integer::intValue).toArray();
@@ -96,6 +100,11 @@ final class Combiner implements Revocable, AutoCloseable {
     }
   }
 
+  /** Lets a partial aggregation grow until memory is refused, as a final one does. */
+  void keepAllGroups() {
+    limitsTableEarly = false;
+  }
+
   void add(Batch batch) {
     isBusy = true;
     if (isPartial && getPolicy(batch).shouldSkipLookup()) {
@@ -115,13 +124,13 @@ final class Combiner implements Revocable, AutoCloseable {
 
   /** Leaves alone a table whose groups are complete, because it can emit them without spilling. */
   private void limitTableSize(InsertionPolicy policy) {
-    if (isPartial || hasFlushed) {
+    if (limitsTableEarly || hasFlushed) {
       policy.freezeIfUnprofitable(reservation.pinnedBytes(), fairShareBytes);
       if (policy.shouldRefill()
-          || (isPartial
+          || (limitsTableEarly
               && policy.hasClusteredKeys(
                   reservation.pinnedBytes() - cache.getSizeBytes(), flushCount))
-          || (isPartial
+          || (limitsTableEarly
               && reservation.pinnedBytes()
                   >= Math.min(MAX_PARTIAL_TABLE_BYTES, fairShareBytes / 4 * 3))) {
         flush();

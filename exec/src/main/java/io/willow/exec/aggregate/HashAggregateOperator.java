@@ -28,6 +28,8 @@ public final class HashAggregateOperator implements Operator {
   /** Keys by which the input is clustered. */
   private final int[] clusterColumns;
 
+  private boolean keepsAllGroups;
+
   public HashAggregateOperator(OperatorContext context, Operator input, PlanNode.Aggregate node) {
     this.input = input;
     this.aggregation = Aggregation.of(node);
@@ -38,6 +40,11 @@ public final class HashAggregateOperator implements Operator {
             ? clustered.stream().mapToInt(Integer::intValue).toArray()
             : new int[0];
     this.minimums = new HashMinimums(context.getPageBytes(), context.maxRowBytes());
+  }
+
+  /** Makes a partial step pass on no more rows than a single step would spill. */
+  public void keepAllGroups() {
+    keepsAllGroups = true;
   }
 
   /** A filter of keys removes whole groups. Only a final result can fail, by an overflow. */
@@ -73,6 +80,9 @@ public final class HashAggregateOperator implements Operator {
             context.task().newReservation("partial aggregation", minimumBytes);
         Combiner combiner = new Combiner(aggregation, reservation, sink, context)) {
       reservation.setRevocable(combiner);
+      if (keepsAllGroups) {
+        combiner.keepAllGroups();
+      }
       input.produce(combiner::add);
       combiner.flush();
     }

@@ -3,6 +3,7 @@ package io.willow.exec.stage;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
+import io.willow.exec.aggregate.HashAggregateOperator;
 import io.willow.exec.stream.UnionOperator;
 import io.willow.format.AttemptMonitor;
 import io.willow.format.InputCursor;
@@ -34,6 +35,7 @@ public final class PhaseInput implements StageInput {
 
   private final PhasePlan plan;
   private final Phase phase;
+  private final boolean isIntermediate;
   private final PhaseSources sources;
   private final List<Segment> segments;
   private final InputCursor cursor;
@@ -47,6 +49,7 @@ public final class PhaseInput implements StageInput {
     this.plan = plan;
     this.sources = sources;
     phase = plan.getPhase(range.getPhaseNumber());
+    isIntermediate = range.isIntermediate();
     segments = listSegments();
     long[] rowCounts =
         segments.stream()
@@ -116,7 +119,12 @@ public final class PhaseInput implements StageInput {
   public Operator createOperator(OperatorContext context) {
     OperatorFactory factory = createFactory(context);
     factory.replaceNode(phase.segmentRoot(), new SegmentSequence(context));
-    return factory.createOperator(phase.stage().root());
+    Operator root = factory.createOperator(phase.stage().root());
+    // It stands for a single step, whose input may be far too large to store.
+    if (isIntermediate && root instanceof HashAggregateOperator aggregation) {
+      aggregation.keepAllGroups();
+    }
+    return root;
   }
 
   /** Returns a reader of all rows of {@code exchange}, which may be the output of a phase. */

@@ -10,6 +10,7 @@ import io.willow.api.WorkerLoad;
 import io.willow.tests.TestCluster;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,7 +99,11 @@ class LongTaskTest {
   @Test
   void smallJobOvertakesQueuedTasksWithLargeMinimums() {
     String runId = submitEndlessJob("large_values", 70_000_000);
-    String queuedRunId = submitEndlessJob("queued_large_values", 70_000_000);
+    // A job has at most one part for each core on the workers.
+    List<String> queuedRunIds =
+        IntStream.range(0, 3)
+            .mapToObj(index -> submitEndlessJob("queued_large_values_" + index, 70_000_000))
+            .toList();
     TestCluster.waitUntil(
         "every worker runs a large task and queues another",
         () ->
@@ -108,7 +113,7 @@ class LongTaskTest {
             cluster.runJobs("CREATE TABLE small AS SELECT count(*) AS n FROM range(1000)").jobs())
         .allMatch(job -> job.state() == JobState.COMMITTED);
     assertThat(cluster.getClient().getRun(runId, 0).finished()).isFalse();
-    cluster.runCommand("job", "cancel", "--run", queuedRunId);
+    queuedRunIds.forEach(queuedRunId -> cluster.runCommand("job", "cancel", "--run", queuedRunId));
     cancelRun(runId);
   }
 }

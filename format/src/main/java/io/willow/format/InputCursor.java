@@ -20,6 +20,7 @@ public final class InputCursor {
   private static final int ROW_BITS = 40;
   private static final long MIN_PART_NANOS = 150_000_000;
   private static final int MAX_PART_COUNT = 512;
+  private static final int ESTIMATE_GROWTH_DIVISOR = 8;
 
   /** For a segment that is read from its start, such as that of a hot key. */
   private static final int MAX_FIRST_STEP_ROWS = 16;
@@ -146,11 +147,23 @@ public final class InputCursor {
   /** Returns how many rows from {@code row} on the next step may take; 0 at the end. */
   public int claimRows(long row) {
     long position = segmentPosition + row;
+    if (skipNanosPerRow > 0 && position < end) {
+      raiseEstimateAbove(row);
+    }
     if (position < end && timer.getTotalNanos() > 0 && shouldEnd(position)) {
       end = position;
     }
     long limit = position < randomEndPosition ? Math.min(end, randomEndPosition) : end;
     return Math.clamp(limit - position, 0, timer.getStepRowCount());
+  }
+
+  /** Only a seekable segment knows its size. Rows beyond an estimate could not be divided. */
+  private void raiseEstimateAbove(long row) {
+    int segment = (int) ((segmentPosition - basePosition) >> ROW_BITS);
+    long excessRows = row - (rowOffsets[segment + 1] - rowOffsets[segment]);
+    for (int index = segment + 1; excessRows > 0 && index < rowOffsets.length; index++) {
+      rowOffsets[index] += excessRows + row / ESTIMATE_GROWTH_DIVISOR;
+    }
   }
 
   /** Records that {@code rowCount} rows were processed since {@code stepStartNanos}. */
@@ -225,17 +238,12 @@ public final class InputCursor {
             && segmentRate > (double) HOT_SEGMENT_FACTOR * earlierNanos / earlierRowCount;
     long remainderEnd = isHot ? Math.min(range.end(), getSegmentEnd()) : range.end();
     long rowCount = countRows(position, remainderEnd);
-    // Without such rows the estimate was too low.
-    long predictedRows =
-        rowCount == 0 && skipNanosPerRow > 0 && range.end() >= getSegmentEnd()
-            ? Math.max(0, position - segmentPosition - countRows(segmentPosition, getSegmentEnd()))
-            : rowCount;
     double rate =
         isHot
             ? segmentRate
             : timer.predictNanosPerRow(
                 (long) (timer.getTotalNanos() * activeFraction), processedRows);
-    return new Remainder(rowCount, (long) (predictedRows * rate));
+    return new Remainder(rowCount, (long) (rowCount * rate));
   }
 
   /** Returns what the run's output covers, and its continuation. */

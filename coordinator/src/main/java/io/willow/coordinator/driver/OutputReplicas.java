@@ -61,6 +61,8 @@ final class OutputReplicas {
   /** The work of each task that was divided or is long. */
   private final Map<TaskKey, Double> intervalCounts = new LinkedHashMap<>();
 
+  private boolean isShortOfDisk;
+
   OutputReplicas(
       EventLoop loop,
       ClusterState state,
@@ -85,13 +87,21 @@ final class OutputReplicas {
         && intervalCounts.merge(
                 new TaskKey(stage.plan.id(), part.index), intervalCount, Double::sum)
             >= 1) {
-      stage.hasLongTask = true;
+      stage.hasLongTask = !isShortOfDisk;
       stage.listAllParts(part.index).forEach(sibling -> replicateIfLong(stage, sibling));
     }
   }
 
+  /** Second holders only save time, so they give way when a disk is full. */
+  void stopReplicating() {
+    isShortOfDisk = true;
+    List.copyOf(replicas.keySet()).forEach(this::removeReplica);
+    graph.getStages().forEach(stage -> stage.hasLongTask = false);
+  }
+
   private void replicateIfLong(StageExecution stage, Task part) {
-    if (hasShuffleOutput(stage, part)
+    if (!isShortOfDisk
+        && hasShuffleOutput(stage, part)
         && intervalCounts.getOrDefault(new TaskKey(stage.plan.id(), part.index), 0.0) >= 1) {
       Task.Output output = requireNonNull(part.output);
       tryStartCopy(stage, output, Set.of(output.worker().getInfo().failureDomain()));

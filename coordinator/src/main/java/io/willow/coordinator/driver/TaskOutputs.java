@@ -178,6 +178,7 @@ final class TaskOutputs {
    * fewer parts run at a time, and at last the whole task does, which needs the least space.
    */
   void reduceDiskUse(StageExecution stage, Task task) {
+    replicas.stopReplicating();
     if (stage.findPhases(task.index) == null) {
       return;
     }

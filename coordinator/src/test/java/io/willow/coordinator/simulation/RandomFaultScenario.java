@@ -88,13 +88,9 @@ final class RandomFaultScenario {
             ? cluster.drawElement(cluster.coordinators)
             : cluster.drawElement(cluster.workers);
     long durationMillis = random.nextLong(50, random.nextBoolean() ? 2_000 : 12_000);
-    if (node instanceof SimulatedWorker && random.nextInt(8) == 0) {
-      cluster.propose(
-          new Command.SetDraining(node.id, true),
-          () ->
-              cluster.time.schedule(
-                  durationMillis,
-                  () -> cluster.propose(new Command.SetDraining(node.id, false), () -> {})));
+    // With more drained workers, one failure domain might remain, in which one copy is enough.
+    if (node.equals(cluster.workers.getFirst())) {
+      cluster.propose(new Command.SetDraining(node.id, random.nextBoolean()), () -> {});
     }
     switch (random.nextInt(12)) {
       case 0, 1, 2 -> node.crash(durationMillis);

@@ -38,7 +38,7 @@ public final class MeteredInput implements StageInput {
   private static final long MAX_UNCOMPILED_NANOS_PER_ROW = 50_000;
 
   /** A discarded run is expensive, so it needs a longer measurement than a cursor's. */
-  private static final long MIN_MEASURED_NANOS = 250_000_000;
+  private static final long MIN_MEASURED_NANOS = 200_000_000;
 
   /** Lets the first step of a stateful operator's output have 64 rows. */
   private static final long ASSUMED_OUTPUT_ROW_COUNT = 64 << 10;

@@ -30,6 +30,10 @@ public record BroadcastPolicy(long largeBytes, int largeRatio) {
   /** Leaves room for the tables of concurrent jobs. */
   private static final int LARGE_POOL_DIVISOR = 16;
 
+  /** A small pool runs few jobs at once, and the avoided shuffle would take more of it. */
+  private static final int MEDIUM_POOL_DIVISOR = 8;
+
+  private static final long MAX_MEDIUM_BYTES = 32L << 20;
   private static final int MIN_LARGE_RATIO = 8;
 
   /** A wrong estimate may cost this many times the shuffle that the broadcast avoids. */
@@ -43,7 +47,7 @@ public record BroadcastPolicy(long largeBytes, int largeRatio) {
    */
   public static BroadcastPolicy forWorkers(int workerCount, long minPoolBytes) {
     return new BroadcastPolicy(
-        Math.min(MAX_LARGE_BYTES, Long.highestOneBit(minPoolBytes / LARGE_POOL_DIVISOR)),
+        Math.max(Math.min(MAX_LARGE_BYTES, Long.highestOneBit(minPoolBytes / LARGE_POOL_DIVISOR)), Math.min(MAX_MEDIUM_BYTES, Long.highestOneBit(minPoolBytes / MEDIUM_POOL_DIVISOR))),
         Math.max(MIN_LARGE_RATIO, 2 * Integer.highestOneBit(workerCount)));
   }
 

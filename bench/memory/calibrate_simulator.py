@@ -54,7 +54,7 @@ def list_cluster_options(run: Run) -> list[str]:
         f"--worker-memory={settings['worker_memory_mib']}m",
         f"--task-slots={settings['task_slot_count'] or 0}",
         *(
-            f"--spill-bandwidth={option.split('=')[-1]}"
+            f"--spill-bandwidth={int(option.split('=')[-1]) >> 10}k"
             for option in settings["extra_options"]
             if SPILL_RATE_KEY in option
         ),

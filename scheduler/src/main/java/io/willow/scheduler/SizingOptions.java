@@ -13,7 +13,7 @@ public record SizingOptions(long maxTaskBytes, long poolPercent, Set<Packing> pa
       new SizingOptions(Long.MAX_VALUE, 100, Set.of(Packing.values()));
 
   private static final int MIN_POOL_DIVISOR = 4;
-  private static final double FOOTPRINT_MARGIN = 1.1;
+  private static final double FOOTPRINT_WEIGHT = 0.9;
   private static final double MAX_TASK_CPU_NANOS = 10e9;
   private static final long MIN_TASK_OUTPUT_BYTES = 16 << 20;
 
@@ -52,7 +52,7 @@ public record SizingOptions(long maxTaskBytes, long poolPercent, Set<Packing> pa
                 poolBytes / MIN_POOL_DIVISOR,
                 poolBytes
                     - (long)
-                        (Math.max(footprintBytes, budget.getBudgetBytes()) * FOOTPRINT_MARGIN));
+                        (Math.max(footprintBytes, budget.getBudgetBytes()) * FOOTPRINT_WEIGHT));
       }
     }
     return new StageSizing(

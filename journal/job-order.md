@@ -51,3 +51,25 @@ reader after the writer would have made it a cycle. On a cycle, the edges that c
 Writing this showed a second anomaly, under one name too. A reader releases its lock at admission because it then has a
 snapshot, but a directory is listed only at planning, which a backlog or a failover delays. A later append could commit
 first. Holding the read lock to the end would delay the writer's start and `DROP`; instead only the writer's commit waits.
+
+## The bound, and what is left above it
+
+The target was a p99 slowdown of 5 for the smallest third of a night's jobs. With 20 such jobs that is the worst of them. **No schedule can meet it** when
+all arrive at once: one of the k shortest jobs ends only after the CPU time of all k. Each of them uses 70 to 80% of 8 cores when it runs alone, so
+the bound is 7 to 10. `memory.slowdown` now prints it, and also submits the jobs one by one at random times, at 80% load.
+
+A small job's stages each waited about 0.2 s for a slot and then a core, behind tasks of larger jobs that had been planned first.
+Virtual machines of 8 cores; the worst slowdown of each run. Compare within a row only.
+
+| Change | Cluster and arrival | Without | With |
+|---|---|---|---|
+| Planners take jobs in the order of admission, and a task preempts those of jobs that are twice as large, if it fits in memory | 2 x 4 x 4 GB, one run | 44.3, 21.1, 13.4 | 71.1, 9.6, 12.7 |
+| Also, a small stage does not wait for a slot (other machines) | 1 x 8 x 512 MB, one run | 17.7, 17.3, 10.5 | 15.9, 18.6, 14.3 |
+| | At random | 5.7, 7.9, 5.7 | 17.4, 4.6, 7.3 |
+| On fast disks, a much smaller job does not wait for the memory of a larger one | 1 x 8 x 512 MB, at random | 16.7, 3.3, 4.6 | 4.4, 2.6, 3.2 |
+
+- The outliers of 44 and 71 are on a cluster's second night. The first night's profiles include the JIT's warm-up, which ranks some small jobs as large.
+- The second row first made things worse at random arrival, because [admission per task](slow-disks.md) had come in between.
+- Jobs rank by CPU time, whereas the worst slowdown is least if they rank by their time alone. That is most of the rest above the bound.
+- The first preemption made as many tasks yield as were waiting, even tasks that outranked those. Each waiting task now has one victim.
+- Overtaking ignored worker groups, which the coordinator's simulation caught.

@@ -47,7 +47,9 @@ public record BroadcastPolicy(long largeBytes, int largeRatio) {
    */
   public static BroadcastPolicy forWorkers(int workerCount, long minPoolBytes) {
     return new BroadcastPolicy(
-        Math.max(Math.min(MAX_LARGE_BYTES, Long.highestOneBit(minPoolBytes / LARGE_POOL_DIVISOR)), Math.min(MAX_MEDIUM_BYTES, Long.highestOneBit(minPoolBytes / MEDIUM_POOL_DIVISOR))),
+        Math.max(
+            Math.min(MAX_LARGE_BYTES, Long.highestOneBit(minPoolBytes / LARGE_POOL_DIVISOR)),
+            Math.min(MAX_MEDIUM_BYTES, Long.highestOneBit(minPoolBytes / MEDIUM_POOL_DIVISOR))),
         Math.max(MIN_LARGE_RATIO, 2 * Integer.highestOneBit(workerCount)));
   }
 

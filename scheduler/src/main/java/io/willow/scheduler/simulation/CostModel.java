@@ -30,7 +30,7 @@ public record CostModel(
     double symbolNanosPerByte,
     double textNanosPerByte) {
   public static final CostModel DEFAULT =
-      new CostModel(6_900_000, 110_000, 3.2, 2.4, 1.8, 1.0, 0.83, 4.3, 0.2, 6, 1.5);
+      new CostModel(5_500_000, 180_000, 4.4, 0.7, 1.2, 1.3, 1.1, 4.6, 0.18, 3.2, 0.87);
 
   /** Returns the part of a task's CPU time that does not depend on the size of its input. */
   double computeFixedNanos(int segmentCount) {

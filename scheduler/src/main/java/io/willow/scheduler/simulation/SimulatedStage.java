@@ -76,8 +76,10 @@ final class SimulatedStage implements ShuffleClaim.Stage {
     this.cluster = cluster;
     this.random = random;
     taskCount = previousSlices.size();
-    // Only the output of a night that was short of memory matters to a plan, and that was compressed.
-    double compressedFraction = model.meanTask().getCompressedFraction(true, cluster.createShuffleBudget().hasSlowDisks());
+    // Only the output of a night that was short of memory matters to a plan, and that was
+    // compressed.
+    double compressedFraction =
+        model.meanTask().getCompressedFraction(true, cluster.createShuffleBudget().hasSlowDisks());
     StageProfile previous = StageProfile.EMPTY;
     for (TaskSlice slice : previousSlices) {
       TaskDemand demand = drawDemand(slice);
@@ -88,7 +90,8 @@ final class SimulatedStage implements ShuffleClaim.Stage {
                   demand.cpuNanos(),
                   demand.cpuNanos(),
                   demand.memory(),
-                  false, (long) (demand.outputBytes() * compressedFraction)));
+                  false,
+                  (long) (demand.outputBytes() * compressedFraction)));
     }
     history = previous;
     predictedWork = cluster.createPredictor().predictWork(history, history.inputBytes());

@@ -37,7 +37,7 @@ final class HyperLogLogFunctions {
     for (ElementCursor cursor =
             new ElementCursor(call.getType(0), call.getAddress(0), call.getBuffer().next());
         cursor.advance(); ) {
-      int entry = NativeMemory.getInt(cursor.getValue());
+      int entry = cursor.isNull() ? 0 : NativeMemory.getInt(cursor.getValue());
       if (entry >> RANK_BITS != lastRegister) {
         lastRegister = entry >> RANK_BITS;
         weightSum += lastWeight;

@@ -5,6 +5,7 @@ import static io.willow.exec.expression.TestExpressions.column;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
 import io.willow.columnar.testing.TestBatches;
 import io.willow.memory.Scratch;
@@ -12,6 +13,7 @@ import io.willow.memory.ScratchExhaustedException;
 import io.willow.plan.Expression;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.Signature;
+import io.willow.plan.TypeCoercion;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,7 +71,19 @@ class ExtremeArgumentsTest {
       for (int count = minCount;
           count <= Math.min(minCount + 2, signature.maxArgumentCount());
           count++) {
-        checkCall(function, function.bind(Collections.nCopies(count, null), true));
+        // An unconstrained parameter is VOID, which has no values to try.
+        List<DataType> types =
+            function.bind(Collections.nCopies(count, null), true).parameterTypes();
+        checkCall(
+            function,
+            function.bind(
+                TypeCoercion.toStoredType(
+                        DataType.struct(types.stream().map(type -> new Field("", type)).toList()))
+                    .children()
+                    .stream()
+                    .map(Field::type)
+                    .toList(),
+                true));
       }
     }
   }

@@ -283,7 +283,7 @@ public final class JobDriver implements ShuffleAdmission.Job {
 
   void evacuateDrainingWorkers() {
     if (phase == Phase.RUNNING) {
-      requireNonNull(prepared).execution().evacuateDrainingWorkers();
+      applyIfPrepared(current -> current.execution().evacuateDrainingWorkers());
     }
   }
 

@@ -56,7 +56,7 @@ final class RetryPolicy {
       case TaskFailure.UserError error -> throw new WillowException(error.code(), error.message());
       case TaskFailure.Abandoned _ -> throw new AssertionError(event);
       case TaskFailure.InputLost lost -> {
-        execution.getRetention().restoreFreedInput(stage, task);
+        execution.getRetention().restoreFreedInput(stage, task, lost);
         handleLostInput(worker, task, lost);
       }
       case TaskFailure.DiskFull _ -> {

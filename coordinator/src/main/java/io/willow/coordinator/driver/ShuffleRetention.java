@@ -1,6 +1,7 @@
 package io.willow.coordinator.driver;
 
 import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.rpc.control.TaskFailure;
 import io.willow.scheduler.AdaptiveSlicing;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.Packing;
@@ -101,10 +102,29 @@ final class ShuffleRetention {
   }
 
   /** Recomputes all inputs of {@code task} at once if they were freed, not worker by worker. */
-  void restoreFreedInput(StageExecution stage, Task task) {
-    if (stage.consumedPartitions.wasFreed(task)) {
+  void restoreFreedInput(StageExecution stage, Task task, TaskFailure.InputLost lost) {
+    if (stage.consumedPartitions.wasFreed(task)
+        || (!lost.isUnreachable()
+            && stage.listExclusiveProducers().stream()
+                .anyMatch(producer -> mayHaveBeenFreedEarlier(producer, lost)))) {
       releaseInputs(stage);
     }
+  }
+
+  /** A driver does not learn which partitions its predecessor has freed. */
+  private boolean mayHaveBeenFreedEarlier(StageExecution producer, TaskFailure.InputLost lost) {
+    return isFreedByPartition(producer)
+        && isWorthFreeing(producer)
+        && lost.attempts().stream()
+            .filter(id -> id.stageId() == producer.plan.id())
+            .anyMatch(
+                id ->
+                    producer.getParts(id.taskIndex()).stream()
+                        .anyMatch(
+                            part ->
+                                part.isOutputAdopted
+                                    && part.output != null
+                                    && part.output.id().equals(id)));
   }
 
   /** The first pass assumes equal partitions, and measures all of them. */

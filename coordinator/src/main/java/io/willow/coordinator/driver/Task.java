@@ -66,6 +66,8 @@ final class Task {
   /** The time that the attempt of {@code output} took, or 0 if it was adopted. */
   long outputMillis;
 
+  boolean isOutputAdopted;
+
   int startCount;
   int failureCount;
   int internalFailureCount;

@@ -100,6 +100,7 @@ final class TaskOutputs {
     stage.setOutput(
         task,
         new Task.Output(id, worker, result.blocks(), task.range.start(), coverage.fingerprint()));
+    task.isOutputAdopted = attempt == null || attempt.isAdopted();
     task.outputMillis = attempt == null ? 0 : loop.getElapsedMillis() - attempt.startedAtMillis();
     if (task.range.isIntermediate()) {
       task.outputSizes = result.partitionSizes();

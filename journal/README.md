@@ -35,6 +35,7 @@ One entry per decision: the problem, each option with its numbers, and what fail
 - [Why cores idle, and which idle cores packing can fill](packing-limits.md)
 - [Admission by marginal benefit](predicted-admission.md)
 - [Packing jobs by their shuffle output](job-packing.md)
+- [Packing for slow disks](slow-disks.md)
 - [Continuations: tasks that end early](continuations.md)
 - [Weighted queues](weighted-queues.md)
 - [The finish estimate and the history](finish-estimate.md)

@@ -44,6 +44,9 @@ Telemetry at scale 1, unless stated. Compare within a row only.
 | Also its state counts twice in the claim | 0.44, 0.60, 0.63; 28, 48, 39 | 0.31, 0.40, 0.57; 29, 36, 45 | No: it has no meaning for more workers |
 | A task that may just fit runs alone | 0.66, 0.45, 0.57; 52, 35, 37 | 0.57, 0.64, 0.50, 0.34; 49, 51, 43, 33 | Yes |
 | | Nightly: 0.38; 53 | 0.35; 45 | |
+| Scans plan their passes for 70% of the pools instead of 50% | Large jobs, seconds: 22.9, 20.7, 21.0, with 141 of CPU time | 21.2, 21.9, 21.5, with 125 | Yes |
+| Broadcast tables of up to an eighth of a small pool | Nightly: 0.84, 0.84; 65, 73 | 0.65, 0.84; 41, 68 | Yes: 4 to 7% less CPU time |
+| Readers 25% larger | Nightly, seconds: 37.8, 38.9, 43.7 | 38.1, 37.7, 37.5, with 700 fewer tasks | In part |
 | Symbol tables for every stage instead of those that the driver chooses | 0.52, 0.58, 0.46; 40, 40, 30 | 0.57, 0.51, 0.60; 42, 37, 43 | No |
 
 Admission per task was at first no better on the nightly workload, because it trusted a budget that the first two observations took
@@ -54,6 +57,12 @@ lasting small excess, LRU writes every page, and `EvictionOrderTest` shows it. I
 came in bursts.
 
 **Wrong guess: the idle disk could write ahead.** Most of those pages were consumed before they were evicted, and their writes delayed reads.
+
+**Two regressions on fast disks.** Waiting for memory left cores idle where spilling would have been cheaper, so jobs there now wait only while
+the cores have other tasks. And one slow write made a fast disk count as slow, which shrank the readers; the measurement now ignores outliers.
+
+The coordinator's simulation found a livelock: a copy of an output lacks the partitions that its source had freed, and each failed read promoted
+another such copy. An attempt is now promoted once, and then recomputed.
 
 Splitting a hot window instead was not tried: [it costs 2.5 times the CPU](window-splitting.md).
 

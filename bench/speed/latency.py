@@ -60,8 +60,9 @@ def measure_idle(cluster: WillowCluster, directory: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=parse_positive_integer, default=4)
+    parser.add_argument("--worker-memory-mib", type=parse_positive_integer, default=4096)
     arguments = parser.parse_args()
-    settings = ClusterSettings(arguments.workers, worker_memory_mib=4096, worker_core_count=4)
+    settings = ClusterSettings(arguments.workers, arguments.worker_memory_mib, worker_core_count=4)
     with tempfile.TemporaryDirectory(prefix="willow-") as name:
         directory = Path(name)
         with WillowCluster(Path("bin/willow"), directory / "cluster", settings, [directory]) as cluster:

@@ -87,11 +87,19 @@ def wait_for_exact_storage(deployment: Deployment, client: RestClient) -> None:
     file_count = sum(table["file_count"] for table in client.send_request("tables") if table["kind"] == "stored")
     copy_count = 2 if deployment.network is None else 3
 
+    def count_copies() -> Counter[str]:
+        return Counter(path.name for node in deployment.list_workers() for path in node.list_blocks())
+
     def is_exact() -> bool:
-        counts = Counter(path.name for node in deployment.list_workers() for path in node.list_blocks())
+        counts = count_copies()
         return len(counts) == file_count and min(counts.values()) >= copy_count
 
-    wait_until(is_exact, f"the disks to hold exactly {file_count} files, with {copy_count} copies each")
+    try:
+        wait_until(is_exact, f"the disks to hold exactly {file_count} files, with {copy_count} copies each")
+    except TimeoutError as error:
+        counts = count_copies()
+        lacking = [name for name, count in counts.items() if count < copy_count]
+        raise TimeoutError(f"{error}; they hold {len(counts)}, and these lack a copy: {lacking[:10]}") from error
 
 
 def count_checksum_failures(deployment: Deployment) -> Counter[str]:

@@ -62,7 +62,11 @@ final class AotCacheCommand implements Callable<Integer> {
     try (TemporaryCluster cluster = new TemporaryCluster("willow-training-")) {
       WillowClient client =
           cluster.startNodes(
-              "--aot-cache=record", "--workers=2", "--worker-cores=1", "--worker-memory=1g");
+              "--aot-cache=record",
+              "--workers=2",
+              "--worker-cores=1",
+              "--worker-memory=1g",
+              "--allow-path=" + cluster.getDirectory().path());
       runTrainingJobs(cluster.getDirectory().path());
       String coordinatorId =
           client.getClusterStatus().nodes().stream()

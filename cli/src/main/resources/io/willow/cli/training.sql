@@ -105,3 +105,29 @@ CREATE TABLE collected AS SELECT long_key, COLLECT_LIST(int_value) AS items FROM
 CREATE TABLE band_joined AS
 SELECT COUNT(*) AS n, SUM(b.int_value) AS total FROM (SELECT * FROM facts WHERE id < 60000) a
 FULL JOIN (SELECT * FROM facts WHERE id < 60000) b ON b.id BETWEEN a.id + a.int_key % 5 AND a.id + 3;
+
+-- These link the coordinator's code for directory tables and for common shapes of reports.
+-- The location is relative to the working directory of the leader, in the cluster directory.
+CREATE TABLE outside PARTITIONED BY (flag) LOCATION './outside' AS
+SELECT id, int_key, decimal_value, date_value, label, flag FROM facts WHERE id < 20000;
+
+CREATE TABLE attached USING parquet LOCATION './outside';
+
+CREATE OR REPLACE TABLE report AS
+WITH totals AS (
+    SELECT d.label, a.date_value, GROUPING(d.label) AS level, SUM(a.decimal_value) AS total, AVG(a.decimal_value) AS mean
+    FROM attached AS a, small_dimension AS d, facts AS f
+    WHERE a.int_key = d.int_key AND a.id = f.id AND d.int_key IN (1, 2, 3) AND a.id >= 10
+        AND a.date_value BETWEEN CAST('2020-01-01' AS DATE) AND CAST('2020-01-01' AS DATE) + INTERVAL 30 DAYS
+        AND (SUBSTR(a.label, 1, 2) = 'on' AND d.weight > 1.5 OR a.label IS NULL AND d.weight < 100)
+    GROUP BY ROLLUP (d.label, a.date_value))
+SELECT label, ROUND(total * 100 / SUM(total) OVER (PARTITION BY level), 2) AS share FROM totals AS t
+WHERE mean >= (SELECT AVG(mean) / 2 FROM totals AS u WHERE u.label = t.label)
+    AND total > (SELECT MIN(weight) FROM small_dimension)
+    AND EXISTS (SELECT * FROM small_dimension AS d WHERE d.label = t.label)
+UNION ALL (SELECT label, 0 FROM attached INTERSECT SELECT DISTINCT label, 0 FROM small_dimension)
+ORDER BY label NULLS LAST, share DESC LIMIT 100;
+
+INSERT INTO report SELECT label, 1 FROM small_dimension WHERE int_key = 1;
+
+DROP TABLE IF EXISTS report;

@@ -41,6 +41,7 @@ final class AttemptLauncher {
   private static final long MIN_LONE_STRAGGLER_MILLIS = 40_000;
 
   private static final int STRAGGLER_FACTOR = 4;
+  private static final int MAX_SPECULATIONS_PER_TICK = 32;
   private static final int LARGE_MINIMUM_DIVISOR = 4;
 
   private static final String NO_REPLICA_REASON =
@@ -297,6 +298,7 @@ final class AttemptLauncher {
 
   /** Duplicates attempts that take far longer than their siblings, using only idle cores. */
   void speculateStragglers(StageGraph graph) {
+    int startCount = 0;
     long nowMillis = loop.getElapsedMillis();
     for (StageExecution stage : graph.getStages()) {
       if (stage.hasUnstartedTasks()
@@ -305,7 +307,7 @@ final class AttemptLauncher {
           || !isolation.mayStartTask(stage)) {
         continue;
       }
-      for (Task task : stage.listAllParts()) {
+      for (Task task : stage.sampleRunningTasks()) {
         if (task.attempts.size() != 1 || !stage.isInCurrentPhase(task)) {
           continue;
         }
@@ -332,7 +334,7 @@ final class AttemptLauncher {
                       !worker.equals(attempt.worker())
                           && worker.getSlots().hasIdleCore()
                           && !workers.isHostOverloaded(worker));
-          if (refusal != null) {
+          if (refusal != null || ++startCount == MAX_SPECULATIONS_PER_TICK) {
             return;
           }
         }

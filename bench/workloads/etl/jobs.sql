@@ -186,3 +186,9 @@ SELECT COALESCE(CAST(user_id AS STRING), 's' || CAST(session_id AS STRING)) AS v
 CREATE TABLE page_prices AS
 SELECT category, SUM(list_price * CASE WHEN event_type = 'add_to_cart' THEN 1 ELSE 0 END) AS carted, MAX(list_price) AS price,
     COUNT(DISTINCT p.page_id) AS pages FROM events AS e JOIN pages AS p ON e.page_id = p.page_id GROUP BY category;
+CREATE TABLE sorted_urls AS
+SELECT url, COUNT(*) AS n, SUM(bytes_sent) AS bytes, MAX(event_time) AS last_time FROM events GROUP BY url ORDER BY url;
+CREATE TABLE sorted_latest AS
+SELECT user_id, page_id, event_time, url FROM (
+    SELECT *, ROW_NUMBER() OVER (PARTITION BY user_id, page_id ORDER BY event_time DESC, event_id) AS r
+    FROM events WHERE event_date <= DATE '2026-03-07') AS numbered WHERE r = 1 ORDER BY user_id NULLS LAST, page_id;

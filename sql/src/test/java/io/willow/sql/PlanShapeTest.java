@@ -235,6 +235,15 @@ class PlanShapeTest {
   }
 
   @Test
+  void aSortOfGroupsByTheirKeySamplesTheScan() {
+    String groups = "SELECT url, count(*) AS n FROM events GROUP BY url ORDER BY ";
+    assertThat(findNodes(planQuery(groups + "url"), PlanNode.Scan.class))
+        .anyMatch(PlanNode.Scan::sampled);
+    assertThat(findNodes(planQuery(groups + "n"), PlanNode.Scan.class))
+        .noneMatch(PlanNode.Scan::sampled);
+  }
+
+  @Test
   void aJoinResultFromALargerTableIsNotBroadcast() {
     JobPlan plan =
         planQuery(

@@ -10,6 +10,7 @@ import io.willow.plan.PlanNode;
 import io.willow.plan.StageOutput;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.SortKey;
@@ -125,6 +126,11 @@ record RangePlanner(FragmentPlanner planner, Relation relation) {
         || (node instanceof Relation.Union
             && node.inputs().stream().allMatch(Estimator::isScanPipeline))) {
       return node;
+    }
+    // The sample holds distinct rows, as groups and the first rows of partitions are.
+    if (node instanceof Aggregate || WindowPlanner.hasRankLimit(node)) {
+      Relation input = node.inputs().getFirst();
+      return input.columns().containsAll(keys) ? findSampledScan(input, keys) : null;
     }
     if (node instanceof Project || node instanceof Relation.Window || node instanceof Join) {
       for (Relation input : node.inputs()) {

@@ -56,8 +56,20 @@ record ScanMerger(ColumnAllocator allocator, Estimator estimator) {
 
   /** Requires that predicates have been pushed to the scans. */
   Relation mergeScans(Relation root) {
+    List<Member> members = streamMembers(root).distinct().toList();
     List<List<Member>> groups = new ArrayList<>();
-    collectMembers(root, groups);
+    for (Member member : members) {
+      // The estimate plans the table's splits, so it comes last.
+      if (members.stream().filter(member::overlaps).skip(1).findAny().isPresent()
+          && estimator.estimateScannedRows(member.aggregate)
+              >= MIN_SCANNED_FRACTION * estimator.estimateRows(member.scan)) {
+        groups.stream()
+            .filter(group -> group.stream().anyMatch(member::overlaps))
+            .findFirst()
+            .ifPresentOrElse(
+                group -> group.add(member), () -> groups.add(new ArrayList<>(List.of(member))));
+      }
+    }
     Map<Aggregate, Relation> replacements = new HashMap<>();
     groups.stream()
         .filter(group -> group.size() > 1)
@@ -65,22 +77,14 @@ record ScanMerger(ColumnAllocator allocator, Estimator estimator) {
     return replacements.isEmpty() ? root : replaceAggregates(root, replacements);
   }
 
-  private void collectMembers(Relation relation, List<List<Member>> groups) {
-    if (relation instanceof Aggregate aggregate
-        && createMember(aggregate) instanceof Member member) {
-      if (groups.stream().noneMatch(group -> group.contains(member))) {
-        groups.stream()
-            .filter(group -> group.stream().anyMatch(member::overlaps))
-            .findFirst()
-            .ifPresentOrElse(
-                group -> group.add(member), () -> groups.add(new ArrayList<>(List.of(member))));
-      }
-    } else {
-      relation.inputs().forEach(input -> collectMembers(input, groups));
-    }
+  private static Stream<Member> streamMembers(Relation relation) {
+    return relation instanceof Aggregate aggregate
+            && createMember(aggregate) instanceof Member member
+        ? Stream.of(member)
+        : relation.inputs().stream().flatMap(ScanMerger::streamMembers);
   }
 
-  private @Nullable Member createMember(Aggregate aggregate) {
+  private static @Nullable Member createMember(Aggregate aggregate) {
     if (!aggregate.keys().isEmpty()
         || aggregate.measures().values().stream()
             .anyMatch(measure -> measure.function().isCollection())) {
@@ -99,8 +103,6 @@ record ScanMerger(ColumnAllocator allocator, Estimator estimator) {
                 instanceof Relation.Scan scan
             && Stream.concat(conjuncts.stream(), arguments.values().stream())
                 .allMatch(Infallibility::isInfallible)
-            && estimator.estimateScannedRows(project)
-                >= MIN_SCANNED_FRACTION * estimator.estimateRows(scan)
         ? new Member(aggregate, scan, conjuncts, arguments)
         : null;
   }

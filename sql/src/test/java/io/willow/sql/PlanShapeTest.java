@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the optimizer's choices. The cluster tests check that the chosen plans are correct. */
 class PlanShapeTest {
@@ -241,6 +243,19 @@ class PlanShapeTest {
         .anyMatch(PlanNode.Scan::sampled);
     assertThat(findNodes(planQuery(groups + "n"), PlanNode.Scan.class))
         .noneMatch(PlanNode.Scan::sampled);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT url FROM events QUALIFY row_number() OVER (PARTITION BY event_id ORDER BY score) = 1",
+        "SELECT url FROM events GROUP BY url HAVING count(*) = 1",
+        "SELECT url FROM events WHERE user_id = 1",
+        "SELECT url FROM events WHERE substr(url, 1, 1) = 'h'"
+      })
+  void oneTaskDoesNotSortAResultThatMayBeLarge(String query) {
+    assertThat(planQuery(query + " ORDER BY url").stages())
+        .anyMatch(stage -> stage.output() instanceof StageOutput.Range);
   }
 
   @Test

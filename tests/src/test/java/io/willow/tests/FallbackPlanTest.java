@@ -128,8 +128,8 @@ class FallbackPlanTest {
   @Test
   void underestimatedBroadcastBecomesAPartitionedJoin() throws SQLException {
     String query =
-        "SELECT a.id, b.price FROM readings a JOIN readings b ON a.moment = b.id WHERE b.id % 1 = 0"
-            + " AND b.moment % 1 = 0 AND b.amount % 1 = 0 AND b.price * 0 = 0";
+        "SELECT a.id, b.price FROM readings a JOIN readings b ON a.moment = b.id WHERE b.id * 0 = 0"
+            + " AND b.moment * 0 = 0 AND b.amount * 0 = 0 AND b.price * 0 = 0";
     assertThat(cluster.queryRows("EXPLAIN " + query).toString()).contains("broadcast");
     assertPlanAndResult(query, "Output hash");
   }

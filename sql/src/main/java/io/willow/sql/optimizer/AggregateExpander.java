@@ -81,7 +81,7 @@ record AggregateExpander(ColumnAllocator allocator, Estimator estimator, Relatio
                   probe ->
                       !probe.isNullPadded()
                           && estimator.estimateUnreducedRows(
-                                  probe.getOpposite().getRelation(), true)
+                                  probe.getOpposite().getRelation(), Estimator.Trust.SCAN_FILTERS)
                               <= MAX_LOOKUP_ROWS
                           && !probe.listKeyColumns().isEmpty()
                           && isScanWithLookups(probe.getRelation()));

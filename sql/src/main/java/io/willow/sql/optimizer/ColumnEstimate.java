@@ -8,15 +8,25 @@ import io.willow.plan.ColumnProfile;
  * @param domain the values that the column can have, whatever is filtered on other columns
  * @param distinctCount how many of those values occur
  * @param sourceRowCount the rows of the table or aggregation in which the column originates
+ * @param isComputed whether the distinct count is only an upper bound, without statistics
  */
-record ColumnEstimate(ColumnProfile domain, double distinctCount, double sourceRowCount) {
+record ColumnEstimate(
+    ColumnProfile domain, double distinctCount, double sourceRowCount, boolean isComputed) {
   static ColumnEstimate create(ColumnProfile domain, double rowCount) {
     return new ColumnEstimate(
-        domain, Math.max(1, Math.min(domain.distinctCount(), rowCount)), Math.max(1, rowCount));
+        domain,
+        Math.max(1, Math.min(domain.distinctCount(), rowCount)),
+        Math.max(1, rowCount),
+        false);
+  }
+
+  static ColumnEstimate createComputed(ColumnProfile domain, double rowCount) {
+    ColumnEstimate estimate = create(domain, rowCount);
+    return new ColumnEstimate(domain, estimate.distinctCount, estimate.sourceRowCount, true);
   }
 
   static ColumnEstimate createUnknown(double distinctCount, double rowCount) {
-    return create(ColumnProfile.createUnknown(distinctCount), rowCount);
+    return createComputed(ColumnProfile.createUnknown(distinctCount), rowCount);
   }
 
   double getDomainSize() {
@@ -26,7 +36,7 @@ record ColumnEstimate(ColumnProfile domain, double distinctCount, double sourceR
   ColumnEstimate limitDistinctCount(double maxCount) {
     return maxCount >= distinctCount
         ? this
-        : new ColumnEstimate(domain, Math.max(1, maxCount), sourceRowCount);
+        : new ColumnEstimate(domain, Math.max(1, maxCount), sourceRowCount, isComputed);
   }
 
   /**
@@ -37,6 +47,7 @@ record ColumnEstimate(ColumnProfile domain, double distinctCount, double sourceR
         new ColumnProfile(
             domain.distinctCount() * fraction, 0, domain.min(), domain.max(), domain.meanBytes()),
         Math.max(1, distinctCount * fraction),
-        sourceRowCount);
+        sourceRowCount,
+        isComputed);
   }
 }

@@ -7,14 +7,18 @@ import io.willow.columnar.Field;
 import io.willow.columnar.PhysicalType;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
 import io.willow.plan.JoinType;
 import io.willow.plan.PlanNode;
 import io.willow.plan.RangeTable;
+import io.willow.plan.ScalarFunction;
 import io.willow.sql.BroadcastPolicy;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.RankLimit;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Filter;
@@ -40,8 +44,10 @@ public final class Estimator {
 
   private static final int TYPICAL_TASK_COUNT = 16;
 
-  /** A condition on a measure usually looks for exceptional groups. */
+  /** A measure above a large threshold marks exceptional groups, unlike {@code count(*) > 1}. */
   private static final double HAVING_SELECTIVITY = 0.05;
+
+  private static final double MIN_LARGE_THRESHOLD = 5;
 
   private final PlanningContext context;
   private final IdentityHashMap<Relation, RelationEstimate> estimates = new IdentityHashMap<>();
@@ -78,24 +84,35 @@ public final class Estimator {
     return estimate.getRowCount() * Math.max(Long.BYTES, rowBytes);
   }
 
-  /** Estimates the rows without trusting that joins and key filters remove any. */
-  public double estimateUnreducedRows(Relation relation, boolean trustsScanFilters) {
+  /** Which estimates a bound on a row count relies on. Each includes those before it. */
+  public enum Trust {
+    /** Row counts and the pruning of files and row groups. */
+    METADATA,
+    /** The distinct counts of columns. */
+    DOMAINS,
+    /** The selectivity of scan filters, which a hot value or correlated conditions can defeat. */
+    SCAN_FILTERS
+  }
+
+  /** Estimates the rows without trusting that joins and other filters remove any. */
+  public double estimateUnreducedRows(Relation relation, Trust trust) {
     double rowCount = estimateRows(relation);
     return switch (relation) {
-      case Filter(Relation.Scan _, _) when trustsScanFilters -> rowCount;
+      case Filter(Relation.Scan _, _) ->
+          trust == Trust.SCAN_FILTERS
+              ? rowCount
+              : Math.max(rowCount, estimateScannedRows(relation));
       case Relation.Limit _ -> rowCount;
-      case Aggregate aggregate ->
+      case Aggregate aggregate when trust != Trust.METADATA || aggregate.keys().isEmpty() ->
           Math.max(
               rowCount,
               Math.min(
-                  estimateUnreducedRows(aggregate.input(), trustsScanFilters),
-                  trustsScanFilters || aggregate.keys().isEmpty()
-                      ? estimateDomainSize(aggregate.input(), aggregate.keys())
-                      : Double.POSITIVE_INFINITY));
-      case Relation.KeyFilter filter -> estimateUnreducedRows(filter.input(), trustsScanFilters);
+                  estimateUnreducedRows(aggregate.input(), trust),
+                  estimateDomainSize(aggregate.input(), aggregate.keys())));
+      case Relation.KeyFilter filter -> estimateUnreducedRows(filter.input(), trust);
       default ->
           relation.inputs().stream()
-              .mapToDouble(input -> estimateUnreducedRows(input, trustsScanFilters))
+              .mapToDouble(input -> estimateUnreducedRows(input, trust))
               .reduce(rowCount, Math::max);
     };
   }
@@ -321,9 +338,21 @@ public final class Estimator {
           && conjuncts.stream().allMatch(Predicates::isLiteralComparison)) {
         selectivity = Math.min(selectivity, estimateScannedFraction(scan, conjuncts));
       }
+      if (filter.input() instanceof Relation.Window window
+          && RankLimit.find(window, conjuncts) instanceof RankLimit limit) {
+        selectivity =
+            Math.min(
+                1,
+                (double) limit.maxRank()
+                    * input.estimateDistinctCount(window.partitionKeys())
+                    / input.getRowCount());
+      }
       if (filter.input() instanceof Aggregate aggregate
           && !Collections.disjoint(group.getKey(), aggregate.measures().keySet())) {
-        selectivity = Math.min(selectivity, HAVING_SELECTIVITY);
+        selectivity =
+            conjuncts.stream().anyMatch(Estimator::hasLargeThreshold)
+                ? Math.min(selectivity, HAVING_SELECTIVITY)
+                : Math.max(selectivity, Selectivity.DEFAULT);
       }
       if (Predicates.rejectsNulls(createConjunction(conjuncts), group.getKey())) {
         restrictions.put(group.getKey(), selectivity);
@@ -338,5 +367,13 @@ public final class Estimator {
               .findColumn(column)
               .map(estimate -> fraction == null ? estimate : estimate.restrictDomain(fraction));
         });
+  }
+
+  private static boolean hasLargeThreshold(Expression conjunct) {
+    return conjunct instanceof Call(ScalarFunction function, List<Expression> arguments, _)
+        && (function == ScalarFunction.GREATER_THAN
+            || function == ScalarFunction.GREATER_THAN_OR_EQUAL)
+        && arguments.getLast() instanceof Literal(Number threshold, _)
+        && threshold.doubleValue() >= MIN_LARGE_THRESHOLD;
   }
 }

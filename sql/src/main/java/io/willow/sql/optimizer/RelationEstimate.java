@@ -71,7 +71,7 @@ final class RelationEstimate {
             arguments.stream()
                 .mapToDouble(column -> estimateExpression(column).getDomainSize())
                 .reduce(1, (first, second) -> first * second);
-        yield ColumnEstimate.create(
+        yield ColumnEstimate.createComputed(
                 new ColumnProfile(
                     Math.min(maxValueCount, domainSize), 0, Double.NaN, Double.NaN, meanBytes),
                 rowCount)

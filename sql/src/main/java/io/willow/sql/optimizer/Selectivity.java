@@ -28,6 +28,9 @@ record Selectivity(RelationEstimate input) {
   /** Statistics are approximate, so no predicate is trusted to reject every row. */
   private static final double MIN_NULL_FRACTION = 0.05;
 
+  /** A count, a rank or a part of a string usually has far fewer values than it could. */
+  private static final double MAX_COMPUTED_VALUE_COUNT = 20;
+
   /** The part of a column's value range between two relative positions from 0 to 1. */
   private record Range(double low, double high) {
     Range intersect(Range other) {
@@ -81,7 +84,11 @@ record Selectivity(RelationEstimate input) {
   }
 
   private double estimateEquality(Expression operand) {
-    return 1 / input.estimateExpression(operand).distinctCount();
+    ColumnEstimate column = input.estimateExpression(operand);
+    return 1
+        / (column.isComputed()
+            ? Math.min(MAX_COMPUTED_VALUE_COUNT, column.distinctCount())
+            : column.distinctCount());
   }
 
   private ColumnProfile getDomain(Expression operand) {

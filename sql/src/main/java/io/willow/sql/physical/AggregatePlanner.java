@@ -77,7 +77,7 @@ final class AggregatePlanner {
     double taskCount =
         Math.max(MIN_TASK_COUNT, estimator.estimateScannedRows(input) / SCANNED_ROWS_PER_TASK);
     if (Math.min(
-            estimator.estimateUnreducedRows(input, false),
+            estimator.estimateUnreducedRows(input, Estimator.Trust.METADATA),
             taskCount * estimator.estimateDomainSize(input, keys))
         <= MAX_GATHERED_ROWS) {
       return List.of();

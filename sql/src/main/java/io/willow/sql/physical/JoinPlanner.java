@@ -109,7 +109,9 @@ final class JoinPlanner {
         nullFilters,
         bytes,
         bytes
-            * estimator.estimateUnreducedRows(relation, !distrustsEstimates)
+            * estimator.estimateUnreducedRows(
+                relation,
+                distrustsEstimates ? Estimator.Trust.METADATA : Estimator.Trust.SCAN_FILTERS)
             / estimator.estimateRows(relation));
   }
 

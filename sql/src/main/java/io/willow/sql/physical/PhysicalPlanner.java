@@ -27,6 +27,9 @@ public final class PhysicalPlanner {
   /** Below this size, sampling and range partitioning cost more than a sort in one task. */
   private static final long MAX_SINGLE_SORT_BYTES = 8L << 20;
 
+  /** If the estimate is wrong, one task sorts this much in a few seconds. */
+  private static final long MAX_UNREDUCED_SINGLE_SORT_BYTES = 512L << 20;
+
   /** Smaller tables rarely fill a partition or a broadcast that triggers a fallback. */
   private static final long MIN_FALLBACK_TABLE_ROWS = 2_000_000;
 
@@ -124,8 +127,7 @@ public final class PhysicalPlanner {
       boolean isSmall =
           sortsInOneTask
               || fragment.distribution().isSingle()
-              || planner.estimator().estimateBytes(relation, fragment.columns())
-                  <= MAX_SINGLE_SORT_BYTES;
+              || isSmallSort(relation, fragment.columns());
       fragment =
           (isSmall
                   ? stages.gatherRows(fragment)
@@ -133,6 +135,15 @@ public final class PhysicalPlanner {
               .addSort(order);
     }
     return finishPlan(fragment);
+  }
+
+  private boolean isSmallSort(Relation relation, List<ColumnReference> columns) {
+    double bytes = estimator.estimateBytes(relation, columns);
+    return bytes <= MAX_SINGLE_SORT_BYTES
+        && bytes
+                * estimator.estimateUnreducedRows(relation, Estimator.Trust.DOMAINS)
+                / estimator.estimateRows(relation)
+            <= MAX_UNREDUCED_SINGLE_SORT_BYTES;
   }
 
   private List<Stage> finishPlan(Fragment fragment) {

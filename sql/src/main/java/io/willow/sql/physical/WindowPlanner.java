@@ -1,17 +1,14 @@
 package io.willow.sql.physical;
 
 import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
 import io.willow.plan.PlanNode;
-import io.willow.plan.WindowCall;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.RankLimit;
 import io.willow.sql.logical.Relation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans a window call and the filter above it, which may limit the rows of each partition. */
@@ -22,23 +19,12 @@ record WindowPlanner(FragmentPlanner planner, Relation.Window window) {
   /** Each call adds to an operator's minimum reservation. */
   private static final int MAX_CALLS_PER_OPERATOR = 128;
 
-  private static final Set<WindowCall.Function> RANKINGS =
-      Set.of(
-          WindowCall.Function.ROW_NUMBER, WindowCall.Function.RANK, WindowCall.Function.DENSE_RANK);
-
-  /** {@code isExact} tells whether {@code conjunct} holds for every rank up to {@code maxRank}. */
-  private record RankLimit(Expression conjunct, long maxRank, boolean isExact) {}
-
   Fragment planFilteredWindow(List<Expression> conjuncts, Set<ColumnReference> required) {
-    RankLimit limit =
-        conjuncts.stream()
-            .flatMap(conjunct -> Stream.ofNullable(findRankLimit(window, conjunct)))
-            .findFirst()
-            .orElse(null);
+    RankLimit limit = RankLimit.find(window, conjuncts);
     List<Expression> residuals =
         Lists.filter(
             conjuncts,
-            conjunct -> limit == null || !limit.isExact || !conjunct.equals(limit.conjunct));
+            conjunct -> limit == null || !limit.isExact() || !conjunct.equals(limit.conjunct()));
     Set<ColumnReference> read = FragmentPlanner.addColumns(required, residuals.stream());
     List<Relation.Window> group = limit == null ? listGroup() : List.of(window);
     Relation.Window lowest = group.getFirst();
@@ -91,7 +77,7 @@ record WindowPlanner(FragmentPlanner planner, Relation.Window window) {
           planner
               .stages()
               .partitionRows(
-                  limit != null && limit.maxRank <= MAX_PARTIAL_RANK
+                  limit != null && limit.maxRank() <= MAX_PARTIAL_RANK
                       ? addRankLimit(input, limit, true)
                       : input,
                   window.partitionKeys());
@@ -109,31 +95,13 @@ record WindowPlanner(FragmentPlanner planner, Relation.Window window) {
             input.getSortColumns(window.listSortKeys()),
             window.partitionKeys().size(),
             window.call().function(),
-            limit.maxRank,
+            limit.maxRank(),
             partial),
         partial ? List.of() : window.listSortKeys());
   }
 
   static boolean hasRankLimit(Relation relation) {
     return relation instanceof Relation.Filter(Relation.Window ranking, List<Expression> conjuncts)
-        && conjuncts.stream().anyMatch(conjunct -> findRankLimit(ranking, conjunct) != null);
-  }
-
-  private static @Nullable RankLimit findRankLimit(Relation.Window window, Expression conjunct) {
-    if (RANKINGS.contains(window.call().function())
-        && !window.listSortKeys().isEmpty()
-        && conjunct instanceof Call call
-        && call.arguments().size() == 2
-        && call.arguments().getFirst().equals(window.output())
-        && call.arguments().getLast() instanceof Literal(Long bound, _)
-        && bound >= 1) {
-      return switch (call.function()) {
-        case EQUAL -> new RankLimit(conjunct, bound, bound == 1);
-        case LESS_THAN -> new RankLimit(conjunct, Math.max(1, bound - 1), bound > 1);
-        case LESS_THAN_OR_EQUAL -> new RankLimit(conjunct, bound, true);
-        default -> null;
-      };
-    }
-    return null;
+        && RankLimit.find(ranking, conjuncts) != null;
   }
 }

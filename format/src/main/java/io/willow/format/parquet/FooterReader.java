@@ -47,7 +47,7 @@ public final class FooterReader {
   // Constants of Thrift's TType, which the shaded library omits.
   private static final byte TYPE_STOP = 0;
   private static final byte TYPE_I64 = 10;
-  private static final byte TYPE_STRUCT = 12;
+
   private static final byte TYPE_LIST = 15;
 
   /** Receives the schema, then each row group that has rows, then the column orders. */
@@ -56,6 +56,11 @@ public final class FooterReader {
 
     /** Returns those of the file's {@code columns} whose chunks are needed. */
     List<ColumnNode> selectColumns(List<ColumnNode> columns);
+
+    /** Returns whether the row group at {@code offset} needs its chunks, or only its row count. */
+    default boolean needsChunks(long offset) {
+      return true;
+    }
 
     void visitRowGroup(RowGroupMetadata rowGroup);
 
@@ -232,8 +237,9 @@ public final class FooterReader {
           throw new MalformedDataException("a row group's columns do not match the schema");
         }
         for (Leaf leaf : leaves) {
-          if (leaf.index() > 0 && !selectedLeaves.get(leaf.index())) {
-            TProtocolUtil.skip(protocol, TYPE_STRUCT);
+          if (leaf.index() > 0
+              && !(selectedLeaves.get(leaf.index()) && visitor.needsChunks(offset))) {
+            Thrift.skipStruct(protocol);
             chunks.add(null);
             continue;
           }

@@ -11,7 +11,7 @@ import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /** Thrift's compact protocol, with limits that keep corrupt metadata from exhausting the heap. */
 public final class Thrift {
-  private static final int MAX_NESTING_DEPTH = 32;
+  static final int MAX_NESTING_DEPTH = 32;
   private static final int MAX_STRING_BYTES = 16 << 20;
   private static final int MAX_LIST_SIZE = 1 << 20;
 
@@ -33,12 +33,15 @@ public final class Thrift {
     try {
       action.run(
           new TruncatingProtocol(
-              new TIOStreamTransport(input),
-              Math.min(maxBytes, MAX_STRING_BYTES),
-              Math.min(maxBytes, MAX_LIST_SIZE)));
+              input, Math.min(maxBytes, MAX_STRING_BYTES), Math.min(maxBytes, MAX_LIST_SIZE)));
     } catch (TException e) {
       throw new MalformedDataException("corrupt Parquet " + subject + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Skips a struct of a protocol that {@link #decode} made. */
+  static void skipStruct(TProtocol protocol) throws TException {
+    ((TruncatingProtocol) protocol).skipStruct();
   }
 
   public static byte[] encode(ProtocolAction action) {

@@ -1,9 +1,11 @@
 package io.willow.format.parquet;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
-import shaded.parquet.org.apache.thrift.transport.TTransport;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /**
  * Keeps only a prefix of each binary value. Statistics and key-value metadata can have megabytes,
@@ -12,8 +14,20 @@ import shaded.parquet.org.apache.thrift.transport.TTransport;
 final class TruncatingProtocol extends TCompactProtocol {
   private static final int MAX_RETAINED_BYTES = 16 << 10;
 
-  TruncatingProtocol(TTransport transport, long maxStringBytes, long maxListSize) {
-    super(transport, maxStringBytes, maxListSize);
+  private final ThriftSkipper skipper;
+
+  TruncatingProtocol(InputStream input, long maxStringBytes, long maxListSize) throws TException {
+    super(new TIOStreamTransport(input), maxStringBytes, maxListSize);
+    this.skipper = new ThriftSkipper(input);
+  }
+
+  /** The transport has no buffer, so it continues where the skipper stops. */
+  void skipStruct() throws TException {
+    try {
+      skipper.skipStruct(Thrift.MAX_NESTING_DEPTH);
+    } catch (IOException e) {
+      throw new TException(e.getMessage(), e);
+    }
   }
 
   @Override

@@ -36,8 +36,13 @@ public final class ChunkPlanner implements FooterReader.Visitor {
   }
 
   @Override
+  public boolean needsChunks(long offset) {
+    return ParquetScanner.isInSplit(offset, split);
+  }
+
+  @Override
   public void visitRowGroup(RowGroupMetadata rowGroup) {
-    if (ParquetScanner.isInSplit(rowGroup, split)
+    if (needsChunks(rowGroup.offset())
         && rowGroups.size() * rowGroup.chunks().size() < MAX_CHUNK_COUNT) {
       rowGroups.add(rowGroup);
     }

@@ -114,16 +114,21 @@ public final class ParquetScanner implements FooterReader.Visitor {
         split.partitionValues());
   }
 
-  static boolean isInSplit(RowGroupMetadata rowGroup, ScanSplit split) {
-    long relativeOffset = rowGroup.offset() - split.offset();
+  static boolean isInSplit(long rowGroupOffset, ScanSplit split) {
+    long relativeOffset = rowGroupOffset - split.offset();
     return relativeOffset >= 0 && relativeOffset < split.length();
+  }
+
+  @Override
+  public boolean needsChunks(long offset) {
+    return isInSplit(offset, split);
   }
 
   @Override
   public void visitRowGroup(RowGroupMetadata rowGroup) {
     context.task().safePoint();
     nextPosition += rowGroup.rowCount();
-    if (isInSplit(rowGroup, split)) {
+    if (needsChunks(rowGroup.offset())) {
       rowGroupPositions.add(nextPosition - rowGroup.rowCount());
       rowGroups.add(rowGroup);
       if (rowGroups.size() * rowGroup.chunks().size() >= MAX_PENDING_CHUNKS) {

@@ -28,6 +28,7 @@ So the regression was simply more code per job.
 | Two entries per job instead of four plus one per stage, and concurrent listing of a job's tables | Small job 94.9 to 82.0 ms (35ed558: 85.8); 27 TPC-DS queries 394 to 369 ms (402), with 30% less coordinator CPU time |
 | The first coordinator wins the first election, so a client's requests are not forwarded | About 1.5 ms per entry in the traces |
 | Coordinators compile a method after 10 calls | Small job 56.7 and 52.8 to 34.1 ms, `SELECT 1` 15.2 and 12.1 to 10.4 ms, for 10 to 20 MB of resident size |
+| The ahead-of-time cache is also trained on a directory table and a report | 754 instead of 1,128 classes are loaded outside it for 12 TPC-DS queries; not timed |
 
 - The barrier made views and locations current. Now a submission names the next job id that it saw, and is ignored if a later job writes one
   of its names. Only then is it ordered again, with the two entries that it always took.
@@ -43,6 +44,7 @@ So the regression was simply more code per job.
 | C2 on coordinators | 53.2 ms: no code is hot enough |
 | A threshold of 2 instead of 10 | Within the noise |
 | A threshold of 16 on workers | TPC-DS 484 against 496 ms, small job 118 against 114: within the noise, and the code cache of small workers is tight |
+| Tasks of at least 1 MB or 250 KB instead of 4 MB, to fill idle cores | TPC-DS 480 and 464 against 469 ms |
 | Listing tables on virtual threads | A long listing holds a carrier that heartbeats and Raft need |
 
 ## The command line and exports

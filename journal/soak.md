@@ -41,3 +41,19 @@ The histogram forced one full collection in the last quarter of that run. These 
 By estimated entry sizes they hold about 12 MB, close to the growth. That is not proved by removing them. The workload
 repeats a few dozen statements, so 13,691 profiles are too many; table names that differ in each round are the suspect.
 Expired ids could be hashes in an array of fixed size, which changes the snapshot format. Ids have since become hashes: see [idempotency.md](idempotency.md#keeping-ids).
+
+## The coordinator after the lake features
+
+A class histogram after 48 minutes had 84 MB of live objects, against 68 MB in a fresh process with the same state.
+
+| Finding | Change |
+|---|---|
+| 22,000 cached Raft entries. Segments of 4 MB hold small entries, which take several times that on the heap | Segments of 1 MB; and a job now takes [half the entries](job-latency.md) |
+| 27,000 finished jobs, each with its own locks, maps and queue name | Those are dropped or shared, and the JVM uses compact object headers |
+| 3 MB a minute of native memory | JDK 25 drops a cached temporary buffer that is unaligned when a heap buffer goes to an O_DIRECT channel. Willow now makes the aligned copy |
+
+The first two reproductions of the native leak were wrong. One measured its own heap buffers. In the other, with one write size, the JDK soon got
+an aligned buffer by chance and kept it. Growing sizes leak every time: 103 MB for 200 MB written.
+
+The retention of finished jobs stays as it is, so the heap still rises until 25,000 jobs of committed runs, and 25,000 of failed ones, are retained.
+A lower bound would turn the repetition of a recent `run --id` into an error.

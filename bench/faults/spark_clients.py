@@ -17,6 +17,7 @@ CONFLICT_MESSAGES = (
     "Cannot commit",
     "Cannot determine history",
     "Requirement failed",
+    "ended as failed",  # The job was skipped for the conflict of an earlier one.
 )
 EXPIRY_MESSAGES = ("does not exist", "NotFoundException")
 

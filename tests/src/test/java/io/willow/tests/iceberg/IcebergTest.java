@@ -419,6 +419,28 @@ class IcebergTest {
   }
 
   @Test
+  void expiryKeepsAPuffinFileThatStillHasALiveDeletionVector() throws IOException {
+    execute(
+        "CREATE TABLE lake.db.shared_puffin PARTITIONED BY (p) TBLPROPERTIES ('format-version' = '3') AS SELECT id, id % 2 AS p FROM range(6) ORDER BY id");
+    Table table = server.loadTable("shared_puffin");
+    BaseDVFileWriter writer =
+        new BaseDVFileWriter(
+            OutputFileFactory.builderFor(table, 1, 1).format(FileFormat.PUFFIN).build(), _ -> null);
+    try (writer) {
+      listFiles(table)
+          .forEach(file -> writer.delete(file.location(), 0, table.spec(), file.partition()));
+    }
+    var delta = table.newRowDelta();
+    writer.result().deleteFiles().forEach(delta::addDeletes);
+    delta.commit();
+    execute(
+        "DELETE FROM lake.db.shared_puffin WHERE id = 2",
+        "DELETE FROM lake.db.shared_puffin WHERE id = 4",
+        "CALL lake.system.expire_snapshots('db.shared_puffin', TIMESTAMP '2999-01-01 00:00:00')");
+    assertRows("SELECT id FROM lake.db.shared_puffin", "3", "5");
+  }
+
+  @Test
   void appliesEqualityDeletesToEarlierRowsOfTheirPartition() throws Exception {
     execute(
         "CREATE TABLE lake.db.equality PARTITIONED BY (p) AS SELECT * FROM VALUES (1, 0), (2, 0), (NULL, 0), (1, 1), (3, 1) AS t (k, p)");

@@ -12,7 +12,8 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.Table;
@@ -35,11 +36,16 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
   public void commit(List<WrittenFile> files, CommitLog log) {
     IcebergTransaction.commitWithRetries(
         handle,
-        () ->
-            applyChange(new BaseTable(handle.openOperations(log), handle.getName(), _ -> {}), log));
+        () -> {
+          try {
+            applyChange(new BaseTable(handle.openOperations(log), handle.getName(), _ -> {}), log);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
-  private void applyChange(Table table, CommitLog log) {
+  private void applyChange(Table table, CommitLog log) throws IOException {
     switch (change) {
       case TableChange.AlterColumns alter -> {
         var transaction = table.newTransaction();
@@ -81,11 +87,7 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
       case TableChange.RemoveOrphanFiles(Instant olderThan) -> {
         // Their snapshot may have expired, so that running jobs are the only users of a file.
         log.awaitReaders();
-        try {
-          OrphanFiles.deleteFiles(table, handle.getIo().getStore(), olderThan);
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
+        FileCleanup.deleteOrphanFiles(table, handle.getIo().getStore(), olderThan);
       }
       case TableChange.Restore restore ->
           table
@@ -172,26 +174,22 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
   }
 
   /**
-   * The library deletes files after its commit. A job that starts later cannot see an expired
-   * snapshot, so the first deletion waits for those that are running. The library ignores the
-   * failure of a deletion, and the next one then waits again.
+   * A job that starts after the commit cannot see an expired snapshot, so the deletions wait only
+   * for running jobs.
    */
   private static void expireSnapshots(
-      Table table, TableChange.ExpireSnapshots expire, CommitLog log) {
-    AtomicBoolean haveReadersEnded = new AtomicBoolean();
+      Table table, TableChange.ExpireSnapshots expire, CommitLog log) throws IOException {
+    Set<String> paths = ConcurrentHashMap.newKeySet();
     table
         .expireSnapshots()
         .expireOlderThan(expire.olderThan().toEpochMilli())
         .retainLast(Math.max(1, expire.retainedCount()))
-        .deleteWith(
-            path -> {
-              if (!haveReadersEnded.get()) {
-                log.awaitReaders();
-                haveReadersEnded.set(true);
-              }
-              table.io().deleteFile(path);
-            })
+        .deleteWith(paths::add)
         .commit();
+    if (!paths.isEmpty()) {
+      log.awaitReaders();
+      FileCleanup.deleteExpiredFiles(table, paths);
+    }
   }
 
   @Override

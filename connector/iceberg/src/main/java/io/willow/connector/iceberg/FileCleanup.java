@@ -31,8 +31,8 @@ import org.apache.iceberg.util.PropertyUtil;
 
 /**
  * Deletes files that no snapshot of a table references. A reference takes 8 bytes of heap: the hash
- * of its file name. A collision, or the same name in another directory, only spares a file, and no
- * spelling of a path can lose one.
+ * of the file's name and that of its directory, which all spellings of a path share. A collision
+ * only spares a file.
  */
 final class FileCleanup {
   private static final int CONCURRENT_MANIFESTS = 4;
@@ -77,7 +77,7 @@ final class FileCleanup {
             ReachableFileUtil.metadataFileLocations(table, false),
             ReachableFileUtil.manifestListLocations(table),
             ReachableFileUtil.statisticsFilesLocations(table),
-            List.of("version-hint.text"))
+            List.of("metadata/version-hint.text"))
         .forEach(paths -> paths.forEach(path -> hashes.add(hashName(path))));
     Set<String> visited = new HashSet<>();
     StreamSupport.stream(table.snapshots().spliterator(), false)
@@ -103,7 +103,8 @@ final class FileCleanup {
   }
 
   private static long hashName(String path) {
-    String name = path.substring(path.lastIndexOf('/') + 1);
+    String plain = path.replace("//", "/");
+    String name = plain.substring(plain.lastIndexOf('/', plain.lastIndexOf('/') - 1) + 1);
     return UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
   }
 }

@@ -223,8 +223,8 @@ public final class InputCursor {
     return segmentPosition + (1L << ROW_BITS);
   }
 
-  /** The next {@code rowCount} rows take {@code nanos}, and any later ones little. */
-  private record Remainder(long rowCount, long nanos) {}
+  /** The {@code rowCount} rows before {@code end} take {@code nanos}, and any later ones little. */
+  private record Remainder(long end, long rowCount, long nanos) {}
 
   private Remainder predictRemainder(long position) {
     long segmentNanos = timer.getTotalNanos() - earlierNanos;
@@ -243,7 +243,7 @@ public final class InputCursor {
             ? segmentRate
             : timer.predictNanosPerRow(
                 (long) (timer.getTotalNanos() * activeFraction), processedRows);
-    return new Remainder(rowCount, (long) (rowCount * rate));
+    return new Remainder(remainderEnd, rowCount, (long) (rowCount * rate));
   }
 
   /** Returns what the run's output covers, and its continuation. */
@@ -261,8 +261,11 @@ public final class InputCursor {
             ? 1
             : (double) countRows(range.start(), end) / rowOffsets[rowOffsets.length - 1],
         0,
-        LongStream.range(1, partCount)
-            .map(part -> toPosition(toOrdinal(end) + remainder.rowCount * part / partCount))
+        LongStream.concat(
+                LongStream.range(1, partCount)
+                    .map(
+                        part -> toPosition(toOrdinal(end) + remainder.rowCount * part / partCount)),
+                LongStream.of(remainder.end).filter(cut -> cut > end && cut < range.end()))
             .boxed()
             .toList(),
         remainder.nanos);

@@ -4,6 +4,7 @@ import io.willow.api.StageActivity;
 import io.willow.api.StageUsage;
 import io.willow.memory.MemoryCurve;
 import io.willow.memory.TaskStatistics;
+import io.willow.plan.InputRange;
 import io.willow.rpc.control.HotKey;
 import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.WorkerEvent;
@@ -42,6 +43,8 @@ final class StageStatistics {
 
   long maxRowBytes;
   private long intermediateCpuNanos;
+  private long wholeTaskNanos;
+  private int wholeTaskCount;
   long activeNanos;
   long maxActiveNanos;
   long pauseCount;
@@ -106,6 +109,10 @@ final class StageStatistics {
     outputRows += result.rowCount();
     maxRowBytes = Math.max(maxRowBytes, result.maxRowBytes());
     activeNanos += taskActiveNanos;
+    if (result.coverage().range().equals(InputRange.ALL)) {
+      wholeTaskNanos += taskActiveNanos;
+      wholeTaskCount++;
+    }
     maxActiveNanos = Math.max(maxActiveNanos, taskActiveNanos);
     pauseCount += task.pauseCount();
     shrinkCount += task.shrinkCount();
@@ -125,6 +132,11 @@ final class StageStatistics {
     pauseCount += task.pauseCount();
     shrinkCount += task.shrinkCount();
     spilledBytes += task.spilledBytes();
+  }
+
+  /** Returns the mean active time of the tasks that were not divided. */
+  long getMeanWholeTaskNanos() {
+    return wholeTaskNanos / Math.max(1, wholeTaskCount);
   }
 
   long getCpuNanos() {

@@ -63,7 +63,7 @@ final class Task {
   PartitionSizes outputSizes = PartitionSizes.NONE;
   long outputRowCount;
 
-  /** The time that the attempt of {@code output} took, or 0 if it was adopted. */
+  /** How long the attempt of {@code output} worked. */
   long outputMillis;
 
   boolean isOutputAdopted;

@@ -121,7 +121,8 @@ final class TaskDivision {
     int partCount = (int) Math.min(offered.size() + 1, Math.max(2, usefulCount));
     // Parts start in order, so ever smaller ones let all cores finish at about the same time.
     int exponent = partCount >= 2 * Math.max(2, idleCoreCount) ? 2 : 1;
-    return IntStream.range(1, partCount)
+    // The last part is then the smallest offered, which may be all that follows a hot segment.
+    return IntStream.range(1, exponent == 1 ? partCount : partCount + 1)
         .mapToDouble(part -> 1 - Math.pow(1 - (double) part / partCount, exponent))
         .mapToObj(
             fraction ->
@@ -146,7 +147,7 @@ final class TaskDivision {
             && nowMillis >= task.nextEndRequestMillis) {
           Task.Attempt attempt = task.attempts.getLast();
           long elapsedMillis = nowMillis - attempt.startedAtMillis();
-          if (elapsedMillis >= minMillis) {
+          if (elapsedMillis >= (task.isPart() ? MIN_ATTEMPT_MILLIS : minMillis)) {
             // An attempt that declines leaves its turn to the others.
             task.nextEndRequestMillis = nowMillis + Math.min(elapsedMillis / 2, 2_000);
             links.endAttemptEarly(attempt, Math.max(MIN_REMAINING_MILLIS, minMillis));
@@ -178,9 +179,7 @@ final class TaskDivision {
     } else if (stage.getSliceCount() < workers.getCapacity().coreCount()) {
       return MIN_ATTEMPT_MILLIS;
     }
-    long meanMillis =
-        TimeUnit.NANOSECONDS.toMillis(
-            stage.statistics.activeNanos / Math.max(1, stage.statistics.profile.taskCount()));
+    long meanMillis = TimeUnit.NANOSECONDS.toMillis(stage.statistics.getMeanWholeTaskNanos());
     return Math.max(MIN_ATTEMPT_MILLIS, MIN_WIDE_STRAGGLER_FACTOR * meanMillis);
   }
 

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts at most one output for each range of a task, and keeps it until it is lost or freed. */
@@ -101,7 +102,7 @@ final class TaskOutputs {
         task,
         new Task.Output(id, worker, result.blocks(), task.range.start(), coverage.fingerprint()));
     task.isOutputAdopted = attempt == null || attempt.isAdopted();
-    task.outputMillis = attempt == null ? 0 : loop.getElapsedMillis() - attempt.startedAtMillis();
+    task.outputMillis = TimeUnit.NANOSECONDS.toMillis(result.statistics().getActiveNanos());
     if (task.range.isIntermediate()) {
       task.outputSizes = result.partitionSizes();
       task.outputRowCount = result.rowCount();

@@ -28,8 +28,14 @@ public final class MeteredInput implements StageInput {
   /** A run is measured for this fraction of the checkpoint interval before it is discarded. */
   private static final int MEASURED_INTERVAL_DIVISOR = 15;
 
-  /** The least that a row costs in a stateful operator. */
-  private static final long STATE_NANOS_PER_ROW = 100;
+  /** A task that is predicted to take longer is divided whatever that costs. */
+  private static final int MAX_UNDIVIDED_INTERVAL_COUNT = 6;
+
+  /** What a row costs in a stateful operator whose input is large. */
+  private static final long STATE_NANOS_PER_ROW = 200;
+
+  /** What storing and reading it again adds to a row's cost. */
+  private static final long PHASE_NANOS_PER_ROW = 200;
 
   /** Phases store each row several times, so idle cores repay them only if rows cost more. */
   private static final long MIN_DIVIDED_NANOS_PER_ROW = 600;
@@ -67,7 +73,9 @@ public final class MeteredInput implements StageInput {
   @Override
   public Operator createOperator(OperatorContext context) {
     OperatorFactory factory = new OperatorFactory(context, sources);
-    attachMeters(factory, stage.root(), 0);
+    if (!policy.equals(InputCursor.Policy.NEVER)) {
+      attachMeters(factory, stage.root(), 0);
+    }
     return factory.createOperator(stage.root());
   }
 
@@ -209,8 +217,7 @@ public final class MeteredInput implements StageInput {
       double stateNanos =
           (double) expectedRowCount.getAsLong() * laterStateCount * STATE_NANOS_PER_ROW;
       if (stepNanos > policy.checkpointNanos() / MEASURED_INTERVAL_DIVISOR
-          && remainingNanos + stateNanos
-              > Math.max(policy.getOverdueNanos() - runNanos, policy.checkpointNanos() / 2)) {
+          && needsCheckpoints(remainingNanos + stateNanos, runNanos)) {
         return true;
       }
       if (stepNanos < MIN_MEASURED_NANOS || nanosPerRow < MIN_DIVIDED_NANOS_PER_ROW) {
@@ -222,6 +229,17 @@ public final class MeteredInput implements StageInput {
           || (monitor.appliesTo(timer)
               && remainingNanos
                   > monitor.getMinRemainingNanos() + 4.0 * runNanos - 2.0 * stepNanos);
+    }
+
+    /** Phases can add half to the time of cheap rows, so such a task has to be longer. */
+    private boolean needsCheckpoints(double remainingNanos, long runNanos) {
+      double phaseNanos = (double) expectedRowCount.getAsLong() * PHASE_NANOS_PER_ROW;
+      double minTotalNanos =
+          Math.clamp(
+              MEASURED_INTERVAL_DIVISOR * phaseNanos,
+              policy.getOverdueNanos(),
+              (double) MAX_UNDIVIDED_INTERVAL_COUNT * policy.checkpointNanos());
+      return runNanos + remainingNanos > minTotalNanos && remainingNanos > 2.0 * runNanos;
     }
 
     @Override

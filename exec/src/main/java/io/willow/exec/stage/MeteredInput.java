@@ -237,7 +237,7 @@ public final class MeteredInput implements StageInput {
       double minTotalNanos =
           Math.clamp(
               MEASURED_INTERVAL_DIVISOR * phaseNanos,
-              policy.getOverdueNanos(),
+              (double) policy.getOverdueNanos(),
               (double) MAX_UNDIVIDED_INTERVAL_COUNT * policy.checkpointNanos());
       return runNanos + remainingNanos > minTotalNanos && remainingNanos > 2.0 * runNanos;
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * exceeds the pool, its operators run one after another. Thread-safe.
  */
 final class TaskAttempt {
-  private static final int MIN_PAUSE_TO_WORK_RATIO = 10;
+  private static final int MIN_WAIT_TO_WORK_RATIO = 10;
 
   private final TaskAttemptId id;
   private final InputRange range;
@@ -182,12 +182,16 @@ final class TaskAttempt {
     return range;
   }
 
-  /** Ends the attempt as soon as that repeats no work. */
+  /**
+   * Ends the attempt soon. One that cannot keep its output finishes, unless it hardly gets to run.
+   */
   void evacuate() {
-    if (!requestEnd(0)
-        && getHandle() instanceof TaskHandle<TaskResult> current
-        && current.getStatistics().cpuNanos() == 0) {
-      abandon(current);
+    if (!requestEnd(0) && getHandle() instanceof TaskHandle<TaskResult> current) {
+      TaskStatistics statistics = current.getStatistics();
+      if (statistics.queuedNanos() + statistics.pausedNanos()
+          > MIN_WAIT_TO_WORK_RATIO * statistics.cpuNanos()) {
+        abandon(current);
+      }
     }
   }
 
@@ -214,7 +218,7 @@ final class TaskAttempt {
     }
     if (requestEnd(0)) {
       current.resume();
-    } else if (pauseNanos > MIN_PAUSE_TO_WORK_RATIO * current.getStatistics().cpuNanos()) {
+    } else if (pauseNanos > MIN_WAIT_TO_WORK_RATIO * current.getStatistics().cpuNanos()) {
       abandon(current);
     }
   }

@@ -156,16 +156,21 @@ class ClusterSimulationTest {
 
   @Test
   void layoutsThatAreComputedAndLoggedLateKeepEveryInvariant() {
-    for (long seed = 0; seed < 40; seed++) {
-      new RandomFaultScenario(
-              new SimulatedCluster(
-                  seed,
-                  ProtocolBug.NONE,
-                  new PushMergePolicy(PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT, 1),
-                  1,
-                  500))
-          .run();
-    }
+    LongStream.range(0, Long.getLong("willow.simulation.seeds", 60))
+        .parallel()
+        .forEach(
+            seed -> {
+              PushMergePolicy policy =
+                  seed % 3 == 1
+                      ? new PushMergePolicy(2, 1L << 40, 1)
+                      : new PushMergePolicy(PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT, 1);
+              SimulatedCluster cluster =
+                  new SimulatedCluster(seed, ProtocolBug.NONE, policy, 1, 500);
+              cluster.isMemoryShort = seed % 3 == 2;
+              assertThatCode(new RandomFaultScenario(cluster)::run)
+                  .as("seed %d", seed)
+                  .doesNotThrowAnyException();
+            });
   }
 
   @Test

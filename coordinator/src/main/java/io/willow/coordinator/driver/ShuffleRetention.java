@@ -37,6 +37,8 @@ final class ShuffleRetention {
    */
   private static final double MIN_FREED_FORWARDED_POOL_FRACTION = 0.4;
 
+  private static final int MAX_SINGLE_RECOVERIES = 4;
+
   private final WorkerRegistry workers;
   private final SizingOptions sizingOptions;
   private final WorkerLinks links;
@@ -106,15 +108,19 @@ final class ShuffleRetention {
     if (stage.consumedPartitions.wasFreed(task)
         || (!lost.isUnreachable()
             && stage.listExclusiveProducers().stream()
-                .anyMatch(producer -> mayHaveBeenFreedEarlier(producer, lost)))) {
+                .anyMatch(producer -> mayHaveBeenFreedEarlier(producer, task, lost)))) {
       releaseInputs(stage);
     }
   }
 
-  /** A driver does not learn which partitions its predecessor has freed. */
-  private boolean mayHaveBeenFreedEarlier(StageExecution producer, TaskFailure.InputLost lost) {
-    return isFreedByPartition(producer)
-        && isWorthFreeing(producer)
+  /**
+   * A driver does not learn which partitions its predecessor has freed. That one may have had fewer
+   * workers, and freed what this one would keep, which repeated failures suggest.
+   */
+  private boolean mayHaveBeenFreedEarlier(
+      StageExecution producer, Task task, TaskFailure.InputLost lost) {
+    return (task.failureCount > MAX_SINGLE_RECOVERIES
+            || (isFreedByPartition(producer) && isWorthFreeing(producer)))
         && lost.attempts().stream()
             .filter(id -> id.stageId() == producer.plan.id())
             .anyMatch(

@@ -156,7 +156,9 @@ class ClusterSimulationTest {
 
   @Test
   void layoutsThatAreComputedAndLoggedLateKeepEveryInvariant() {
-    LongStream.range(0, Long.getLong("willow.simulation.seeds", 60))
+    // In seed 287 a driver adopts outputs whose partitions a driver with fewer workers has freed.
+    LongStream.concat(
+            LongStream.of(287), LongStream.range(0, Long.getLong("willow.simulation.seeds", 60)))
         .parallel()
         .forEach(
             seed -> {

@@ -160,6 +160,9 @@ public final class InputCursor {
   /** Only a seekable segment knows its size. Rows beyond an estimate could not be divided. */
   private void raiseEstimateAbove(long row) {
     int segment = (int) ((segmentPosition - basePosition) >> ROW_BITS);
+    if (segment + 1 >= rowOffsets.length) {
+      return; // An unlimited cursor has no estimates.
+    }
     long excessRows = row - (rowOffsets[segment + 1] - rowOffsets[segment]);
     for (int index = segment + 1; excessRows > 0 && index < rowOffsets.length; index++) {
       rowOffsets[index] += excessRows + row / ESTIMATE_GROWTH_DIVISOR;

@@ -243,7 +243,7 @@ public final class ShuffleStore implements AutoCloseable {
     return offsets.build().toArray();
   }
 
-  boolean hasOutput(TaskAttemptId attemptId) {
+  public boolean hasOutput(TaskAttemptId attemptId) {
     return outputs.containsKey(attemptId);
   }
 

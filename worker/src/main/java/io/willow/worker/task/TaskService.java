@@ -246,7 +246,7 @@ public final class TaskService {
     }
     synchronized (this) {
       boolean isHeld = stage.equals(job.stages.get(id.stageId()));
-      if (copy != null && isHeld && !stage.succeededAttempts.containsKey(id)) {
+      if (copy != null && isHeld && !environment.shuffle().hasOutput(id)) {
         environment.shuffle().addOutput(id, copy.output());
         addSuccess(stage, id, HeldStage.Success.CODEC.decode(copy.description()));
       } else if (copy != null) {

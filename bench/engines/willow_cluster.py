@@ -65,7 +65,7 @@ class ClusterClient:
             lines = self.send_request("queries", {"id": f"auto-{uuid4()}", "sql": sql}).splitlines()
         except HTTPError as error:
             raise RuntimeError(f"{sql}: {error.read().decode()}") from error
-        return [json.loads(line) for line in lines[1:]]
+        return [json.loads(line.decode(errors="replace")) for line in lines[1:]]
 
     def send_request(self, path: str, body: object = None, method: str | None = None) -> bytes:
         url = (self.directory / "coordinator-urls").read_text().split()[self.coordinator_index]

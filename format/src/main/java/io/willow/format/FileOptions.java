@@ -43,6 +43,9 @@ public record FileOptions(SortedMap<String, String> values) {
   private static final String OFF = "(?i)false";
   private static final String ANY = "(?s).*";
 
+  /** Hive splits at one byte, so a byte outside ASCII would split the characters of UTF-8. */
+  private static final String HIVE_SEPARATOR = "(?s)(?!-\\d)\\p{ASCII}.*";
+
   /** The pattern of each option's values. */
   private static final Map<String, String> COMMON_OPTIONS =
       Map.ofEntries(
@@ -115,10 +118,10 @@ public record FileOptions(SortedMap<String, String> values) {
           entry("allownonnumericnumbers", FLAG),
           entry("allowbackslashescapinganycharacter", FLAG),
           entry("allowunquotedcontrolchars", FLAG),
-          entry("field.delim", "(?s).+"),
-          entry("collection.delim", "(?s).+"),
-          entry("mapkey.delim", "(?s).+"),
-          entry("escape.delim", "(?s).+"),
+          entry("field.delim", HIVE_SEPARATOR),
+          entry("collection.delim", HIVE_SEPARATOR),
+          entry("mapkey.delim", HIVE_SEPARATOR),
+          entry("escape.delim", HIVE_SEPARATOR),
           entry("serialization.null.format", ANY),
           entry("skip.header.line.count", "\\d{1,6}"),
           entry("skip.footer.line.count", "0"),
@@ -126,6 +129,9 @@ public record FileOptions(SortedMap<String, String> values) {
           entry("locale", "(?i)en([-_]US)?"),
           entry("enforceschema", "(?i)true"),
           entry("wholetext", OFF),
+          entry("enabledatetimeparsingfallback", OFF),
+          entry("timestamp.formats", ""),
+          entry("case.insensitive", FLAG),
           entry("prefersdecimal", OFF),
           entry("infertimestamp", OFF),
           entry("dropfieldifallnull", OFF),

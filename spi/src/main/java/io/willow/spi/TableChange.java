@@ -19,7 +19,8 @@ public sealed interface TableChange {
       implements TableChange {}
 
   /** {@code locations} is keyed by the values of a partition, as in {@link WriteMode.Overwrite}. */
-  record AddPartitions(Map<Map<String, String>, String> locations) implements TableChange {}
+  record AddPartitions(Map<Map<String, String>, String> locations, boolean keepsExisting)
+      implements TableChange {}
 
   /** Sets {@code updates} and removes {@code removals}. */
   record AlterProperties(Map<String, String> updates, Set<String> removals)

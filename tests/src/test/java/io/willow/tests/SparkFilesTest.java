@@ -105,15 +105,52 @@ class SparkFilesTest {
  a#.txt | x | SELECT substring_index(input_file_name(), '/', -1) FROM text.`$D` | [[a%23.txt]]
  a | 1,abcdef | CREATE TABLE serde_format (n INT, s VARCHAR(3)) ROW FORMAT SERDE 'org.apache.hadoop.hive.serde2.lazy.LazySimpleSerDe' WITH SERDEPROPERTIES ('serialization.format' = ',') LOCATION '$D'; TABLE serde_format | [[1, abc]]
  a | "a,""b",,x | CREATE TABLE open_csv (a STRING, b STRING) ROW FORMAT SERDE 'org.apache.hadoop.hive.serde2.OpenCSVSerde' LOCATION '$D'; SELECT a, length(b) FROM open_csv | [[a,"b, 0]]
+ a | 2026-03-01,2026-03-01 10:00:00 | CREATE TABLE hive_times (a TIMESTAMP, b TIMESTAMP) ROW FORMAT DELIMITED FIELDS TERMINATED BY ',' LOCATION '$D'; TABLE hive_times | [[null, 2026-03-01 10:00:00]]
+ a.json | [{"s":[1, 2]},~{"s":{"a" : 1.0}}] | CREATE TEMP VIEW v (s STRING) USING json OPTIONS (path '$D', multiLine true); TABLE v ORDER BY 1 | [[[1, 2]], [{"a" : 1.0}]]
+ a.json | {"m":{"a":1,"a":2}} | CREATE TEMP VIEW v (m MAP<STRING, INT>) USING json OPTIONS (path '$D'); SELECT m.a FROM v | [[1]]
+ a.json | {"d":"12"} | CREATE TEMP VIEW v (d DATE) USING json OPTIONS (path '$D'); TABLE v | [[1970-01-13]]
+ x/a | 1 | CREATE TABLE added (n INT, p INT) USING csv PARTITIONED BY (p) LOCATION '$D'; ALTER TABLE added ADD PARTITION (p = 2) LOCATION '$D/x'; ALTER TABLE added ADD IF NOT EXISTS PARTITION (p = 2) LOCATION '$D'; TABLE added | [[1, 2]]
  """)
   void textFileReadsAsInSpark(String file, String lines, String script, String expectedRows)
+      throws IOException {
+    assertThat(queryTextFile(file, lines, script)).hasToString(expectedRows);
+  }
+
+  @Test
+  void hiveJsonKeysIgnoreCase() throws IOException {
+    assertThat(
+            queryTextFile(
+                "a",
+                "{\"userId\":1}",
+                "CREATE TABLE hive_json (userid INT) ROW FORMAT SERDE 'org.apache.hive.hcatalog.data.JsonSerDe' LOCATION '$D'; TABLE hive_json"))
+        .hasToString("[[1]]");
+  }
+
+  @Test
+  void refusesOtherLineBreaksAndSubdirectoriesOfHiveText() {
+    assertThatThrownBy(
+            () ->
+                queryTextFile(
+                    "a",
+                    "x\r~y",
+                    "CREATE TEMP VIEW v USING text OPTIONS (path '$D', lineSep '\\n'); TABLE v"))
+        .hasMessageContaining("other than option lineSep");
+    assertThatThrownBy(
+            () ->
+                queryTextFile(
+                    "x/a",
+                    "1",
+                    "CREATE TABLE hive_nested (n INT) STORED AS TEXTFILE LOCATION '$D'; TABLE hive_nested"))
+        .hasMessageContaining("has the subdirectory");
+  }
+
+  private List<List<String>> queryTextFile(String file, String lines, String script)
       throws IOException {
     Path directory = Files.createTempDirectory(cluster.getFilesDirectory(), "text");
     Files.createDirectories(directory.resolve(file).getParent());
     Files.writeString(
         directory.resolve(file), lines.replace('~', '\n'), StandardCharsets.ISO_8859_1);
-    assertThat(cluster.queryRows(script.replace("$D", directory.toString())))
-        .hasToString(expectedRows);
+    return cluster.queryRows(script.replace("$D", directory.toString()));
   }
 
   @Test

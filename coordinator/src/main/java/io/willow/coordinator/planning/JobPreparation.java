@@ -152,7 +152,7 @@ final class JobPreparation {
   private PreparedJob prepareAddPartitions(PlannedStatement.AddPartitions add) {
     Map<Map<String, String>, String> locations = new LinkedHashMap<>();
     add.locations().forEach((values, location) -> locations.put(normalizeValues(values), location));
-    return statements.changeTable(new TableChange.AddPartitions(locations));
+    return statements.changeTable(new TableChange.AddPartitions(locations, add.keepsExisting()));
   }
 
   private boolean isDirectoryTable() {

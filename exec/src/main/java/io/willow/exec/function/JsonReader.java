@@ -121,7 +121,9 @@ final class JsonReader {
   private boolean tryParse(DataType type, long address) {
     DatePattern pattern = patterns.findPattern(type);
     if (pattern == null) {
-      return scanner.tryParse(address, type, address);
+      // Spark 1.5 wrote a date as its epoch day.
+      return scanner.tryParse(address, type, address)
+          || (type.kind() == TypeKind.DATE && scanner.tryParse(address, DataType.INTEGER, address));
     }
     try {
       long micros =

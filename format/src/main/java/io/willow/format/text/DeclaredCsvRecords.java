@@ -51,7 +51,7 @@ final class DeclaredCsvRecords {
                 .toUpperCase(Locale.ROOT)));
     settings.setLineSeparatorDetectionEnabled(isMultiLine);
     parser = new CsvParser(settings);
-    lines = isMultiLine ? null : new LineReader(input);
+    lines = isMultiLine ? null : new LineReader(input, options.get("linesep").orElse(""));
     if (isMultiLine) {
       parser.beginParsing(input);
     }

@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * missing or invalid value is NULL.
  */
 final class HiveTextReader implements RecordReader {
+  private static final Pattern TIMESTAMP_TEXT =
+      Pattern.compile("\\s*\\d{4}-\\d\\d?-\\d\\d? \\d+:\\d+:\\d+(\\.\\d{1,9})?\\s*");
+
   private final LineReader lines;
   private final TextScan scan;
   private final int[] fieldIndexes;
@@ -115,6 +119,9 @@ final class HiveTextReader implements RecordReader {
       } catch (IllegalArgumentException _) {
         return text.getBytes(UTF_8);
       }
+    }
+    if (type.isTimestamp() && !TIMESTAMP_TEXT.matcher(text).matches()) {
+      return null;
     }
     // Hive truncates the fraction of an integer.
     String value =

@@ -1,7 +1,5 @@
 package io.willow.format.text;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.fasterxml.jackson.core.JsonToken;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
@@ -10,6 +8,7 @@ import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.format.MalformedDataException;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -45,6 +44,7 @@ final class JsonRecordReader implements RecordReader {
   private final DeclaredValues values;
   private final Notation notation;
   private final boolean isSparkDialect;
+  private final boolean ignoresKeyCase;
   private final boolean rejectsUnknownKeys;
   private final Set<String> partitionKeys;
   private final DataType rowType;
@@ -61,6 +61,7 @@ final class JsonRecordReader implements RecordReader {
     values = new DeclaredValues(options, scan.zone(), scan.usesLegacyPatterns());
     notation = Notation.of(options, scan.zone());
     isSparkDialect = options.isSparkDialect();
+    ignoresKeyCase = options.getFlag("case.insensitive", !isSparkDialect);
     rejectsUnknownKeys =
         options.has(REJECTS_UNKNOWN_KEYS)
             && !options.has("unknown-keys")
@@ -106,7 +107,7 @@ final class JsonRecordReader implements RecordReader {
   }
 
   private String toKey(String name) {
-    return isSparkDialect ? name : HivePartitions.toKey(name);
+    return ignoresKeyCase ? HivePartitions.toKey(name) : name;
   }
 
   private Map<String, Integer> indexFields(DataType struct) {
@@ -163,7 +164,10 @@ final class JsonRecordReader implements RecordReader {
       parser.nextToken();
       Object value = readValue(valueField);
       isValid &= key != null && !(value instanceof Mismatch);
-      map.put(requireNonNullElse(key, ""), value);
+      // A lookup in Spark finds the first of equal keys.
+      if (key != null && !map.containsKey(key)) {
+        map.put(key, value);
+      }
     }
     return isValid ? map : new Mismatch();
   }
@@ -187,6 +191,13 @@ final class JsonRecordReader implements RecordReader {
       return text.length() > 12
           ? null
           : LocalDateTime.ofEpochSecond(Long.parseLong(text), 0, ZoneOffset.UTC);
+    }
+    // Spark 1.5 wrote a date as its epoch day.
+    if (type.kind() == TypeKind.DATE
+        && isString
+        && !values.hasPattern(type)
+        && text.matches("[+-]?(\\d{1,3}|\\d{8,9})")) {
+      return LocalDate.ofEpochDay(Long.parseLong(text));
     }
     boolean isQuotedType = type.isDatetime() || type.isInterval();
     return type.isDecimal() || isString == isQuotedType ? values.tryParse(type, text) : null;

@@ -12,7 +12,9 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import io.willow.format.FileOptions;
 import io.willow.format.MalformedDataException;
+import java.io.FilterReader;
 import java.io.IOException;
+import java.io.Reader;
 import java.io.StringWriter;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,11 @@ final class JsonRecords extends JsonParserDelegate {
   private String line = "";
   private long recordStart;
 
+  /** The input of a parser that spans lines, from the character at {@link #retainedOffset}. */
+  private final StringBuilder retainedText = new StringBuilder();
+
+  private long retainedOffset;
+
   JsonRecords(TextInput input, FileOptions options, boolean hasRecordPerLine, BadRecords badRecords)
       throws IOException {
     super(null);
@@ -59,7 +66,27 @@ final class JsonRecords extends JsonParserDelegate {
     isSparkDialect = options.isSparkDialect();
     factory = createFactory(options);
     lines = hasRecordPerLine ? new LineReader(input) : null;
-    delegate = hasRecordPerLine ? factory.createParser("") : factory.createParser(input);
+    delegate =
+        hasRecordPerLine ? factory.createParser("") : factory.createParser(createRetainingReader());
+  }
+
+  private Reader createRetainingReader() {
+    return new FilterReader(input) {
+      @Override
+      public int read(char[] target, int offset, int length) {
+        int count = input.read(target, offset, length);
+        retainedText.append(target, offset, Math.max(0, count));
+        return count;
+      }
+    };
+  }
+
+  private void discardParsedText() {
+    int length = (int) (currentLocation().getCharOffset() - retainedOffset);
+    if (length > retainedText.length() / 2) {
+      retainedText.delete(0, length);
+      retainedOffset += length;
+    }
   }
 
   private static JsonFactory createFactory(FileOptions options) {
@@ -115,6 +142,9 @@ final class JsonRecords extends JsonParserDelegate {
       JsonToken token;
       do {
         recordStart = input.getCharCount();
+        if (lines == null) {
+          discardParsedText();
+        }
         token = hasIgnoredRest() ? null : nextToken();
       } while (token == JsonToken.START_ARRAY
           || token == JsonToken.END_ARRAY
@@ -200,6 +230,12 @@ final class JsonRecords extends JsonParserDelegate {
       int start = (int) currentTokenLocation().getCharOffset();
       skipChildren();
       return line.substring(start, (int) currentLocation().getCharOffset());
+    }
+    if (isSparkDialect) {
+      int start = (int) (currentTokenLocation().getCharOffset() - retainedOffset);
+      skipChildren();
+      return retainedText.substring(
+          start, (int) (currentLocation().getCharOffset() - retainedOffset));
     }
     StringWriter text = new StringWriter();
     try (JsonGenerator generator = factory.createGenerator(text)) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LineReader {
   private final TextInput input;
+  private final String separator;
   private char[] buffer = new char[8 << 10];
   private int start;
   private int end;
@@ -15,7 +16,13 @@ final class LineReader {
   private long lineNumber;
 
   LineReader(TextInput input) {
+    this(input, "");
+  }
+
+  /** Refuses a line break other than {@code separator}, unless that is empty. */
+  LineReader(TextInput input, String separator) {
     this.input = input;
+    this.separator = separator;
   }
 
   long getLineNumber() {
@@ -26,6 +33,8 @@ final class LineReader {
   @Nullable String readLine() {
     if (followsCarriageReturn && (start < end || fillBuffer()) && buffer[start] == '\n') {
       start++;
+    } else if (followsCarriageReturn && !separator.isEmpty()) {
+      throw createSeparatorError(lineNumber);
     }
     int length = 0;
     do {
@@ -40,9 +49,20 @@ final class LineReader {
     }
     String line = new String(buffer, start, length);
     followsCarriageReturn = start + length < end && buffer[start + length] == '\r';
+    if (!separator.isEmpty()
+        && start + length < end
+        && buffer[start + length] != separator.charAt(0)) {
+      throw createSeparatorError(lineNumber + 1);
+    }
     start = Math.min(end, start + length + 1);
     lineNumber++;
     return line;
+  }
+
+  private static MalformedDataException createSeparatorError(long lineNumber) {
+    return new MalformedDataException(
+        "line %d has a line break other than option lineSep, which is not supported"
+            .formatted(lineNumber));
   }
 
   private boolean fillBuffer() {

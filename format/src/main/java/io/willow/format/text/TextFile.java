@@ -32,8 +32,12 @@ final class TextFile {
       throw new UncheckedIOException(e);
     }
     codec = TextCodec.detect(file.location(), magic.array());
-    charset = Charset.forName(options.get("encoding").orElse("UTF-8"));
-    keepsBytes = options.getFormat().equals("text") && !options.has("encoding");
+    keepsBytes = options.getFormat().equals("text");
+    // Spark reads the format text without regard to option encoding.
+    charset =
+        keepsBytes
+            ? StandardCharsets.UTF_8
+            : Charset.forName(options.get("encoding").orElse("UTF-8"));
     hasWideCharacters =
         HexFormat.of().formatHex(magic.array()).matches("(feff|fffe).*")
             || !new String(new byte[] {'\n'}, charset).equals("\n");

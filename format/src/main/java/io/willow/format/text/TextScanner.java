@@ -90,12 +90,13 @@ public final class TextScanner {
               : new CsvRecordReader(text, input, scan, isFileStart);
       case "opencsv" -> new OpenCsvReader(input, scan, isFileStart);
       case "textfile" -> new HiveTextReader(input, scan, isFileStart);
-      default -> openLines(text, input, format.fieldIndexes().indexOf(0));
+      default -> openLines(text, input, scan.options(), format.fieldIndexes().indexOf(0));
     };
   }
 
-  private static RecordReader openLines(TextFile text, TextInput input, int column) {
-    LineReader lines = new LineReader(input);
+  private static RecordReader openLines(
+      TextFile text, TextInput input, FileOptions options, int column) {
+    LineReader lines = new LineReader(input, options.get("linesep").orElse(""));
     return row -> {
       String line = lines.readLine();
       if (column >= 0 && line != null) {

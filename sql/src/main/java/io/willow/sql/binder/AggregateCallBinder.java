@@ -14,6 +14,7 @@ import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Dialect;
@@ -101,7 +102,9 @@ final class AggregateCallBinder {
 
   Expression bindCall() {
     List<Expression> values =
-        Lists.map(binder.bindArguments(listArguments(syntax)), binder::applyGrouping);
+        Lists.map(
+            binder.bindArguments(listArguments(syntax)),
+            value -> guardByFilter(binder.applyGrouping(value)));
     List<SortKey> keys = new OrderByBinder(binder, List.of()).bindItems(syntax.order());
     if (isAggregate(syntax)
         && !syntax.distinct()
@@ -125,6 +128,21 @@ final class AggregateCallBinder {
       return bindOrderedPercentile(keys.getFirst(), values);
     }
     return bindValues(values, keys);
+  }
+
+  /** A FILTER often excludes the rows for which {@code value} fails. */
+  private Expression guardByFilter(Expression value) {
+    return filter != null && parsesOrDivides(value)
+        ? Operators.createCase(List.of(filter), List.of(value, new Literal(null, value.type())))
+        : value;
+  }
+
+  private static boolean parsesOrDivides(Expression value) {
+    return value instanceof Call call
+        && (call.function() == ScalarFunction.DIVIDE
+            || (call.function() == ScalarFunction.CAST
+                && call.arguments().getFirst().type().equals(DataType.VARCHAR))
+            || call.arguments().stream().anyMatch(AggregateCallBinder::parsesOrDivides));
   }
 
   private Expression expandMacro(FunctionMacros.Macro macro, List<Expression> values) {

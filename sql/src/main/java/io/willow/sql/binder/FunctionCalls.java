@@ -144,6 +144,10 @@ final class FunctionCalls {
             JsonSchemaInference.inferSchema(requireConstantString(arguments.getFirst())));
       }
       case "current_database", "current_schema" -> {
+        if (environment.enclosingViews().stream()
+            .anyMatch(view -> !view.startsWith("temporary."))) {
+          throw Errors.createUnsupported(name + "() in a stored view");
+        }
         String database = environment.source().getScope().database();
         yield createString(database.isEmpty() ? "default" : database);
       }

@@ -70,6 +70,11 @@ record JoinConditionBinder(List<NamedColumn> columns, Environment environment) {
 
   /** NOT IN is not the negation of IN, so it is bound as a whole. */
   private static Stream<ExpressionNode> streamSubqueries(Node node) {
+    if (node instanceof ExpressionNode.Operation test
+        && (test.operator() == Operator.IS_NULL || test.operator() == Operator.IS_NOT_NULL)
+        && Operators.containsMembership(test.operands().getFirst())) {
+      throw Errors.createUnsupported("IS NULL on an IN subquery in the condition of an outer join");
+    }
     return node instanceof Subquery
             || (node instanceof ExpressionNode.Operation not
                 && not.operator() == Operator.NOT

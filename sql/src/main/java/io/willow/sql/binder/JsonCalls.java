@@ -11,6 +11,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
+import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.SessionSettings;
@@ -59,6 +60,11 @@ final class JsonCalls {
       throw Errors.createInvalid(
           "The mode of from_json must be PERMISSIVE or FAILFAST, got " + mode);
     }
+    DataType schema =
+        TypeParser.parseSchema(FunctionCalls.requireConstantString(arguments.get(1)), settings);
+    if (schema.containsType(TypeCoercion.CALENDAR_INTERVAL::equals)) {
+      throw Errors.createUnsupported("from_json with an INTERVAL that has no fields");
+    }
     String syntax =
         SYNTAX_OPTIONS.stream()
             .filter(options::containsKey)
@@ -73,9 +79,7 @@ final class JsonCalls {
             List.of(
                 createString(syntax),
                 new Literal(mode.equalsIgnoreCase("failfast"), DataType.BOOLEAN))),
-        requireStringKeys(
-            TypeParser.parseSchema(
-                FunctionCalls.requireConstantString(arguments.get(1)), settings)));
+        requireStringKeys(schema));
   }
 
   static Expression createToJson(List<Expression> arguments, SessionSettings settings) {

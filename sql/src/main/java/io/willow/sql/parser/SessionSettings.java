@@ -147,6 +147,13 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
           "spark.sql.lateralColumnAlias.enableImplicitResolution",
           "spark.sql.json.enablePartialResults",
           "spark.sql.orderByOrdinal",
+          "spark.sql.csv.parser.columnPruning.enabled",
+          "spark.sql.icu.caseMappings.enabled",
+          "spark.sql.prioritizeOrdinalResolutionInSort.enabled",
+          "spark.sql.legacy.literal.pickMinimumPrecision",
+          "spark.sql.legacy.followThreeValuedLogicInArrayExists",
+          "spark.sql.legacy.viewSchemaCompensation",
+          "spark.sql.legacy.viewSchemaBindingMode",
           "spark.sql.variable.substitute" ->
           "true";
       case "spark.sql.ansi.relationPrecedence",
@@ -262,7 +269,8 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
   }
 
   boolean doubleQuotesAreNames() {
-    return hasValue(QUOTED_IDENTIFIERS, "true") || unknownQuotedNamesAreStrings();
+    return (hasValue(QUOTED_IDENTIFIERS, "true") && !hasValue(ANSI, "false"))
+        || unknownQuotedNamesAreStrings();
   }
 
   boolean unknownQuotedNamesAreStrings() {

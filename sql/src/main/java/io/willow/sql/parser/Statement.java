@@ -87,7 +87,8 @@ public sealed interface Statement {
       implements Statement {}
 
   /** Gives partitions, which the maps name completely, a location of their own. */
-  record AddPartitions(String target, Map<Map<String, Expression>, String> locations)
+  record AddPartitions(
+      String target, Map<Map<String, Expression>, String> locations, boolean keepsExisting)
       implements Statement {}
 
   /**

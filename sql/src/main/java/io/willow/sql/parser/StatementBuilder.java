@@ -80,7 +80,10 @@ record StatementBuilder(ParseContext context, Session session) {
                 new ConstantBuilder(context).readString(location.stringLit())));
       }
     }
-    return new Statement.AddPartitions(readTarget(tree), locations);
+    return new Statement.AddPartitions(
+        readTarget(tree),
+        locations,
+        tree instanceof AddTablePartitionContext add && add.EXISTS() != null);
   }
 
   private Statement buildInspection(ParserRuleContext tree) {

@@ -45,7 +45,9 @@ final class TableClauses {
           "orc",
           ".avro.",
           "avro",
-          ".JsonSerDe",
+          "hcatalog.data.JsonSerDe",
+          "json",
+          "serde2.JsonSerDe",
           "json",
           ".LazySimpleSerDe",
           "textfile",
@@ -152,6 +154,9 @@ final class TableClauses {
       case TableFileFormatContext classes -> setStoredFormat(findHiveFormat(classes.inFmt));
       case RowFormatSerdeContext serializer -> {
         format = findHiveFormat(serializer.name);
+        if (format.equals("json")) {
+          properties.put("case.insensitive", "true");
+        }
         readChildren(tree);
       }
       case RowFormatDelimitedContext delimiters -> readDelimiters(delimiters);

@@ -84,7 +84,8 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
                 InsertPlanner.replaceEmptyPartitions(
                     Lists.map(indexes, JobPlanner.listValues(query)::get),
                     spec.schema(),
-                    isIceberg ? List.of() : partitionFields),
+                    isIceberg ? List.of() : partitionFields,
+                    properties),
                 spec.schema(),
                 partitionFields,
                 properties)

@@ -64,7 +64,8 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
         throw new WillowException(
             ErrorCode.INVALID_QUERY, "A partition constant cannot be the empty string");
       }
-      row = replaceEmptyPartitions(row, table.schema(), table.partitionFields());
+      row =
+          replaceEmptyPartitions(row, table.schema(), table.partitionFields(), table.properties());
     }
     if (table.directoryFormat() instanceof String format) {
       planner.setDirectoryFormat(format, table.properties(), session);
@@ -82,11 +83,18 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
 
   /** Outside Iceberg, Spark stores an empty partition value as NULL. */
   static List<Expression> replaceEmptyPartitions(
-      List<Expression> row, Schema schema, List<PartitionField> partitionFields) {
+      List<Expression> row,
+      Schema schema,
+      List<PartitionField> partitionFields,
+      Map<String, String> properties) {
     List<Expression> values = new ArrayList<>(row);
     for (String column : PartitionField.listIdentityColumns(partitionFields)) {
       int index = schema.indexOf(column);
-      if (schema.field(index).type().equals(DataType.VARCHAR)) {
+      boolean isPadded =
+          ColumnRules.readProperties(properties, column).length()
+                  instanceof ColumnRules.StringLength length
+              && length.isPadded();
+      if (schema.field(index).type().equals(DataType.VARCHAR) && !isPadded) {
         values.set(index, createCall(ScalarFunction.NULLIF, values.get(index), createString("")));
       }
     }
@@ -224,6 +232,6 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
               locations.put(
                   new InsertMapping(add.target(), table, constants).formatConstants(), location);
             });
-    return new PlannedStatement.AddPartitions(locations);
+    return new PlannedStatement.AddPartitions(locations, add.keepsExisting());
   }
 }

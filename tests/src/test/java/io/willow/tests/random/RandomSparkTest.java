@@ -54,10 +54,16 @@ class RandomSparkTest {
           "(\\(- |abs\\().*decimal\\(3[5-8],.*",
           Outcome.SPARK_BUG,
           // An empty match splits a surrogate pair.
-          "(regexp_\\w+|split)\\(.*(😀.*\\\\s\\*|\\\\s\\*.*😀).*",
+          "(regexp_\\w+|split)\\(.*(😀.*\\\\s\\*|\\\\s\\*.*😀|\\?.*\\?.* and got .*😀).*",
           Outcome.SPARK_BUG,
-          // Spark skips the implicit cast of the right operand where the left one is NULL.
-          ".* => expected \\[(\\[\\d+, \\w+, null](, )?)+] and got Invalid input for a cast.*",
+          // NaN is in a set several times.
+          ".*collect_set\\(.* => expected .*NaN, NaN.*",
+          Outcome.SPARK_BUG,
+          // Spark skips the right operand, or its implicit cast, where the left one is NULL.
+          ".* => expected \\[(\\[\\d+, [^\\]]+, null](, )?)+] and got Invalid (input for a cast|bit position).*",
+          Outcome.EVALUATION_ORDER,
+          // Willow skips the later items of IN, and their casts, once one matches.
+          ".* IN \\(.* => expected \\[CAST_INVALID_INPUT.*",
           Outcome.EVALUATION_ORDER,
           // A running sum overflows, but the total does not.
           "(try_)?(sum|avg)\\(.* => expected (\\[ARITHMETIC_OVERFLOW|\\[\\d+, \\S+, NULL]).*",
@@ -277,14 +283,9 @@ class RandomSparkTest {
         && normalizeRows(expected).equals(normalizeRows(actual));
   }
 
-  /** The two zeros are equal values, and Willow keeps only one of them inside nested values. */
   private static List<List<String>> normalizeRows(Answer answer) {
     return answer.rows().stream()
-        .map(
-            row ->
-                row.stream()
-                    .map(text -> text == null ? "NULL" : text.replaceAll("-0\\.0(?!\\d)", "0.0"))
-                    .toList())
+        .map(row -> row.stream().map(text -> text == null ? "NULL" : text).toList())
         .sorted(Comparator.comparing(List::getFirst))
         .toList();
   }

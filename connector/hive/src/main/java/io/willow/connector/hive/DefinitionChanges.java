@@ -30,7 +30,7 @@ final class DefinitionChanges {
       case TableChange.AlterProperties alter -> changeProperties(table, alter);
       case TableChange.AlterColumns alter ->
           changeProperties(addColumns(table, alter.changes()), alter.properties());
-      case TableChange.AddPartitions add -> addPartitions(store, table, add.locations(), zone);
+      case TableChange.AddPartitions add -> addPartitions(store, table, add, zone);
       case TableChange.SetLocation(String location) -> {
         var _ = ConcurrentIo.callUnchecked(() -> store.listDirectory(location));
         if (!table.partitionColumns().isEmpty()) {
@@ -77,9 +77,9 @@ final class DefinitionChanges {
   }
 
   private static HiveDefinition addPartitions(
-      FileStore store, HiveDefinition table, Map<Map<String, String>, String> added, ZoneId zone) {
+      FileStore store, HiveDefinition table, TableChange.AddPartitions add, ZoneId zone) {
     Map<String, String> locations = new TreeMap<>(table.partitionLocations());
-    for (Map.Entry<Map<String, String>, String> partition : added.entrySet()) {
+    for (Map.Entry<Map<String, String>, String> partition : add.locations().entrySet()) {
       if (partition.getKey().size() != table.partitionColumns().size()) {
         throw new WillowException(
             ErrorCode.INVALID_QUERY,
@@ -87,10 +87,23 @@ final class DefinitionChanges {
                 .formatted(table.partitionColumns(), partition.getKey()));
       }
       String path = HivePartitions.formatPath(table.getPartitionFields(), partition.getKey(), zone);
+      if (add.keepsExisting() && locations.containsKey(path)) {
+        continue;
+      }
       String location = store.normalizeLocation(partition.getValue());
       var _ = ConcurrentIo.callUnchecked(() -> store.listDirectory(location));
+      String defaultLocation = store.normalizeLocation(table.location() + "/" + path);
+      if (add.keepsExisting()
+          && !location.equals(defaultLocation)
+          && ConcurrentIo.callUnchecked(
+              () -> store.listDirectory(defaultLocation).findAny().isPresent())) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "IF NOT EXISTS is ambiguous, because %s has files. Use PARTITION (...) SET LOCATION"
+                .formatted(defaultLocation));
+      }
       locations.put(path, location);
-      locations.remove(path, store.normalizeLocation(table.location() + "/" + path));
+      locations.remove(path, defaultLocation);
     }
     if (locations.size() > MAX_PARTITION_LOCATIONS) {
       throw new WillowException(

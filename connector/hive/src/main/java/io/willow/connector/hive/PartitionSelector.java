@@ -8,6 +8,7 @@ import io.willow.columnar.WillowException;
 import io.willow.connector.hive.DirectoryWalker.Node;
 import io.willow.connector.hive.PartitionNames.Segment;
 import io.willow.filesystem.FileEntry;
+import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.plan.ScanSplit;
 import java.time.ZoneId;
@@ -23,6 +24,7 @@ final class PartitionSelector {
   private final ZoneId zone;
   private final boolean isDeclared;
   private final boolean isRecursive;
+  private final boolean isHiveText;
   private final Map<String, String> partitionLocations;
 
   /** The files of a directory are adjacent and share their list of segments. */
@@ -35,6 +37,7 @@ final class PartitionSelector {
     columns = table.getPartitionFields();
     isDeclared = table.options().has(HiveDefinition.DECLARED_PARTITIONS);
     isRecursive = table.options().getFlag("recursivefilelookup", false);
+    isHiveText = table.options().get(FileOptions.FORMAT).orElse("").matches("textfile|opencsv");
     partitionLocations = table.partitionLocations();
   }
 
@@ -44,6 +47,12 @@ final class PartitionSelector {
    */
   boolean isTableData(Node node) {
     List<Segment> segments = node.segments();
+    if (isHiveText && !isRecursive && node.plainDepth() > 0 && segments.size() == columns.size()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "The Hive text table has the subdirectory %s. Move it away, or set the option recursiveFileLookup=true on a table without partitions"
+              .formatted(node.entry().location()));
+    }
     if (columns.isEmpty()) {
       return isRecursive || node.plainDepth() == 0;
     }

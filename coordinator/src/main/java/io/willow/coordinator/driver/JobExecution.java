@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * returns, its work is adopted exactly as after a driver failover.
  */
 final class JobExecution {
+  private static final int MAX_RETURNED_SLOTS_PER_TURN = 4_096;
 
   private final BackgroundQueue background;
   private final StageGraph graph;
@@ -131,6 +132,23 @@ final class JobExecution {
     outputs.onTaskSucceeded(worker, result, retention);
   }
 
+  /** Frees a stage that the plan no longer has. It may have 100,000 running attempts. */
+  void releaseReplacedStage(StageExecution stage) {
+    outputs.releaseOnWorkers(stage);
+    returnSlots(stage);
+  }
+
+  private void returnSlots(StageExecution stage) {
+    attempts.removeAttempts(stage, MAX_RETURNED_SLOTS_PER_TURN);
+    if (!stage.getRunningTasks().isEmpty()) {
+      background.addAction(
+          () -> {
+            returnSlots(stage);
+            changeListener.run();
+          });
+    }
+  }
+
   void releaseStage(StageExecution stage) {
     outputs.releaseStage(stage);
   }
@@ -191,15 +209,13 @@ final class JobExecution {
     isolation.onWorkerUnavailable(worker, changeListener);
     merges.onWorkerUnavailable(worker);
     links.removeWorker(worker);
-    for (StageExecution stage : graph.getStages()) {
-      attempts.onWorkerUnavailable(stage, worker);
-    }
+    graph.streamAllStages().forEach(stage -> attempts.onWorkerUnavailable(stage, worker));
     outputs.onWorkerUnavailable(worker);
   }
 
   /** Returns all task slots. Workers keep the job's state for its next driver unless it ended. */
   void close(boolean hasJobEnded) {
-    graph.getStages().forEach(attempts::removeAttempts);
+    graph.streamAllStages().forEach(attempts::removeAttempts);
     if (hasJobEnded) {
       // One log entry may end many jobs, each with hundreds of workers.
       background.addAction(links::endJob);

@@ -104,7 +104,11 @@ final class RunningAttempts {
 
   /** Forgets attempts without a message to their workers. */
   void removeAttempts(StageExecution stage) {
-    for (Task task : List.copyOf(stage.getRunningTasks())) {
+    removeAttempts(stage, Integer.MAX_VALUE);
+  }
+
+  void removeAttempts(StageExecution stage, int maxTaskCount) {
+    for (Task task : stage.getRunningTasks().stream().limit(maxTaskCount).toList()) {
       while (!task.attempts.isEmpty()) {
         removeAttempt(stage, task, task.attempts.getLast());
       }

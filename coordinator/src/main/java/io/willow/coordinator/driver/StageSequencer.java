@@ -144,7 +144,7 @@ final class StageSequencer {
     LOG.info(
         "Job {} switches plans: stage {} has a {}", job.id(), stage.plan.id(), fallback.trigger());
     graph.getStages().forEach(execution.getRetention()::releaseIfTrimmed);
-    graph.switchPlan(fallback).forEach(execution::releaseStage);
+    graph.switchPlan(fallback).forEach(execution::releaseReplacedStage);
     graph.predictWork(predictor, state.getProfiles());
     return true;
   }

@@ -233,10 +233,17 @@ final class TaskOutputs {
   /** Frees the stage's attempts and outputs. They are recomputed if a consumer needs them again. */
   void releaseStage(StageExecution stage) {
     attempts.removeAttempts(stage);
-    stage.listAllParts().stream()
-        .filter(task -> task.output != null)
-        .forEach(task -> stage.setOutput(task, null));
-    stage.listAllParts().forEach(task -> task.failureCount = 0);
+    for (Task task : stage.listAllParts()) {
+      task.failureCount = 0;
+      if (task.output != null) {
+        stage.setOutput(task, null);
+      }
+    }
+    releaseOnWorkers(stage);
+  }
+
+  /** Makes the workers drop the stage, and leaves the records of its tasks as they are. */
+  void releaseOnWorkers(StageExecution stage) {
     replicas.forgetStage(stage.plan.id());
     merges.releaseStage(stage.plan.id());
     links.releaseStage(stage.plan.id());

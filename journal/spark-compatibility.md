@@ -77,8 +77,24 @@ Dates, zones, ANSI off, escapes and overwrite modes gave no wrong row. These did
 - `regexp_instr` counts UTF-16 units in Spark, unlike every other position.
 - Generated names of struct fields, intervals and date arithmetic.
 
-One difference stays: Spark removes the sort of a subquery below a join, and Willow's `collect_list` follows it.
 Two apparent differences were the harness's, which read CRLF as LF.
+
+## A third set, aimed at the documented differences
+
+About 1,100 model-written cases after public bug reports and job idioms, and the 1,057 examples of Spark's function reference, ran on both
+engines. They lean toward suspected gaps, and most of what they found was fixed, so their final rate predicts nothing about unseen cases.
+Nearly all wrong rows came from files, Hive tables and ignored options; hardly any from functions.
+
+| Former difference | Decision |
+|---|---|
+| No `VOID` | A type of its own, stored as `INT` or `STRING`, so no operator changed |
+| -0.0 in nested values | Kept. Keys and comparisons normalize it, only for types that hold floats |
+| `approx_count_distinct` with a bound | Spark's estimate, from a set of register entries and its bias tables. The default bound keeps its fixed state |
+| Invalid UTF-8 in patterns | Decoded as in Spark |
+| A sort below a join | Removed for literal rows, where Spark's order is then determined; kept for tables, where it is chance |
+| `first` and `collect_list` over a table | They do not follow file order: Willow's own files have no repeatable row order, so P2 would break |
+| `rand(seed)` | Stays. Spark's numbers depend on its partitioning |
+| Partitions without `MSCK REPAIR`, properties that Spark ignores | Stay, and are listed: Spark's answer omits files or reads a header as a row |
 
 ## Views of release 0.1.0
 

@@ -85,9 +85,9 @@ def sum_losses(losses: list[tuple[str, float, str]]) -> dict[str, int]:
     running_seconds: Counter[str] = Counter()
     other_seconds: Counter[str] = Counter()
     for task, seconds, cause in losses:
-        if cause.startswith("it ran on"):  # These parts shared the worker's one core.
+        if cause.startswith("it ran on"):  # An upper bound for all parts that shared the worker's one core.
             running_seconds[task] = max(running_seconds[task], round(seconds))
-        elif cause not in ("LONG_TASK", "DISPLACED"):
+        elif cause != "LONG_TASK":
             other_seconds[task] += round(seconds)
     return dict(running_seconds + other_seconds)
 

@@ -41,6 +41,12 @@ final class RetryPolicy {
       return;
     }
     StageExecution stage = execution.getGraph().getStage(attempt.id().stageId());
+    RepeatedWork.logLoss(
+        attempt.id(),
+        event.workMillis(),
+        event.failure() instanceof TaskFailure.Abandoned abandoned
+            ? abandoned.reason().name()
+            : "it failed");
     if (event.failure() instanceof TaskFailure.Abandoned abandoned) {
       execution.getOutputs().onAttemptAbandoned(stage, task, attempt, abandoned.reason());
       return;

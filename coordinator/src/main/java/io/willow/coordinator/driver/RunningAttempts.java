@@ -84,19 +84,19 @@ final class RunningAttempts {
 
   void removeFailedAttempt(StageExecution stage, Task task, Task.Attempt attempt) {
     links.markPlanLost(attempt.worker(), stage.plan.id());
-    removeLostAttempt(stage, task, attempt, "it failed");
-  }
-
-  void removeLostAttempt(StageExecution stage, Task task, Task.Attempt attempt, String cause) {
-    RepeatedWork.logLoss(attempt.id(), loop.getElapsedMillis() - attempt.startedAtMillis(), cause);
     removeAttempt(stage, task, attempt);
   }
 
   void onWorkerUnavailable(StageExecution stage, WorkerSession worker) {
     for (Task task : List.copyOf(stage.getRunningTasks())) {
       for (int index = task.attempts.size() - 1; index >= 0; index--) {
-        if (task.attempts.get(index).worker().equals(worker)) {
-          removeLostAttempt(stage, task, task.attempts.get(index), "it ran on " + worker.getId());
+        Task.Attempt attempt = task.attempts.get(index);
+        if (attempt.worker().equals(worker)) {
+          RepeatedWork.logLoss(
+              attempt.id(),
+              loop.getElapsedMillis() - attempt.startedAtMillis(),
+              "it ran on " + worker.getId() + ", or waited there");
+          removeAttempt(stage, task, attempt);
         }
       }
     }

@@ -157,7 +157,7 @@ final class TaskOutputs {
 
   void onAttemptAbandoned(
       StageExecution stage, Task task, Task.Attempt attempt, TaskFailure.Abandoned.Reason reason) {
-    attempts.removeLostAttempt(stage, task, attempt, reason.name());
+    attempts.removeAttempt(stage, task, attempt);
     task.startCount = 0; // The next attempt is no retry.
     switch (reason) {
       case LONG_TASK -> {

@@ -70,7 +70,13 @@ public sealed interface WorkerEvent {
       @Nullable HotKey hotKey)
       implements TaskEnded {}
 
-  record TaskFailed(TaskAttemptId attemptId, TaskFailure failure) implements TaskEnded {}
+  /** {@code workMillis} excludes queueing and pauses. */
+  record TaskFailed(TaskAttemptId attemptId, TaskFailure failure, long workMillis)
+      implements TaskEnded {
+    public TaskFailed(TaskAttemptId attemptId, TaskFailure failure) {
+      this(attemptId, failure, 0);
+    }
+  }
 
   /**
    * The attempt was running when the worker's previous process crashed. Follows {@link Register}.

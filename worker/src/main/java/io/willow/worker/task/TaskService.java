@@ -198,7 +198,11 @@ public final class TaskService {
     } else if (failure != null) {
       job.sendToDriver(
           new WorkerEvent.TaskFailed(
-              attempt.getId(), TaskFailures.classifyFailure(attempt.getId(), failure)));
+              attempt.getId(),
+              TaskFailures.classifyFailure(attempt.getId(), failure),
+              attempt.getStatistics() instanceof TaskStatistics statistics
+                  ? TimeUnit.NANOSECONDS.toMillis(statistics.getActiveNanos())
+                  : 0));
     } else {
       addSuccess(
           stage,

@@ -192,3 +192,9 @@ CREATE TABLE sorted_latest AS
 SELECT user_id, page_id, event_time, url FROM (
     SELECT *, ROW_NUMBER() OVER (PARTITION BY user_id, page_id ORDER BY event_time DESC, event_id) AS r
     FROM events WHERE event_date <= DATE '2026-03-07') AS numbered WHERE r = 1 ORDER BY user_id NULLS LAST, page_id;
+CREATE TABLE hot_user_export AS SELECT event_id, url, event_time FROM events WHERE user_id = 1 ORDER BY url, event_id;
+CREATE TABLE pattern_export AS
+SELECT event_id, url FROM events WHERE url LIKE '%item%' AND user_agent LIKE '%Mozilla%' AND event_type = 'view' ORDER BY url, event_id;
+CREATE TABLE single_visits AS
+SELECT e.event_id, e.url FROM events AS e JOIN (SELECT session_id, page_id FROM events GROUP BY 1, 2 HAVING COUNT(*) = 1) AS o
+    ON e.session_id = o.session_id AND e.page_id = o.page_id WHERE e.event_type = 'click';

@@ -57,6 +57,7 @@ One entry per decision: the problem, each option with its numbers, and what fail
 
 - [Throughput with ample memory](throughput.md)
 - [Breadth first: the query matrix and what it found](query-matrix.md)
+- [Work that a plan can avoid](avoidable-work.md)
 - [Sharing decompressed pages among jobs, and the output codec](scan-cache.md)
 - [Scalar functions: loops for usual values](scalar-kernels.md)
 - [Shapes of queries that no benchmark had](query-shapes.md)

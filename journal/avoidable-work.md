@@ -67,7 +67,8 @@ An underestimated scan is still broadcast, up to the fallback's threshold: 15 mi
 - **Interleaving splits** (859937e6, removed by 083e9724). A runtime filter on a date leaves all work to the tasks that have those dates.
   Giving each task ranges from all over the table took TPC-DS 99 from 0.36 to 0.22 s and 57 from 0.74 to 0.58, but 3 from 0.31 to 0.40 and 75
   from 1.17 to 1.58, with a quarter more CPU time: each range read the footer again.
-- That showed a cost of every scan: 6 to 7 ms per task to decode the footer. FOOTER
+- That showed a cost of every scan: 6 to 7 ms per task to decode the footer. Skipping unread chunks without decoding them took it from
+  10.4 to 6.8% of the workers' samples in TPC-DS 20, and from 5.5 to 3.8% in 42, which wall times do not resolve.
 - **A preaggregation of 51,000 groups without a shuffle** took TPC-DS 22 from 3.1 to 5.8 CPU s. Its keys recur in a cycle, which the partial
   aggregation took for clustering and flushed forever. `InsertionPolicy` now lets one table grow.
 

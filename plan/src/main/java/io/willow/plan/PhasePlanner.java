@@ -87,6 +87,10 @@ final class PhasePlanner {
       case PlanNode.Values _ -> List.of(new Pipeline(node, node, List.of(), node, false, false));
       // A limit stops its input early, so storing that input would do work that the stage avoids.
       case PlanNode.Scan _, PlanNode.Limit _ -> List.of(createUndivided(node));
+      // Each part would sort its whole partition again before its first row.
+      case PlanNode.Window window
+          when window.calls().stream().anyMatch(PhasePlanner::indexesPartition) ->
+          List.of(createUndivided(node));
       case PlanNode.Filter _,
           PlanNode.Project _,
           PlanNode.Expand _,
@@ -112,6 +116,14 @@ final class PhasePlanner {
           PlanNode.Window _ ->
           List.of(planSequential(node, planBranches(node.inputs().getFirst())));
     };
+  }
+
+  private static boolean indexesPartition(WindowCall call) {
+    return call.aggregate() instanceof AggregateCall aggregate
+        && switch (aggregate.function()) {
+          case COUNT_DISTINCT, MEDIAN, PERCENTILE, PERCENTILE_APPROX -> true;
+          default -> false;
+        };
   }
 
   private static Pipeline createUndivided(PlanNode node) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.willow.columnar.DataType;
 import io.willow.plan.JobPlan;
 import io.willow.plan.JoinInequality;
+import io.willow.plan.PhasePlan;
 import io.willow.plan.PlanNode;
 import io.willow.plan.PlanPrinter;
 import io.willow.plan.Stage;
@@ -174,6 +175,17 @@ class PlanShapeTest {
     assertThat(findNodes(plan, PlanNode.Aggregate.class))
         .filteredOn(node -> node.step() != PlanNode.Aggregate.Step.PARTIAL)
         .hasSize(1);
+  }
+
+  @Test
+  void aWindowThatIndexesItsPartitionIsNotDividedIntoPhases() {
+    String query =
+        "SELECT %s OVER (PARTITION BY user_id ORDER BY event_id ROWS 5000 PRECEDING) FROM events";
+    assertThat(
+            PhasePlan.of(planQuery(query.formatted("median(score)")).stages().getLast()).phases())
+        .hasSize(1);
+    assertThat(PhasePlan.of(planQuery(query.formatted("sum(score)")).stages().getLast()).phases())
+        .hasSizeGreaterThan(1);
   }
 
   @Test

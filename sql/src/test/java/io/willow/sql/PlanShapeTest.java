@@ -139,6 +139,13 @@ class PlanShapeTest {
   }
 
   @Test
+  void theGroupsOfManyDistinctCountsAreNotTakenForFew() {
+    JobPlan plan =
+        planQuery("SELECT " + repeatTemplate(20, "count(DISTINCT duration + #)") + " FROM events");
+    assertThat(getScanStage(plan, "events").output()).isInstanceOf(StageOutput.Hash.class);
+  }
+
+  @Test
   void aUnionOfAggregationsIsNotShuffledAgain() {
     String counts = "SELECT user_id, count(*) FROM %s GROUP BY user_id";
     assertThat(

@@ -33,6 +33,15 @@ record ColumnEstimate(
     return Math.max(1, domain.distinctCount());
   }
 
+  ColumnEstimate withDomainSize(double size) {
+    return new ColumnEstimate(
+        new ColumnProfile(
+            size, domain.nullFraction(), domain.min(), domain.max(), domain.meanBytes()),
+        distinctCount,
+        sourceRowCount,
+        isComputed);
+  }
+
   ColumnEstimate limitDistinctCount(double maxCount) {
     return maxCount >= distinctCount
         ? this

@@ -238,7 +238,7 @@ public final class Estimator {
           new RelationEstimate(
               inputRows,
               column ->
-                  findMostDiverse(
+                  combineSources(
                       inputs.stream().flatMap(input -> input.findColumn(column).stream())));
       case Relation.KeyFilter filter -> estimateKeyFilter(filter, inputs.getFirst());
       case Join join -> createJoinEstimator(join).estimateResult(join.type());
@@ -293,13 +293,20 @@ public final class Estimator {
     int index = expand.columns().indexOf(column);
     return index < 0
         ? Optional.empty()
-        : findMostDiverse(
+        : combineSources(
             expand.projections().stream()
-                .map(projection -> input.estimateExpression(projection.get(index))));
+                .map(projection -> projection.get(index))
+                .distinct()
+                .map(input::estimateExpression));
   }
 
-  private static Optional<ColumnEstimate> findMostDiverse(Stream<ColumnEstimate> columns) {
-    return columns.max(Comparator.comparingDouble(ColumnEstimate::distinctCount));
+  /** The sources probably share their values, but the domain must hold also if they do not. */
+  private static Optional<ColumnEstimate> combineSources(Stream<ColumnEstimate> columns) {
+    List<ColumnEstimate> sources = columns.toList();
+    double domainSize = sources.stream().mapToDouble(ColumnEstimate::getDomainSize).sum();
+    return sources.stream()
+        .max(Comparator.comparingDouble(ColumnEstimate::distinctCount))
+        .map(column -> column.withDomainSize(domainSize));
   }
 
   private static RelationEstimate estimateAggregate(Aggregate aggregate, RelationEstimate input) {

@@ -127,6 +127,35 @@ on one cluster of three, which keeps 20,000 tables:
 | 60,000 | 56 | 6 | 2.2 |
 | 80,000 | 58 | 10 | 2.5 |
 
+## Stages of 100,000 tasks
+
+`bin/bench control-plane wide --starts-per-second 20000`: one coordinator with the default heap and 1,000 stub workers share a virtual machine
+of 8 cores, whose speed varies. The job has five stages of over 110,000 tasks and switches plans once. The coordinator logs each turn of 50 ms or more.
+Before these changes the longest took 0.8 s. A CPU profile hides rare turns, so I matched JFR's samples and the safepoint log to the logged times.
+
+| Change, cumulative | Turns of 50 ms or more | Longest, ms | Its cause |
+|---|---|---|---|
+| Layouts are computed off the loop; pending tasks are a bitset instead of a tree; a tick examines 2,048 running tasks instead of all tasks | 42 | 220 | Encoding the map locations. Most others were collections of up to 83 ms |
+| Up to 8 collector threads instead of 2, earlier promotion, 512 tasks and 32 speculations per tick | 2 | 65 | Releasing the replaced stage |
+| Map locations are encoded off the loop | 1, 2, 1 | 82, 94, 91 | The same. Merging its passes over the outputs did nothing: the cost was 105,000 running attempts |
+| A replaced stage returns 4,096 slots per turn | 0, 0, 0 | | The longest pause was 18 ms, and the heap after a collection at most 530 MB |
+
+One of the earlier runs had a turn of 78 ms, with a collection of 26 ms, that none of this addresses; a slower machine can exceed the target. The loss of a
+worker, the end of a job with 100,000 running tasks and a suspension still scan a stage in one turn, and were not measured.
+
+## A million files
+
+Pages of splits now go to workers as they are stored, unless they name files of the block store, whose replicas the driver must look up.
+48 jobs over 1,000,000 files, on one such machine with 2 workers, stopped after 4 jobs had committed: all were planned within three minutes, as before,
+at about 16 microseconds of CPU time per file. The leader's event loop was 3% busy and its peak resident size 1.5 GB. It had 28 turns of 50 to 158 ms on the saturated machine.
+The earlier 76% and 2.3 GB were with 100 workers, so they are not comparable. Each job still lists the files for itself.
+
+## A stall that the simulation can reach
+
+`fullSpillDisksDelayJobsThatFitAlone` runs 20 seeds. Of 200, seeds 93 and 187 ended with every job suspended while the disks were still 40 to 56% full. A suspended job
+keeps its finished table files, and the model charges those to the spill budget, which a real worker does not. That explanation is from reading and was not tested. On a
+real disk that such files fill, the oldest job could wait in the same way.
+
 ## The thresholds that came out of this
 
 Moved here from the manual.

@@ -35,6 +35,21 @@ So the regression was simply more code per job.
 - The submitter also proposes the admission, which applies only to a single job with at most 64 unfinished ones. Larger runs need the leader's order.
 - A layout waits up to 0.5 s for another entry. A failover discards the output of a stage whose layout is not logged, so at most that much of a stage is repeated.
 
+## Result
+
+Side by side with 35ed558, on two machines. The TPC rows include the planner's and the operators' changes of the same period.
+
+| Measure | 35ed558 | After |
+|---|---|---|
+| Small job at p50, ms, six runs | 65, 43, 54, 92, 61, 69 | 41, 30, 37, 69, 44, 49 |
+| Its CPU time on the coordinators, ms | 144, 99, 124, 227, 143, 158 | 79, 58, 70, 134, 87, 92 |
+| `CREATE TABLE AS SELECT 1`, ms | 20, 21, 27, 42, 27, 31 | 17, 18, 23, 36, 24, 28 |
+| `willow sql "SELECT 1"`, s | 0.38, 0.30, 0.46, 0.71, 0.51, 0.43 | 0.33, 0.30, 0.43, 0.63, 0.45, 0.43 |
+| Export of 20 million rows, s | 0.41, 0.28, 0.42, 0.59, 0.42, 0.45 | 0.51, 0.39, 0.52, 0.78, 0.66, 0.61 |
+| 27 TPC-DS queries; TPC-H; geometric means, ms, one run | 409; 791 | 318; 529 |
+
+The first job on a new cluster is slower than at 35ed558: 0.5 to 1.0 s against 0.44 to 0.64.
+
 ## Not kept
 
 | Option | Result |
@@ -65,4 +80,4 @@ picocli takes about 0.17 s of each command. Its classes are of version 49, which
 ## What is left
 
 A stage costs about 4 ms on these machines: eight thread wake-ups between the driver and the task, and decoding the plan. The telemetry night has no
-idle gap to remove: its workers use 85 to 89% of the cores' time, including the 0.6 s before the first task.
+idle gap to remove after its first second: its workers use 85 to 89% of the cores' time.

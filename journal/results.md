@@ -86,6 +86,17 @@ was the bottleneck: planning took three minutes, its event loop was 76% busy, of
 
 Not run: a night of 100 GB beside Spark and Comet.
 
+## The control plane
+
+Virtual machines of 8 cores, whose speed varies. [A job's fixed cost](job-latency.md) and [the control plane](control-plane-scale.md) have every run.
+
+| Measure | Result | Target | |
+|---|---|---|---|
+| Small job at p50 over 35ed558, six runs side by side | 0.63 to 0.75x | No slower | Met |
+| `willow sql "SELECT 1"` | 0.30 to 0.45 s; 0.63 s in one run, where 35ed558 took 0.71 | 0.5 s | Met in five of six runs |
+| Export of 20 million rows over 35ed558 | 1.2 to 1.6x | | Still a regression: it encodes the files again |
+| Shuffles of over 110,000 by 110,000 stub tasks, default heap, three runs | No event loop turn of 50 ms | 50 ms | Met |
+
 ## The lake
 
 | Measure | Result | Target | |

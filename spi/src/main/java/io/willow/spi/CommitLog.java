@@ -27,6 +27,6 @@ public interface CommitLog {
    */
   boolean trySwapRecord(@Nullable TableRecord expected, @Nullable TableRecord replacement);
 
-  /** Waits until every other job that is running now and uses the target has ended. */
+  /** Waits for the running jobs that may read files of the target which this job removes. */
   void awaitReaders();
 }

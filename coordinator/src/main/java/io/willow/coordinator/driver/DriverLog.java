@@ -8,8 +8,10 @@ import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.PendingCommit;
+import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
 import java.util.List;
 import java.util.Map;
@@ -63,54 +65,77 @@ public final class DriverLog {
         () -> findPendingCommit() instanceof PendingCommit commit && commit.isApplied());
   }
 
-  /** Completes once every other job that is running now and uses the target has ended. */
+  /**
+   * Completes once the other jobs that are running now and use the target have ended. A later job
+   * that writes is exempt: it runs only if it reads none of the rows that this one changes, and its
+   * commit may be waiting for this one.
+   */
   public CompletableFuture<Boolean> awaitReaders() {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     return propose(
             new Command.Barrier(),
             () -> {
-              pollReaders(this::usesTarget, () -> result.complete(true));
+              // A job with a pending commit reads no more files.
+              pollReaders(
+                  this::usesTarget,
+                  reader -> state.getCatalog().findPendingCommit(reader.id()) != null,
+                  () -> result.complete(true));
               return true;
             })
         .thenCompose(_ -> result);
   }
 
   /**
-   * A directory has no snapshots, so an earlier job that lists it after this job's commit would see
-   * the new files. Confined to the event loop.
+   * The log pins no snapshot of a directory or of a table in an outside catalog. An earlier job
+   * that is planned, or planned again, after this job's commit would see the new rows. Confined to
+   * the event loop.
    */
   void awaitEarlierReaders(Runnable action) {
-    if (job.spec().locks().locations().stream().anyMatch(LocationLock::isWrite)) {
-      pollReaders(
-          other -> other.id() < job.id() && other.spec().locks().readsFilesOf(job.spec().locks()),
-          action);
-    } else {
+    String target = job.spec().target();
+    boolean isUnpinned = target != null && state.getCatalog().findTable(target) == null;
+    if (!isUnpinned && job.spec().locks().locations().stream().noneMatch(LocationLock::isWrite)) {
       action.run();
+      return;
     }
+    JobSpec.Locks locks = job.spec().locks();
+    // A query that sees a later snapshot changes nothing.
+    Predicate<JobSpec> readsTarget =
+        other ->
+            isUnpinned
+                && other.target() != null
+                && other.inputs().contains(target)
+                && other
+                    .locks()
+                    .readScopes()
+                    .getOrDefault(target, RowScope.ALL)
+                    .mayOverlap(locks.writeScope());
+    pollReaders(
+        other ->
+            other.id() < job.id()
+                && (other.spec().locks().readsFilesOf(locks) || readsTarget.test(other.spec())),
+        _ -> false,
+        action);
   }
 
   private boolean usesTarget(Job other) {
     String target = requireNonNull(job.spec().target());
-    return other.id() != job.id()
+    return (other.id() < job.id() || other.spec().target() == null)
         && (target.equals(other.spec().target())
             || other.spec().inputs().contains(target)
             || other.spec().locks().readsFilesOf(job.spec().locks()));
   }
 
-  private void pollReaders(Predicate<Job> isReader, Runnable action) {
-    pollReaders(state.getJobs().listRunningJobs().stream().filter(isReader).toList(), action);
+  private void pollReaders(Predicate<Job> isReader, Predicate<Job> isDone, Runnable action) {
+    pollReaders(
+        state.getJobs().listRunningJobs().stream().filter(isReader).toList(), isDone, action);
   }
 
-  private void pollReaders(List<Job> readers, Runnable action) {
-    // A job with a pending commit reads no more files, and may itself be waiting here.
+  private void pollReaders(List<Job> readers, Predicate<Job> isDone, Runnable action) {
     if (readers.stream()
-        .allMatch(
-            reader ->
-                state.getJobs().hasEnded(reader.id())
-                    || state.getCatalog().findPendingCommit(reader.id()) != null)) {
+        .allMatch(reader -> state.getJobs().hasEnded(reader.id()) || isDone.test(reader))) {
       action.run();
     } else {
-      loop.schedule(READER_POLL_MILLIS, () -> pollReaders(readers, action));
+      loop.schedule(READER_POLL_MILLIS, () -> pollReaders(readers, isDone, action));
     }
   }
 

@@ -48,7 +48,7 @@ final class ExternalCommit {
       List<WrittenBlock> files,
       Runnable onCommitted,
       Consumer<Throwable> onFailure) {
-    waitReason = "Its commit waits for the earlier jobs that read its directory";
+    waitReason = "Its commit waits for the earlier jobs that read its target";
     log.awaitEarlierReaders(
         () ->
             runIfCurrentDriver(

@@ -521,6 +521,41 @@ class IcebergTest {
   }
 
   @Test
+  void writerDoesNotCommitBeforeAnEarlierJobHasReadTheTable() {
+    execute("CREATE TABLE lake.db.overtaken AS SELECT 1 AS id");
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    AtomicInteger loadCount = new AtomicInteger();
+    server.setLoadListener(
+        () -> {
+          if (loadCount.getAndIncrement() == 0) {
+            release.join();
+          }
+        });
+    String readerRun;
+    String writerRun;
+    try {
+      readerRun =
+          cluster.submitJobs(
+              List.of("CREATE TABLE overtaken_copy AS SELECT * FROM lake.db.overtaken"));
+      TestCluster.waitUntil("the reader loads the table", () -> loadCount.get() > 0);
+      writerRun = cluster.submitJobs(List.of("INSERT OVERWRITE lake.db.overtaken VALUES (2)"));
+      TestCluster.waitUntil(
+          "the writer waits or has ended",
+          () -> {
+            RunReport report = cluster.getClient().getRun(writerRun, 0);
+            return report.finished()
+                || String.valueOf(report.jobs().getFirst().waitReason()).contains("earlier jobs");
+          });
+    } finally {
+      release.complete(true);
+    }
+    cluster.awaitRun(readerRun);
+    cluster.awaitRun(writerRun);
+    assertRows("SELECT * FROM overtaken_copy", "1");
+    assertRows("SELECT * FROM lake.db.overtaken", "2");
+  }
+
+  @Test
   void lostReplyCommitsOnceEvenIfItsSnapshotHasExpired() {
     execute("CREATE TABLE lake.db.lost_reply (id INT)");
     server.interceptNextCommit(

@@ -73,3 +73,8 @@ Virtual machines of 8 cores; the worst slowdown of each run. Compare within a ro
 - Jobs rank by CPU time, whereas the worst slowdown is least if they rank by their time alone. That is most of the rest above the bound.
 - The first preemption made as many tasks yield as were waiting, even tasks that outranked those. Each waiting task now has one victim.
 - Overtaking ignored worker groups, which the coordinator's simulation caught.
+
+| Final runs, 1 x 8 cores, new seeds, outputs checked | In one run | Its lower bound | At random |
+|---|---|---|---|
+| 4 GB | 15.2, 13.7, 20.3 | 8.1, 7.5, 8.8 | 2.6, 3.0, 2.9 |
+| 512 MB | 18.4, 16.3, 14.2 | 9.4, 9.8, 7.9 | 3.8, 3.2, 2.7 |

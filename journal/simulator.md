@@ -89,3 +89,22 @@ The model was right about the engine of that time. The split of hot window parti
 trigger used the job's share of the cores, 18 of 19,200 in this night, and would not have fired. It now uses all cores
 for a partition above 1 GB. The simulator calls that trigger, and approximates the plan by a second scan and an even
 stage with 1.6x the CPU time. That factor is an estimate.
+
+## Following packing
+
+The simulator now calls the production admission and pass planning, and models compression, the eviction order and a limit on spills. Its costs
+were fitted on 9 runs, and then tested on the [final runs](slow-disks.md#results), each predicted from the two nearest ample runs. Those two differ by about 10%.
+
+| Policy | Disk | Runs within 15% | Error |
+|---|---|---|---|
+| `elastic` | Fast | 6 of 6 | -9 to +9% |
+| | Slow | 6 of 9 | -12 to +18% |
+| `peak` | Fast | 8 of 9 | -17 to +3% |
+| | Slow | 3 of 9 | -7 to +30% |
+| `equal-share` | Slow | 0 of 9 | +60 to +226% |
+
+The model spills up to three times too much under `equal-share`. Limiting scans to their share changed nothing, and broadcast tables explain
+between none and 70% of the excess. The rest is probably reducers, whose state is measured on ample workers and all counts as required.
+
+The first user's night at ten times the CPU per byte ([the command](../docs/scheduling.md#sizing-a-cluster)) is bound by cores: 1,247 s under `elastic`,
+1,246 s under `peak` and 1,250 s under `equal-share`. With 2.7 GB per core the simulated tasks fit under any policy, so this does not reproduce the user's idle cores.

@@ -79,3 +79,59 @@ Nanoseconds per string in a throwaway benchmark on a busy machine.
 | **Pairs only, at a fixed stride** | 72, for 17.1 bytes instead of 16.8 | Does not compress | Does not compress |
 
 The builder now makes both tables, and takes the one of pairs if it is within 15%.
+
+## Results
+
+New seeds, three alternating nights after one of learning, outputs checked, one machine per workload. The memory is about a quarter of the ample
+run's peak without its page cache. `equal-share` has 5 slots. `35ed558` is `elastic` at that commit.
+
+| Seconds (spilled GB) | Nightly, scale 0.5, 430 MB | Telemetry, scale 1, 620 MB | Large jobs, 40 million rows, 580 MB |
+|---|---|---|---|
+| Ample memory | 24.2, 22.5, 25.1 | 15.6, 14.0, 13.2 | 16.2, 12.3, 13.0 |
+| `elastic` | 32.9, 37.3, 42.3 (0.7) | 23.0, 20.9, 22.6 (0.5) | 20.1, 19.9, 18.2 (0.5) |
+| `peak` | 61.0, 64.7, 66.2 (4.1) | 38.8, 38.3, 37.9 (2.3) | 40.6, 37.6, 39.4 (2.6) |
+| `equal-share` | 71.0, 62.0, 66.9 (5.4) | 34.6, 34.3, 32.9 (2.0) | 40.6, 43.8, 41.0 (3.2) |
+| `35ed558` | See below (6.4) | 65.7, 56.7, 62.5 (6.2) | 57.4, 60.3, 61.2 (5.8) |
+| `elastic` over ample, medians | 1.54 | 1.61 | 1.53 |
+
+Each mechanism by itself (`scheduler.packing`), on the nightly workload and another machine, outputs not checked. That machine was a third faster during the first four runs.
+
+| Mechanisms | Seconds | Idle core-seconds | Spilled, GB |
+|---|---|---|---|
+| `35ed558` | 81.7, 79.9, 80.6 | 343, 362, 424 | 6.4, 6.5, 6.6 |
+| None, so only compression and the workers' rules | 49.3, 60.1, 51.6 | 227, 189, 174 | 2.4, 2.6, 2.2 |
+| `free` | 40.2, 54.0, 48.0 | 151, 145, 123 | 2.0, 2.2, 1.9 |
+| `size` | 42.5, 50.9, 46.2 | 170, 118, 106 | 2.1, 2.0, 1.9 |
+| `admit` | 49.3, 50.1, 46.6 | 168, 138, 143 | 2.1, 1.9, 1.8 |
+| `free,passes` | 50.0, 57.1, 46.1 | 137, 174, 148 | 2.0, 2.4, 2.0 |
+| All | 27.6, 41.1, 39.4 | 56, 42, 58 | 0.7, 0.7, 0.8 |
+
+Each saves about a fifth of the spills, and `passes` adds nothing to `free` here. In 2 of about 40 runs with `passes`, 6 tasks were repeated without any fault; the cause was not found.
+
+**The target of 1.3 is missed.** On the nightly workload the rest is about 50 idle core-seconds, where a hot window or one job's output exceeds the
+pools; 16 CPU seconds of symbol tables; 12 of smaller tasks, at 10 to 20 ms each; and 3 of page faults.
+
+On fast disks `elastic` has the lowest median except on the large jobs, where it equals `equal-share` within the noise. Only the first row was checked.
+
+| Seconds | `elastic` | `peak` | `equal-share` |
+|---|---|---|---|
+| Nightly, 430 MB | 36.0, 30.8, 27.9 | 37.7, 35.0, 33.8 | 37.6, 31.2, @EQ@ |
+| Nightly, 256 MB | 47.3, 47.9 | 59.8, 58.2 | 49.6, 50.0 |
+| Telemetry, 256 MB | 19.9, 19.9, 23.2 | 24.0, 21.2, 23.3 | 23.2, 25.6, 22.2 |
+| Large jobs, 256 MB | 18.4, 18.8, 15.8 | 24.6, 26.6, 27.5 | 19.7, 17.0, 17.3 |
+
+## Half the memory
+
+Nightly at scale 0.35, one worker of 8 cores with a fast disk, outputs checked.
+
+| Policy | Memory, MB | Seconds |
+|---|---|---|
+| `peak` | 8192 | 17.1, 15.5, 17.0 |
+| | **2048**, the least within 10% | 16.2, 17.3, 20.0 |
+| | 1536 | 17.7, 20.7, 20.7 |
+| | 1024 | 20.1, 21.7, 21.3 |
+| `elastic` | **1024** | 16.9, 19.9, 19.6 |
+| | 768 | 18.3, 20.5, 20.8 |
+
+That is 1.04, 1.15 and 0.98 times the makespan of `peak`; an earlier series had 0.85, 1.02 and 1.30. Both idle 9 to 12 core-seconds, so the difference is the CPU
+time of spilling 2.3 GB. With the input on S3 at 50 ms, 6 cores were 91.4, 91.4 and 89.8% busy, with 2.2 admitted tasks per core (`memory.s3_overlap`, 2 GB).

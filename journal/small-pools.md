@@ -98,3 +98,18 @@ switches has no dominant source: a third are preemptions, and a sixth are carrie
 
 The checksums and bounds of shuffle blocks were 29% of the heap allocation. They now allocate nothing; that was not timed
 by itself.
+
+## With job packing
+
+Packing had made 256 MB workers slower: `size` cut 5,793 tasks instead of 2,500, and all output was encoded with symbol tables, although a fast disk
+needs neither. Of 108 extra CPU seconds, 18 were symbol tables, about 40 the fixed cost of tasks, and 3 a lookup in the mount table for each file.
+Both mechanisms now apply only to [slow disks](slow-disks.md). Reducers 1.5 or 2 times as large, and a smaller estimate of their state, gained nothing measurable.
+
+| Cold clusters, new seeds, outputs checked | Seconds | CPU seconds | Peak resident size |
+|---|---|---|---|
+| 8 GB | 35.9, 37.5, 33.4 | 264, 276, 245 | |
+| 256 MB | 49.6, 53.7, 49.6 | 337, 360, 344 | 233 MiB |
+| 256 MB at 35ed558 | 48.5, 45.6, 47.6 | 337, 313, 329 | 234 MiB |
+
+The ratio is 1.4, but **this only undid the regression**: 35ed558 is 4% faster here, and between 3% slower and 10% faster on another machine. What is left, in CPU seconds per worker:
+7.5 more in C1 code, 2.7 of compiling, 5.5 of spill I/O, 5.5 of page faults in the pool and 3.9 of parking. A small job takes 47 ms at p50.

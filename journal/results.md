@@ -115,12 +115,18 @@ Not run: DuckDB on S3, and a night from S3 to Iceberg.
 |---|---|---|---|
 | Busy cores with [stragglers](continuations.md): range, explode, costly expression | 85%, 81%, 80% | 80% | Met |
 | The same: hot join, join with grouping, one huge row group | 72%, 66%, 70% | 80% | Missed |
-| [Spilled bytes](job-packing.md) | From 6.4 to 1.6 GB | A third | Met |
-| Throughput against `peak` | 1.6x | 1.5x | Met |
-| Time against ample memory | 1.6x | 1.3x | Missed |
+| [Slow disks](slow-disks.md#results) and a quarter of the memory: spilled bytes over 35ed558 for nightly, telemetry and large jobs | 10%, 7%, 8% | A third | Met |
+| The same: throughput against `peak` | 1.73x, 1.69x, 1.98x | 1.5x | Met |
+| The same: time against ample memory | 1.54x, 1.61x, 1.53x | 1.3x | Missed |
+| `elastic` against the faster baseline, medians of seven configurations | 0.49 to 0.96x the time in six, 1.06x in one (noise) | Never slower | Met in six |
+| [Half the memory](slow-disks.md#half-the-memory) against `peak`, three nights | 1.04, 1.15, 0.98x the time | 1x | Missed on two nights |
+| S3 at 50 ms: tasks per core, busy cores | 2.2, 91% | 2, 90% | Met |
+| [p99 slowdown of small jobs](job-order.md), all in one run | 14 to 20x; no schedule is below 7.5x | 5x | Missed |
+| The same, arriving at random at 80% load | 2.6 to 3.8x | 5x | Met |
+| [256 MB workers](small-pools.md#with-job-packing), 2 x 4 cores: night over ample memory; small job | 1.38x; 47 ms | 1.5x; 100 ms | Met; no faster than 35ed558 |
+| [Simulator](simulator.md#following-packing) within 15%: `elastic`, `peak`, `equal-share` | 12 of 15, 11 of 18, 0 of 9 runs | All | Missed |
 
-Sorts, aggregations and windows do not checkpoint their state. Not run: half the memory against `peak`, the slowdown of small jobs,
-revocation latency and the simulator's error.
+Sorts, aggregations and windows do not checkpoint their state. Not run: revocation latency.
 
 ## Not run on this code
 

@@ -106,7 +106,8 @@ Each mechanism by itself (`scheduler.packing`), on the nightly workload and anot
 | `free,passes` | 50.0, 57.1, 46.1 | 137, 174, 148 | 2.0, 2.4, 2.0 |
 | All | 27.6, 41.1, 39.4 | 56, 42, 58 | 0.7, 0.7, 0.8 |
 
-Each saves about a fifth of the spills, and `passes` adds nothing to `free` here. In 2 of about 40 runs with `passes`, 6 tasks were repeated without any fault; the cause was not found.
+Each saves about a fifth of the spills, and `passes` adds nothing to `free` here. On the large jobs it saves a third of the spills but only 1% of the time (23.3, 20.9, 19.1 s
+against 23.5, 21.1, 19.3), so it is a candidate for removal. In 2 of 30 runs with `passes`, 6 tasks were repeated without any fault; the cause was not found.
 
 **The target of 1.3 is missed.** On the nightly workload the rest is about 50 idle core-seconds, where a hot window or one job's output exceeds the
 pools; 16 CPU seconds of symbol tables; 12 of smaller tasks, at 10 to 20 ms each; and 3 of page faults.
@@ -115,10 +116,13 @@ On fast disks `elastic` has the lowest median except on the large jobs, where it
 
 | Seconds | `elastic` | `peak` | `equal-share` |
 |---|---|---|---|
-| Nightly, 430 MB | 36.0, 30.8, 27.9 | 37.7, 35.0, 33.8 | 37.6, 31.2, @EQ@ |
+| Nightly, 430 MB | 36.0, 30.8, 27.9 | 37.7, 35.0, 33.8 | 37.6, 31.2, 33.1 |
 | Nightly, 256 MB | 47.3, 47.9 | 59.8, 58.2 | 49.6, 50.0 |
 | Telemetry, 256 MB | 19.9, 19.9, 23.2 | 24.0, 21.2, 23.3 | 23.2, 25.6, 22.2 |
 | Large jobs, 256 MB | 18.4, 18.8, 15.8 | 24.6, 26.6, 27.5 | 19.7, 17.0, 17.3 |
+
+There the mechanisms beyond `free` gain nothing measurable: with and without them, nightly took 34.8, 36.1 s and 37.6, 34.5 s at 256 MB, and 27.8, 25.1 s and 27.6, 22.9 s
+at 512 MB. Cold clusters of 256 MB were 2 to 10% faster without them.
 
 ## Half the memory
 

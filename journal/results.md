@@ -118,7 +118,7 @@ Not run: DuckDB on S3, and a night from S3 to Iceberg.
 | [Slow disks](slow-disks.md#results) and a quarter of the memory: spilled bytes over 35ed558 for nightly, telemetry and large jobs | 10%, 7%, 8% | A third | Met |
 | The same: throughput against `peak` | 1.73x, 1.69x, 1.98x | 1.5x | Met |
 | The same: time against ample memory | 1.54x, 1.61x, 1.53x | 1.3x | Missed |
-| `elastic` against the faster baseline, medians of seven configurations | 0.49 to 0.96x the time in six, 1.06x in one (noise) | Never slower | Met in six |
+| `elastic` against the faster baseline, medians of seven configurations | 0.51 to 0.96x the time in six, 1.06x in one (noise) | Never slower | Met in six |
 | [Half the memory](slow-disks.md#half-the-memory) against `peak`, three nights | 1.04, 1.15, 0.98x the time | 1x | Missed on two nights |
 | S3 at 50 ms: tasks per core, busy cores | 2.2, 91% | 2, 90% | Met |
 | [p99 slowdown of small jobs](job-order.md), all in one run | 14 to 20x; no schedule is below 7.5x | 5x | Missed |

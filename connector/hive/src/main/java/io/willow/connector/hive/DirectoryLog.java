@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -87,6 +88,22 @@ final class DirectoryLog {
       applyCommit(version, readCommit(latest.get()));
     }
     return version;
+  }
+
+  /** Ensures that the commit {@code id} is applied, or that no earlier attempt can complete it. */
+  void fenceAttempts(String id) throws IOException {
+    try {
+      long version = applyLatestCommit();
+      if (!isAppliedAfter(0, id)) {
+        // Whoever wins this version, no attempt that began earlier can commit afterwards.
+        var _ = tryCommit(version, "fence-" + UUID.randomUUID(), new LinkedHashMap<>(), List.of());
+      }
+    } catch (WillowException e) {
+      // A record that has lost a staged file can never be applied, so it fences all attempts.
+      if (e.code() != ErrorCode.FILE_CHANGED) {
+        throw e;
+      }
+    }
   }
 
   /** Returns whether the commit {@code id} has been applied as a version above {@code version}. */

@@ -332,12 +332,7 @@ final class DirectoryWrite implements ExternalTransaction {
     String location = requireNonNull(intent.get(LOCATION));
     Kind kind = Kind.valueOf(requireNonNull(intent.get(KIND)));
     DirectoryLog log = new DirectoryLog(store, location);
-    long version = log.applyLatestCommit();
-    if (!log.isAppliedAfter(0, job.id())) {
-      // Whoever wins this version, no attempt that began earlier can commit afterwards.
-      var _ =
-          log.tryCommit(version, "fence-" + UUID.randomUUID(), new LinkedHashMap<>(), List.of());
-    }
+    log.fenceAttempts(job.id());
     if (kind == Kind.CREATE_TABLE || !log.isAppliedAfter(0, job.id())) {
       return false;
     }

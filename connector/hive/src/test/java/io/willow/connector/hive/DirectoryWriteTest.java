@@ -142,6 +142,27 @@ class DirectoryWriteTest {
     assertThat(partialStateCount).hasValueGreaterThan(FIRST.size());
   }
 
+  /** The coordinator retries a recovery that throws, so the job would never end. */
+  @Test
+  void recoveryReportsNoCommitIfTheStagedFilesOfItsRecordAreDeleted() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    Path directory = Files.createDirectory(root.resolve("export"));
+    DirectoryLog log = new DirectoryLog(store, directory.toString());
+    FileStore deletingStore =
+        interceptCalls(
+            store,
+            () -> {
+              if (Files.exists(directory.resolve(".willow/log/9999999998.commit"))) {
+                store.deleteDirectory(log.getStagingRoot());
+              }
+            });
+    Driver driver = new Driver();
+    assertThatThrownBy(() -> runJob(deletingStore, directory, "job", true, List.of("a"), driver))
+        .hasMessageContaining("was deleted before its publication");
+
+    assertThat(DirectoryWrite.recoverCommit(store, driver.intent, createJob("job"))).isFalse();
+  }
+
   /** Each seed is one interleaving of the storage calls of two clusters' exports. */
   @Test
   void exactlyOneOfTwoSimultaneousExportsSucceeds() throws IOException {

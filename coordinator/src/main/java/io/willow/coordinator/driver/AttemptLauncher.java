@@ -138,9 +138,13 @@ final class AttemptLauncher {
 
   boolean shouldHoldBack(StageExecution stage) {
     // A part that waits here, and not in a worker's queue, goes to the first core that is free.
-    return (stage.getNextPendingTask().isPart()
-            && stage.getRunningTasks().size()
-                >= Math.min(workers.getCapacity().coreCount(), stage.maxRunningPartCount))
+    // In a backlog its slot would only go to a later job, whose state takes more memory.
+    int coreCount = workers.getCapacity().coreCount();
+    int maxPartCount =
+        Math.min(
+            state.getJobs().getRunningJobCount() <= coreCount ? coreCount : Integer.MAX_VALUE,
+            stage.maxRunningPartCount);
+    return (stage.getNextPendingTask().isPart() && stage.getRunningTasks().size() >= maxPartCount)
         || locality.shouldHoldBack(stage, attempts.getCount());
   }
 

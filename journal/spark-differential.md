@@ -27,7 +27,11 @@ that Willow reads. The templates are model-written.
 | 7,000, with 90 more templates | 82 | A decimal cast to an interval was taken for a widening, because the interval's fields are stored as its precision; TIMESTAMP - TIMESTAMP_NTZ in a gap; whitespace in number patterns; `asinh` |
 | 8,000 | 7 | Outside ANSI mode, a string is compared as DOUBLE with a decimal only if that has a scale |
 | 17,000 | 7 | An untyped NULL field; `unbase64` after the padding; two details of `to_csv` |
-| 21,000 from seed 1,000,000: the same seeds after those fixes, and 4,000 more | 1 | Spark skips a failing cast beside a NULL. The test knows that cause, but its pattern misses type names with spaces, so it still reports seed 1,018,073 |
+| 21,000 from seed 1,000,000: the same seeds after those fixes, and 4,000 more | 1 | Spark skips a failing cast beside a NULL. The test's pattern for that cause was too narrow |
+| 20,000 from seed 7,000,000, now telling -0.0 from 0.0 | 8 | Willow's, fixed: `regexp_replace` from a position beyond the end (2). Spark's: split surrogates (2), two NaN in a set, an `OFFSET` that skipped other rows than the first of its `ORDER BY` (seed 7,009,668). Evaluation order (2) |
+| 20,000 from seed 8,000,000, at f76ef4e5 | 4 | Willow's, fixed afterwards: `2026-02-30` in `from_csv` under the legacy parser. A crash of Spark's, the last bit of a sum (8,015,056) and evaluation order (8,016,738) |
+
+The test has no pattern for the three seeds named, so it still reports them. Each fresh 20,000 has so far shown one new fault.
 
 Most of the wrong guesses came from remembering Spark 3's source. The grammar also changed three times to avoid
 what is no difference of Willow's: pattern letters whose text depends on Spark's JDK, years outside 1 to 9999
@@ -35,12 +39,15 @@ under the legacy parser, and a NULL threshold of `levenshtein`, which Spark's in
 
 ## Explained differences
 
-The last run had 18,910 queries with the same rows, 1,528 that fail in both engines, 529 that Spark refuses, 17
-of evaluation order and 16 of Spark's bugs.
+The last run also had 17,888 queries with the same rows, 1,546 that fail in both engines, 529 that Spark refuses, 24
+of evaluation order and 9 of Spark's bugs.
 
 | Outcome | Cause |
 |---|---|
 | `EVALUATION_ORDER` | One engine skips an operand that fails in both, or Spark's running sum overflows and the total does not |
 | `SPARK_BUG` | Negating a decimal rounds it to 34 digits; an empty match splits a surrogate pair; an internal error |
 | `INVALID_IN_SPARK` | Spark's analyzer refuses the query, so nothing is compared |
-| Not counted | -0.0 and 0.0 compare as equal, because nested values keep only 0.0. The oracle turns off Spark's old bug for NULL in an empty `IN` |
+| Not counted | The oracle turns off Spark's old bug for NULL in an empty `IN` |
+
+At f76ef4e5, `compare_files.py` read 700 random layouts and files from seed 300: 689 agree and 11 fail in both engines. An earlier
+run had found that Spark reads the JSON string `"12"` as an epoch day.

@@ -85,3 +85,14 @@ patterns, the CSV functions and CHAR padding, and was not repeated.
 
 The counts by cause are approximate. Of the 46 earlier differences, those of `CHAR`, the total row, `IN`,
 `date - date`, `typeof`, `a + b` and `*` in a view are fixed; invalid UTF-8 remains.
+
+## Fourth pass
+
+`bench/compatibility/compare_golden_files.py` repeats the pass, and asks a local Spark wherever the recorded text differs. At f76ef4e5:
+
+| Same | Same as a local Spark | Both fail | Different | After a refused setup statement | Refused | Only Spark fails |
+|---|---|---|---|---|---|---|
+| 7,512 | 502 | 2,694 | 46 | 79 | 1,217 | 386 |
+
+Of the 46, 38 are seeded random values, 4 are ties of `mode`, 2 are `OFFSET` without an order, and 2 are the correlated `ORDER BY` that
+Spark drops. The random values repeat in Spark for one partitioning, so calling them chance is a judgment.

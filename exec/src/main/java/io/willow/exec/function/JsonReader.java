@@ -11,7 +11,10 @@ import io.willow.columnar.TypeKind;
 import io.willow.memory.NativeMemory;
 import java.io.IOException;
 import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Converts JSON to a nested type, for {@code from_json}. An absent field, or a value that does not
@@ -23,6 +26,10 @@ final class JsonReader {
 
   private static final int MAX_DATE_BYTES = 256;
 
+  private static final Pattern LENIENT_DATE =
+      Pattern.compile("(\\d{4})-(\\d{1,2})-(\\d{1,2})(?!\\d)");
+
+  private final boolean usesLegacyPatterns;
   private final TextScanner scanner;
   private final JsonPatterns patterns;
 
@@ -33,6 +40,7 @@ final class JsonReader {
   JsonReader(BoundCall bound) {
     scanner = new TextScanner(bound.mode(), TextScanner.Syntax.JSON);
     patterns = new JsonPatterns(bound);
+    usesLegacyPatterns = bound.mode().usesLegacyPatterns();
   }
 
   void readDocument(Invocation call, JsonParser parser) throws IOException {
@@ -117,13 +125,32 @@ final class JsonReader {
         || tryParse(type, target);
   }
 
+  /** The legacy parser carries a month or day that is out of range, and ignores trailing text. */
+  private static boolean tryParseLenientDate(long address) {
+    Matcher fields =
+        LENIENT_DATE.matcher(
+            ValueText.decode(
+                StringView.dataAddress(address),
+                Math.min(StringView.length(address), MAX_DATE_BYTES)));
+    return fields.lookingAt()
+        && Numbers.tryWriteInteger(
+            DataType.DATE,
+            address,
+            LocalDate.of(Integer.parseInt(fields.group(1)), 1, 1)
+                .plusMonths(Integer.parseInt(fields.group(2)) - 1L)
+                .plusDays(Integer.parseInt(fields.group(3)) - 1L)
+                .toEpochDay());
+  }
+
   /** Replaces the string at {@code address} by its value. */
   private boolean tryParse(DataType type, long address) {
     DatePattern pattern = patterns.findPattern(type);
     if (pattern == null) {
       // Spark 1.5 wrote a date as its epoch day.
       return scanner.tryParse(address, type, address)
-          || (type.kind() == TypeKind.DATE && scanner.tryParse(address, DataType.INTEGER, address));
+          || (type.kind() == TypeKind.DATE
+              && (scanner.tryParse(address, DataType.INTEGER, address)
+                  || (usesLegacyPatterns && tryParseLenientDate(address))));
     }
     try {
       long micros =

@@ -20,6 +20,7 @@ import io.willow.sql.parser.TypeParser;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +107,29 @@ final class CsvCalls {
       text =
           createCall(ScalarFunction.REGEXP_SUBSTR, text, createString("^[^:]*(:[\\d:.]*\\s*)?\\z"));
     }
-    return FunctionCalls.createExplicitCast(text, type, /* isTry= */ true);
+    Expression value = FunctionCalls.createExplicitCast(text, type, /* isTry= */ true);
+    return type.equals(DataType.DATE) && Dialect.getCurrent().usesLegacyPatterns()
+        ? createCall(ScalarFunction.COALESCE, value, parseLenientDate(text))
+        : value;
+  }
+
+  /** The legacy parser carries a month or day that is out of range, and ignores trailing text. */
+  private static Expression parseLenientDate(Expression text) {
+    Expression pattern = createString("^(\\d{4})-(\\d{1,2})-(\\d{1,2})(?:\\D|$)");
+    IntFunction<Expression> field =
+        group ->
+            FunctionCalls.createExplicitCast(
+                createCall(ScalarFunction.REGEXP_EXTRACT, text, pattern, createInteger(group)),
+                DataType.INTEGER,
+                /* isTry= */ true);
+    Expression one = createInteger(1);
+    return createCall(
+        ScalarFunction.DATE_ADD,
+        createCall(
+            ScalarFunction.ADD_MONTHS,
+            createCall(ScalarFunction.MAKE_DATE, field.apply(1), one, one),
+            Arithmetic.createOperation(ScalarFunction.SUBTRACT, field.apply(2), one)),
+        Arithmetic.createOperation(ScalarFunction.SUBTRACT, field.apply(3), one));
   }
 
   private @Nullable String findPattern(DataType type) {

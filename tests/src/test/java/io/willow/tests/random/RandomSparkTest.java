@@ -300,7 +300,7 @@ class RandomSparkTest {
     if (actual.error() != null) {
       return Optional.of(Outcome.BOTH_FAIL);
     }
-    return expected.error().matches("(?s).*(INTERNAL_ERROR|None.get).*")
+    return expected.error().matches("(?s).*(INTERNAL_ERROR|None.get|key not found).*")
         ? Optional.of(Outcome.SPARK_BUG)
         : Optional.empty();
   }

@@ -76,6 +76,7 @@ One entry per decision: the problem, each option with its numbers, and what fail
 ## Shuffle and scale
 
 - [Jobs that span many hosts](large-jobs.md)
+- [A night on 32 hosts](large-night.md)
 - [Shuffle](shuffle.md)
 - [Sending fewer bytes](shuffle-compression.md)
 - [Shuffling at the network's limit](shuffle-network.md)

@@ -53,17 +53,46 @@ cancelled the gain. A counting sort into an array of positions fixed that. Prefe
 
 On the one-host night the shuffle's share of the CPU time went from 17% to 15%, which is within the noise of that machine.
 
+## Against 35ed558
+
+Three alternating runs on 25 hosts took 168, 161 and 151 s at 35ed558, and 96, 91 and 91 s now. The shuffles have 235 GB instead of 628.
+The tasks' CPU time barely fell, from 15,900 to 15,200 s; the gain is in transport and the tunnel, and a host's busy time fell from 880 to 600 s.
+Three times the speed would be 53 s, and the tasks' CPU time alone is 76 s on 200 cores.
+
+| Share of a worker's CPU time on 25 hosts, % | `user_totals` | `sorted_events` |
+|---|---|---|
+| Shuffle, without transport | 33 | 19 |
+| Transport | 8 | 9 |
+| Zstandard | 6.5 | 16.5 |
+| Hashing; rows | 14 | 16 |
+
+That profile is from a trial run, which also showed two defects:
+
+| Build | `user_totals` | `user_join` | `sessions` | `latest_rows` | `sorted_events` |
+|---|---|---|---|---|---|
+| A faster symbol encoder and one exchange less in the join, with a profiler | 19.4 | 7.5 | 16.4 | 27.5 | 38.0 |
+| Also forwarding hot ranges, and no [phases](continuations.md) for ordinary reducers; another cluster | 18.6 | 7.3 | 15.0 | 23.8 | 26.7 |
+
+## A destroyed host
+
+The sort on 25 hosts, with a host destroyed after 80% of the undisturbed time.
+
+| Build | Added time | Repeated attempts |
+|---|---|---|
+| Consumed partitions are always freed | 70% | 3,764 |
+| A forwarded output is kept unless it exceeds 40% of the pools | 19 to 20% | 519 to 590 |
+| An uncommitted table block is copied from its other replica, instead of computed again | 15 to 25% | 359 to 481 |
+
+The last row's runs had 25 and 24 hosts, and the undisturbed 26.7 s are scaled to that. **Wrong guess: recomputing the table output was the
+cost.** In the first of these runs, 343 of the repeated attempts were readers whose transfers from the lost host failed. They held their task slots for
+the 2.7 s of detection, which alone is 10% of this job, and then waited for the lost maps. Not tried: letting a reader go on with its other
+sources and give up its slot, or a shorter detection, which would suspect busy hosts.
+
 ## What is left
 
 - The jobs are bound by CPU time. Beside the tunnel, the largest costs are Zstandard for the outputs, the sort and hash
-  operators, and symbol encoding. Even at its floor this build would not be three times as fast as the released one on these hosts.
-- On 1,000 workers of 256 MB the join takes 59 s once warm, as it did before (58 s), and 5 s on 25 large workers. Their shuffles are
-  pushed, and so have none of the new encodings.
+  operators, and symbol encoding.
+- [Pushed shuffles](push-merging.md#a-grid-of-workers) have no symbol tables.
 - 10% to 15% of the reducers run away from their forwarded input, on the faster hosts, and fetch it again.
+- On 32 cores a key with 10% of the rows is below the threshold of the plan for skew. Its one task then takes 16 of the 18 s of `sessions`.
 - A query for 200,000 rows from 2,900 scan tasks took 55 s, and 4 s with an `ORDER BY`. The cost is probably in reading each task's result.
-- In one run, a destroyed host added 70% to the sort. Three seconds after it was declared silent, readers found the map outputs
-  of healthy workers freed, which fits `ShuffleRetention`: it had freed consumed partitions, so the lost table output needed every map again.
-  A forwarded output is now kept unless it exceeds 40% of the pools. That change has not been measured, and the figures in `docs/` precede it.
-- A lost host's table output is computed again, even where the other replica survives.
-- With stub workers, a job with shuffles of 114,688 x 114,519 tasks commits in 86 s, with under 1 GB of live heap. But a stage is
-  laid out on the event loop, which takes 0.3 to 0.8 s at that size, and collections of the default heap pause it for up to 0.1 s.

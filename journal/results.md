@@ -51,40 +51,36 @@ range, joins on two inequalities, moving deviations and many medians are not. Th
 
 ## Large jobs
 
-[Large jobs](large-jobs.md), [disks](disks.md) and [the control plane](control-plane-scale.md) have the attempts.
+[Large jobs](large-jobs.md), [the night on 32 hosts](large-night.md), [push merging](push-merging.md) and [disks](disks.md) have the attempts.
 
 | Measure | Result | Target | |
 |---|---|---|---|
-| Five jobs on 25 hosts, against the former shuffle | 1.74x | 3x | Missed |
-| Time over the larger of the CPU and network floors | 1.27x | 1.5x | Met |
-| Efficiency from 4 to 25 hosts | 76% | 85% | Missed |
+| Five jobs on 25 hosts, against 35ed558 | 1.75x | 3x | Missed |
+| Time over the larger of the CPU and network floors | 1.22x | 1.5x | Met |
+| Efficiency from 4 to 25 hosts | 110% against 4 slow hosts; 85% against an earlier build on 4 others | 85% | Not established |
+| A night of 103 GB on 32 hosts: jobs per hour over Spark with Comet, which was stopped at 54 of 60 jobs | 4.2x | 4x | Met, in one run |
+| The same over Spark, which was stopped at 58 jobs | 5.1x | 6x | Missed |
+| The same night with 3.5 bytes of input per byte of memory | 1.41x | 1.5x | Met, in one run |
 | A sort of ten times the memory | 1.12 TB at 47 MB per core-second | 1 TB | Met |
-| A join on 1,000 small workers, against 25 large ones | 59 s against 5.1 s | 3x | Missed |
-| A shuffle of 114,688 by 114,688 tasks | Fits the heap, but loop turns take 0.8 s | 50 ms | Missed |
+| A join on 1,000 small workers, against 25 large ones | Warm, 13.3 s against 3.6 s; cold, 70 s against 6.1 s | 3x | Missed |
 | Four disks against one | 3.7x | 3.5x | Met |
-| A frozen host; a slow host | +10 to 14%; +0% | 15% | Met |
-| A host destroyed at 80% of a sort | +19 to 20%, from +22% | 10% | Missed |
+| A frozen host; a slow host (an earlier build) | +10 to 14%; +0% | 15% | Met |
+| A host destroyed at 80% of a sort | +15 to 25%, from +22% | 10% | Missed |
 
-Seconds, as medians of three runs. "Before" is a build without the [shuffle](../docs/shuffle.md)'s symbol tables, forwarding and local scans;
-the two builds alternated.
+Seconds, as medians of three alternating runs. The outputs of the first run of the new build were checked.
 
-| Job | 4 hosts | 25 hosts | 25 hosts, before | Shuffled on 25 hosts, GB | The same, before |
-|---|---|---|---|---|---|
-| `user_totals`: group by user, with distinct URLs | 15.8 | 20.5 | 38.7 | 68 | 166 |
-| `user_join`: join to users | 6.5 | 9.4 | 17.4 | 23 | 54 |
-| `sessions`: sessionization | 11.0 | 16.2 | 29.1 | 33 | 67 |
-| `latest_rows`: latest row per user and URL | 21.5 | 26.0 | 43.9 | 62 | 160 |
-| `sorted_events`: global sort | 23.6 | 31.0 | 49.8 | 57 | 181 |
-| **Total** | **78** | **103** | **179** | | |
-
-The destroyed host repeated 519, 590 and 577 attempts, and detecting it took 2.7 of the added 6 s. While consumed partitions were always
-freed, it cost 70% and 3,764 attempts.
+| Job | 25 hosts | 35ed558 | Shuffled, GB | 35ed558 |
+|---|---|---|---|---|
+| `user_totals`: group by user, with distinct URLs | 18.6 | 38.0 | 66 | 166 |
+| `user_join`: join to users | 7.3 | 14.9 | 17 | 54 |
+| `sessions`: sessionization | 15.0 | 23.7 | 33 | 67 |
+| `latest_rows`: latest row per user and URL | 23.8 | 38.2 | 62 | 160 |
+| `sorted_events`: global sort | 26.7 | 45.6 | 57 | 181 |
+| **Total** | **91** | **160** | | |
 
 48 jobs that each read all of 1,000,000 files finished correctly in 405 s on 100 workers of 256 MB (one run, peak 160 MiB). The leader
 was the bottleneck: planning took three minutes, its event loop was 76% busy, often decoding split pages, and its resident size reached
 2.3 GB. `cluster status` once showed it as down during planning.
-
-Not run: a night of 100 GB beside Spark and Comet.
 
 ## The control plane
 

@@ -63,3 +63,25 @@ reader fetched the dictionary from each source, which only long strings repaid. 
   branch-free lookup took 132 to 136, and advancing 100 strings in turns 122 to 127 with or without branches. So the loop is bound by its
   instruction count, not by mispredictions or latency.
 - Building a table takes 100 ms in a cold JVM, once per stage, column and worker.
+
+## A faster encoder
+
+In a night on 4 hosts the shuffle was 22% of the workers' CPU time, and encoding symbols 7%. Nothing else in it exceeded 2.1%.
+Nanoseconds per URL in two throwaway benchmarks on a busy machine:
+
+| Encoder | First | Second |
+|---|---|---|
+| A function returns each match | 101 | 121 to 135 |
+| Branch-free, 128 strings in turns | 130 | |
+| The same with off-heap tables, and 128 KB for all pairs of bytes | 85 | |
+| Those tables, one string at a time | 78 | 88 |
+| **Heap tables of known length, and a branch for each case** | | 91 |
+
+The last has the gain of the large table without its memory. **Wrong guess:** that these virtual machines disable speculative store
+bypass, which would serialize every loop with computed store addresses. A loop in C took 3.3 ns with late addresses, against a dependency chain of 13.5 ns.
+
+## Codes for strings without a dictionary
+
+Joins, sorts and windows return flat strings, so a user agent with 4,801 values was encoded with symbols after each. The writer now hashes a
+sample of up to 1,024 strings, and looks strings up in the stage's dictionary if at most 40% of them occur once. That share estimates the
+misses. Counting repeats instead would let one hot value fill the dictionary with the others. It was not timed by itself.

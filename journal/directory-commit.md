@@ -27,7 +27,7 @@ Record names count down, so the latest is on the first page of an S3 listing.
 **Staging on S3.** Incomplete multipart uploads, as in Hadoop's magic committer, avoid a copy. But the final key must be
 known when a task starts, so names cannot be dense, and each file needs a token in the commit. Files are instead staged
 as objects and copied by the server, 64 at a time. That costs the copy time of the largest file per 64 files. Iceberg
-tables have no such step.
+tables have no such step. Large files later became incomplete uploads after all, [except in exports](s3-round-trips.md).
 
 **Readers.** The fault harness found that an overwrite deleted files under a running query. It now waits for the jobs
 that use the table, and a `SELECT` that starts during the wait is repeated. Keeping replaced files under `.willow` would spare that, but

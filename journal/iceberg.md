@@ -26,8 +26,18 @@ A first version treated every exception as unknown. A catalog that answers 403 w
 the job could never have ended. A definite refusal now clears the attempt, after a check that it was not a proxy's
 repetition of a successful request.
 
-Not solved: `DROP` and rename have no precondition in the protocol, and `CREATE` and `ALTER` have no branch to move. Their
-effect is recognized and not repeated, but a request that is delayed beyond its retry can still arrive.
+### Definitions
+
+A delayed `ALTER` could undo a later one, and a delayed `DROP` could remove the next table of that name.
+
+| Request | Fence |
+|---|---|
+| `ALTER` and the procedures | It also requires that `main` has not moved. The library has no option for that, so a proxy of its client adds the requirement |
+| `DROP`, rename | The protocol has no precondition. The table first moves to a name of the attempt's own; recovery finishes from there, or occupies that name with an empty table. Between the two steps of a rename, neither name exists. If the catalog refuses renames, the request is sent directly and unfenced |
+| `CREATE` | Only the table's existence. **Not solved:** a request that arrives after its retry *and* a later `DROP` recreates the table |
+
+Creating under a temporary name would close that case. It was rejected because every table's location would carry that name, and `CREATE`
+would need renames. Waiting for a timeout does not stop a frozen process, and few catalogs accept idempotency keys.
 
 In Willow's own catalog the pointer swap is a log entry that is fenced by the epoch, so nothing is ever in doubt.
 
@@ -65,6 +75,17 @@ turns it off for its own commit, inside the transaction so that the table's prop
 (maximum 1.6 s), with 60 MB of heap. No event loop turn took more than 5 ms of CPU, but one lasted 4.9 s while the table was
 filled, for a cause that was not found.
 
+That turn was an allocation stall. The library holds every `DataFile` until it commits, each with five hash maps, and ZGC took 60% of the
+CPU time. The maps are now views of arrays. On a virtual machine of 8 cores, one profiled run each:
+
+| Metrics | Append, median and maximum | Replace | Slowest turn | CPU s |
+|---|---|---|---|---|
+| Hash maps | 604 and 6,723 ms | 1,299 and 2,818 ms | 4,445 ms | 1,174 |
+| Arrays | 382 and 2,248 ms | 754 and 1,234 ms | 21 ms | 471 |
+
+Single turns of 84 to 226 ms of CPU remained, also with a managed table. They vanish with `-Xms4g -XX:+AlwaysPreTouch`, so they are the
+virtual machine's first touch of memory. [Results](results.md#the-lake) has the runs with those options.
+
 ## Checks with other engines
 
 `bench/lake/check_iceberg.py` lets Willow, Spark 4.1.2 (Iceberg 1.12.0) and pyiceberg take turns on one table, in format
@@ -81,3 +102,13 @@ the 28 cases from that one on passed.
 
 Faults that the cluster tests found: the driver waited for two replicas of files outside the cluster and restarted their
 tasks forever, and Hive's rule that an empty string is the NULL partition must not apply here.
+
+**Expiry lost data.** Seed 1601 left a table unreadable. Spark writes several deletion vectors into one Puffin file, and the library's
+incremental cleanup deletes the file of every deleted entry. Willow now takes the library's list as a proposal, and deletes only what no
+remaining snapshot references. That reads all manifests. A first version compared file names alone, and so spared the equally named files of
+other jobs.
+
+**Spark as a concurrent writer.** `faults.run_tables --runtime-jar` lets Spark and Willow change one table under faults, beside compaction
+and expiry. A statement that fails for a conflict is repeated, so a failure that did commit shows as a wrong amount. Seed 161 passed. Seeds 162 to 164
+first stopped with an error of the harness: Willow's compaction lost a conflict, and the `MERGE` queued behind it was skipped, as documented.
+The harness now repeats that too. FAULTS

@@ -48,6 +48,16 @@ has them, and sorted there. That is safe because they are at most the source's r
 only if the source is broadcast already. Otherwise, and if an assignment changes a partition column, the
 ordinary write remains.
 
+Later, on a virtual machine of 8 cores, with three seeds and the engines alternating. Each seed's checksums were equal. These are the
+ranges of the first merge, and of the other three:
+
+| Engine | First, s | Later, s |
+|---|---|---|
+| Willow, managed | 3.0 to 4.0 | 2.2 to 2.9 |
+| Willow, Iceberg | 3.6 to 4.1 | 2.7 to 3.2 |
+| Spark, merge-on-read | 18.4 to 19.1 | 12.1 to 16.8 |
+| Spark, copy-on-write | 36.8 to 41.0 | 29.5 to 34.7 |
+
 ## Traps
 
 - **The source is evaluated twice.** Ties under `LIMIT` or `row_number()` are broken by the columns that a

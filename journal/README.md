@@ -89,10 +89,12 @@ One entry per decision: the problem, each option with its numbers, and what fail
 
 - [Managed tables with millions of files](table-catalog.md)
 - [Iceberg tables](iceberg.md)
+- [Lake statements beside Spark](lake-statements.md)
 - [DELETE, UPDATE and MERGE](row-changes.md)
 - [Directory tables: listing, schemas and text dialects](directory-tables.md)
 - [Committing to a plain directory](directory-commit.md)
 - [CSV, JSON Lines and S3](text-files-and-s3.md); partly superseded by [directory-tables](directory-tables.md)
+- [S3: round trips, CPU and the night](s3-round-trips.md)
 - [The Parquet reader](parquet-reader.md)
 - [The Parquet writer](parquet-writer.md)
 - [Block store and transport](block-store.md)

@@ -111,4 +111,8 @@ other jobs.
 **Spark as a concurrent writer.** `faults.run_tables --runtime-jar` lets Spark and Willow change one table under faults, beside compaction
 and expiry. A statement that fails for a conflict is repeated, so a failure that did commit shows as a wrong amount. Seed 161 passed. Seeds 162 to 164
 first stopped with an error of the harness: Willow's compaction lost a conflict, and the `MERGE` queued behind it was skipped, as documented.
-The harness now repeats that too. FAULTS
+The harness now repeats that too.
+
+**A later job overtook an earlier reader.** Seed 162 then gave a wrong amount after coordinators were killed. The log pins no snapshot of a table in a REST
+catalog, and a backfill had read a day after a later job overwrote it; that order reproduces the wrong number exactly. As for directories, a commit now waits
+until the earlier writing jobs that read its rows have ended. Seeds 162 to 167 pass with that, with 16 faults each. The simulation does not model this order.

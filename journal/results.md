@@ -95,15 +95,27 @@ Virtual machines of 8 cores, whose speed varies. [A job's fixed cost](job-latenc
 
 ## The lake
 
+On virtual machines of 8 cores. Times are medians, with the maximum in parentheses. S3 has 50 ms of latency and 90 MB/s per connection.
+
 | Measure | Result | Target | |
 |---|---|---|---|
-| Planning and committing a day in a [managed table](table-catalog.md) of ten million files | 127 and 201 ms | 1 and 2 s | Met |
-| The same in an [Iceberg table](iceberg.md) | 0.6 s (at most 1.6) and 2.5 s | 1 and 2 s | Missed |
-| [S3](text-files-and-s3.md) with 50 ms of latency, over local files | Gzip 1.2x, narrow scan 1.6x, wide scan 1.7x, write 2.9x | 1.5x | Missed, except gzip |
-| [MERGE](row-changes.md), single runs | 2.1 to 2.6 s; Spark takes 11 to 27 s | 3x | Met |
-| Scan after 10,000 small appends | 1.2x | 2x | Met |
+| Planning and replacing a day in a [managed table](table-catalog.md) of ten million files | 0.26 s (0.87) and 0.24 s | 1 and 2 s | Met |
+| Planning, appending and replacing a day in such an [Iceberg table](iceberg.md) | 0.50 s (1.08), 0.32 s (1.98) and 0.62 s (0.89) | 1, 2 and 2 s | Met, except the first plan of a JVM |
+| Slowest event loop turn meanwhile | 31 ms, and 50 ms for `DROP`; Iceberg 9 ms | 50 ms | Met only with a pre-touched heap; otherwise single turns take 84 to 226 ms |
+| A day in a [directory table](directory-tables.md) of ten million files, over that day alone | 1.1x | 1.5x | Met |
+| Scans on [S3](s3-round-trips.md), over local files | Gzip 1.0x, narrow 1.2x, wide 1.4x | 1.5x | Met, unless the local pages are cached |
+| 5 of 100 columns on S3 | 0.21 s against 0.08 | 1.5x | Missed |
+| 3,000 tiny files on S3 | 2.5 s | 5 s | Met |
+| Writes to S3 | Directory 2.0 to 2.6x, Iceberg 1.7 to 2.2x | 1.5x | Missed |
+| The night from S3 to Iceberg on S3, over local files | 1.25x; on 256 MB workers 1.5x, one run | 1.3x | Met; missed on 256 MB |
+| Spark and pyiceberg take turns with Willow | No difference in 380 statements | None | Met |
+| Faults, with Spark as a concurrent writer | No violation in six seeds, after one fix | None | Met |
+| [MERGE](row-changes.md), three seeds | 2.2 to 3.2 s; Spark takes 12 to 17 s, or 30 to 35 s with copy-on-write | 3x | Met |
+| 120 s of `SlowDown`, or of expired keys | The jobs commit the right sums | No failure | Met |
+| Seven backfills of one table | The last starts at 0.03 s, and the first ends at 1.0 s | Concurrent | Met |
+| Scan after 10,000 small appends | 1.2x | 2x | Met for managed tables; Iceberg needs `CALL rewrite_data_files` |
 
-Not run: DuckDB on S3, and a night from S3 to Iceberg.
+Not run: DuckDB on S3, because it refuses the only S3 extension at hand as unsigned.
 
 ## Packing
 

@@ -19,7 +19,7 @@ includes the earlier ones.
 | 5 | 1.34 (1.07) | 1.00 (0.75) | | 2.69 (1.41) | 2.28 (1.28) |
 | 6 | 1.26 (0.99) | 0.99 (0.75) | | 2.65 (1.33) | 2.09 (1.25) |
 | The same with three times the data | | | | 6.22 (3.53) | 5.03 (3.07) |
-FINALROW
+| 7, with the page cache; another seed and machine | 1.45 (1.19) | 1.13 (0.81) | 0.21 (0.08) | 3.26 (1.26) | 2.29 (1.06) |
 
 Changes 1 to 4 were not timed apart; their shares below are counted requests or profile samples.
 
@@ -54,18 +54,18 @@ The [page cache](scan-cache.md) came later, and makes a repeated local scan up t
 | 8 GB | Before | 34.8, 37.1 | 45.0, 45.7 | 1.26 |
 | 8 GB | Before, without latency | | 45.1 | |
 | 8 GB | 1 to 6, another seed, tables compared | 31.1, 31.9, 33.6 | 37.5, 37.1, 40.8 | 1.18 |
-NIGHTROW
+| 8 GB | 1 to 7, with the page cache | 31.4, 33.9, 32.4 | 40.4, 36.6, 41.1 | 1.25 |
 | 256 MB | Before | 59.9 | 87.0, 85.3 | 1.44 |
 | 256 MB | Before, with twice the task slots | | 83.8 | |
 | 256 MB | 1 to 4; 1 to 5 | | 78.3; 72.7 | |
 | 256 MB | 1 to 6, another seed, tables compared | 44.0 | 71.9 | 1.63 |
-SMALLROW
+| 256 MB | 1 to 7, tables compared | 50.4 | 75.5 | 1.50 |
 | 320 MB with a pool of 120 MB | 1 to 7 | 45.4 | 59.4 | 1.31 |
 
 Other work made the local night faster meanwhile. **Wrong guess: the night waits for S3.** With ample memory it is bound by CPU, and
 removing the latency changed nothing. On 256 MB, memory admits only 5 to 10 tasks on the 8 cores, so their waits leave a quarter of the
-cores idle, and more slots do not help. It also spills 13 GB against 7.6. With equal fixed pools both spill the same, so the probable cause
-is that the S3 client's code and threads shrink the pool.
+cores idle, and more slots do not help. The 256 MB pairs are single runs. The one at 1.63 also spilled 13 GB against 7.6, probably because the S3
+client's code and threads shrank the pool. In the last one both spilled 11.9 GB, and S3 added 69 CPU s to 348.
 
 ## Throttling and expired keys
 

@@ -121,8 +121,12 @@ Not run: DuckDB on S3, because it refuses the only S3 extension at hand as unsig
 
 | Measure | Result | Target | |
 |---|---|---|---|
-| Busy cores with [stragglers](continuations.md): range, explode, costly expression | 85%, 81%, 80% | 80% | Met |
-| The same: hot join, join with grouping, one huge row group | 72%, 66%, 70% | 80% | Missed |
+| Busy cores with [stragglers](continuations.md#stragglers), six jobs and three runs | 83 to 92% | 80% | Met |
+| [Checkpoints](continuations.md#tasks-of-ten-minutes) in tasks of ten minutes: cost | 5.4, 5.7 and 9.4%; none in short tasks | 7% | Met in two of three pairs; 80% for cheap rows |
+| The same: work lost to a kill, as an upper bound with waiting | At most 43 s in 12 of 14; 79 and 84 s | 60 s | Not proven |
+| The same: a drain, which repeated nothing | 2 to 56 s in 13 of 15; 68 and 84 s | 60 s | Missed |
+| Tasks that end at [random points](continuations.md#checks), also under faults | Identical output | Identical | Met |
+| [Revocation](revocation-latency.md), p99 to a safe point and to freed bytes | One worker: 6 to 21 and 19 to 46 ms. Worst of three: 75 ms | 5 and 50 ms | Missed |
 | [Slow disks](slow-disks.md#results) and a quarter of the memory: spilled bytes over 35ed558 for nightly, telemetry and large jobs | 10%, 7%, 8% | A third | Met |
 | The same: throughput against `peak` | 1.73x, 1.69x, 1.98x | 1.5x | Met |
 | The same: time against ample memory | 1.54x, 1.61x, 1.53x | 1.3x | Missed |
@@ -134,7 +138,7 @@ Not run: DuckDB on S3, because it refuses the only S3 extension at hand as unsig
 | [256 MB workers](small-pools.md#with-job-packing), 2 x 4 cores: night over ample memory; small job | 1.38x; 47 ms | 1.5x; 100 ms | Met; no faster than 35ed558 |
 | [Simulator](simulator.md#following-packing) within 15%: `elastic`, `peak`, `equal-share` | 12 of 15, 11 of 18, 0 of 9 runs | All | Missed |
 
-Sorts, aggregations and windows do not checkpoint their state. Not run: revocation latency.
+Windows with a percentile or a distinct count have no checkpoint.
 
 ## Not run on this code
 

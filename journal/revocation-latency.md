@@ -96,3 +96,19 @@ worker's p99 at 59 to 67 ms against 63 to 75, and spilled 2 to 9% more. It was n
 | The same with telemetry | 21 ms | 38 ms |
 
 The 64 GB run used the serial collector.
+
+## After the continuations in phases
+
+`memory.budget_soak` on 256 MB workers, on virtual machines of 8 cores. Single runs, in which the p99 is among the four worst cases.
+
+| Run | Revocations | p99 to a safe point | p99 to the first freed bytes |
+|---|---|---|---|
+| Nightly, one worker of 4 cores | 134 | 5.8 ms | 19 ms |
+| Telemetry, the same | 225 | 12.6 ms | 25 ms |
+| Both again, with a patch that samples slow victims | 410 and 289 | 10.5 and 21 ms | 21 and 46 ms |
+| Nightly, the worst of three workers of 2 cores | 543 in all | 75 ms | 75 ms |
+
+The patch took a victim's stack 4 ms after the request. Of 17 stacks, 8 were in the page faults of one large allocation, 4 in a
+zstd call, 3 in a read from the kernel's page cache, one in a group cache and one in a disk wait. All but one of these
+were in a single native call or wait, where no safe point fits, and none was added. Splitting the large allocations is what remains.
+The last row was not sampled; its first round had a case of 191 ms.

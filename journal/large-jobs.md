@@ -81,9 +81,9 @@ The sort on 25 hosts, with a host destroyed after 80% of the undisturbed time.
 |---|---|---|
 | Consumed partitions are always freed | 70% | 3,764 |
 | A forwarded output is kept unless it exceeds 40% of the pools | 19 to 20% | 519 to 590 |
-| An uncommitted table block is copied from its other replica, instead of computed again | 15 to 25% | 359 to 481 |
+| An uncommitted table block is copied from its other replica, instead of computed again | 25%, 15%, 10% | 252 to 481 |
 
-The last row's runs had 25 and 24 hosts, and the undisturbed 26.7 s are scaled to that. **Wrong guess: recomputing the table output was the
+The last row's runs had 25, 24 and 23 hosts, and the undisturbed 26.7 s are scaled to that. The third output was checked. **Wrong guess: recomputing the table output was the
 cost.** In the first of these runs, 343 of the repeated attempts were readers whose transfers from the lost host failed. They held their task slots for
 the 2.7 s of detection, which alone is 10% of this job, and then waited for the lost maps. Not tried: letting a reader go on with its other
 sources and give up its slot, or a shorter detection, which would suspect busy hosts.

@@ -65,7 +65,7 @@ range, joins on two inequalities, moving deviations and many medians are not. Th
 | A join on 1,000 small workers, against 25 large ones | Warm, 13.3 s against 3.6 s; cold, 70 s against 6.1 s | 3x | Missed |
 | Four disks against one | 3.7x | 3.5x | Met |
 | A frozen host; a slow host (an earlier build) | +10 to 14%; +0% | 15% | Met |
-| A host destroyed at 80% of a sort | +15 to 25%, from +22% | 10% | Missed |
+| A host destroyed at 80% of a sort | +25%, 15% and 10%, from +22% | 10% | Missed |
 
 Seconds, as medians of three alternating runs. The outputs of the first run of the new build were checked.
 

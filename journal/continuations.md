@@ -97,7 +97,7 @@ At scale 1, `explode` had 77 to 82%. More than 8 cores were not measured.
 
 `memory.long_tasks` runs a hot window, a hot join into 820,000 groups, and a sort of 100 million rows at once, on three
 workers of one core. Whole, each has a task of 513 to 672 s. The workers share a virtual machine, so each is a failure domain. Each
-pair ran on its own machine, whose processors vary, and on a build between c4ebd39d and 740dd3c6. Outputs were equal in all modes of a seed.
+pair ran on its own machine, whose processors vary, and on a build between bfcabf4b and 740dd3c6. Outputs were equal in all modes of a seed.
 
 | Pair | Task seconds, whole | With checkpoints | Cost; target 7% | Makespan, s |
 |---|---|---|---|---|

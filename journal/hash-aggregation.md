@@ -93,3 +93,20 @@ Trying other limits again, in units of libzstd's CPU time (see aot-cache.md), ni
 | Skip lookups above a miss rate of 0.7, not 0.95 | 4.80, 4.65 | 5.90, 5.87, 5.56 |
 
 The last row is no gain: its unit grew, and worker CPU was 283 and 211 s against 286 and 206.
+
+## The insertion policy, and keys that recur in cycles
+
+| Miss rate | Behavior |
+|---|---|
+| Up to 25% | Grows to 32 MB, then flushes and refills |
+| Up to 40%, and not falling as the table grows | Flushes at 1 MB, so that clustered keys stay in the CPU cache |
+| Above 25% | Stops inserting at 16 MB. Resident keys are still combined, and other rows pass through |
+| Above 95% | Stops inserting at 2 MB, and looks up only one batch in eight |
+
+In a small pool, the first limit is three quarters of the task's fair share, and the others are a quarter.
+
+Flushing at 1 MB misjudged keys that come in runs and also recur: TPC-DS 22 emitted 15 million rows for 51,000 groups. A task's second table
+now grows to 8 MB before it is judged. The gain was not timed by itself.
+
+**Tried and removed (99df3074):** stopping at 2 MB whenever the hit rate does not rise with the table's size, which was meant for one hot key among unique
+ones. A cycle of 300,000 groups looks the same at first, and its CPU time went from 20 to 41 s.

@@ -36,7 +36,6 @@ final class InsertionPolicy {
 
   private static final long CACHED_TABLE_BYTES = 1 << 20;
   private static final long CYCLE_TABLE_BYTES = 8 << 20;
-  private static final double MAX_STEADY_HIT_RATE_RATIO = 1.05;
   private static final double MAX_CLUSTERED_MISS_RATE = 0.4;
 
   /** The recent miss rate over the mean since the last flush. Skewed keys stay below 0.9. */
@@ -72,21 +71,13 @@ final class InsertionPolicy {
   /** Freezes a table of {@code tableBytes} unless more groups would pay for themselves. */
   void freezeIfUnprofitable(long tableBytes, long fairShareBytes) {
     double missRate = getMissRate();
-    long maxBytes =
-        missRate > USELESS_MISS_RATE || hasOnlyHotKeys() ? FREEZE_BYTES / 8 : FREEZE_BYTES;
+    long maxBytes = missRate > USELESS_MISS_RATE ? FREEZE_BYTES / 8 : FREEZE_BYTES;
     if (!isFrozen
         && missRate > HIGH_MISS_RATE
         && tableBytes >= Math.min(maxBytes, fairShareBytes / FAIR_SHARE_DIVISOR)) {
       isFrozen = true;
       missRateWhenFrozen = missRate;
     }
-  }
-
-  /** Returns whether few rows hit, and no more often as the table grows. */
-  private boolean hasOnlyHotKeys() {
-    return totalRowCount >= 2 * WINDOW_ROW_COUNT
-        && getMeanMissRate() > MAX_CLUSTERED_MISS_RATE
-        && 1 - getMissRate() <= MAX_STEADY_HIT_RATE_RATIO * (1 - getMeanMissRate());
   }
 
   /**

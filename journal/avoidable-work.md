@@ -81,3 +81,20 @@ An underestimated scan is still broadcast, up to the fallback's threshold: 15 mi
 | Measures from both join inputs | A third of `mixed_measures` | Needs weighted sums |
 | One shuffle for windows with nested keys, written from fine to coarse | A fifth | A hot key would sort all of them in one task |
 | Top-N below left joins, late payload columns, page indexes | Under 2x | Such queries already match DuckDB |
+
+## What remains
+
+56 of the jobs take 0.87 times DuckDB's time in the geometric mean, with equal outputs; the 57th was left out because DuckDB needs 10 s. The worst are `activity_union` (2.4),
+`agent_families` and `channel_scores` (2.0). The first 54 also ran correctly on 256 MB workers. [The results](results.md#single-queries) have the other suites.
+
+| Above 1.5x + 0.1 s | Profile or cause |
+|---|---|
+| TPC-H 1 and 10, TPC-DS 1 | The first queries of a cold cluster. Warm, TPC-H 1 has 29% in accumulators, 21% in decimal arithmetic and 13% in compilation |
+| TPC-DS 17 | 22% decoding and 15% probing, for all of `store_sales`; DuckDB uses a fifth of the CPU time |
+| TPC-DS 21, 39, 57, 99 | Pruning by date leaves few tasks with work (see interleaving). In 39, deviations are 18% |
+| TPC-DS 67 | 24 million rolled-up rows with long string keys: 43% hashing, comparing and copying them, 26% shuffle |
+| `click_16` | 90 sums of a column plus a constant, 13 times DuckDB's time. Not profiled |
+| `h2o_06`, `h2o_09` | Sorting groups of 1,000 rows for a median; exact moments |
+| `anti_*_high`, `click_03`, two scalar functions | Not profiled |
+
+A partial aggregation of 300,000 groups that come in a cycle, as 300 distinct counts of a million rows do, freezes its table early and emits 258 million of 300 million rows.

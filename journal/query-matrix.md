@@ -13,8 +13,8 @@ faults than queries that combine them.
 
 Unless stated, the figures below are CPU seconds of a warm cluster of 2 workers x 4 cores, on 8 reserved cores of a
 machine with a load of 20 to 55. They are single runs and not alternated, so differences below 25% are noise. Each query
-shows one change, because its plan differs in that respect only. [The results](results.md) has
-the alternating runs of all changes together.
+shows one change, because its plan differs in that respect only. [The last section](#all-changes-together) has
+the alternating runs.
 
 ## Plans
 
@@ -83,3 +83,22 @@ Both use 1.7 times the CPU time of one core (320 s), which points to shared cach
 - **Loops for numeric casts and `round`**, which call a lambda per row (`report_buckets`, 3 to 5 times DuckDB).
 - **Key filters from `HAVING`** (TPC-H 18), whose selectivity is known only at run time.
 - **Cache-sized partitions in reducers.** First writes to cold pages and prefetch passes are about 20% of `user_visits`.
+
+## All changes together
+
+35ed558 against 78206da2, three alternating runs. Each suite had 8 cores of an otherwise idle machine, and the suites ran at the same
+time. The clusters were cold, and outputs were not compared. One TPC-DS run of 78206da2 was lost to a race for ports, since fixed.
+
+| Suite | Geometric mean over DuckDB 2.0.1, 35ed558 | 78206da2 | Queries above 1.5x + 0.1 s, before | After |
+|---|---|---|---|---|
+| TPC-H, scale factor 10 | 1.58, 1.59, 1.62 | 1.65, 1.66, 1.62 | 6 to 8 | 8 to 10 |
+| TPC-DS, scale factor 10 | 1.69, 1.69, 1.70 | 1.72, 1.77 | 35 to 38 | 37 to 38 |
+| The matrix's reports, ClickBench and H2O styles | 2.00, 1.85, 1.92 | 1.98, 1.98, 1.90 | | |
+
+The target is a mean of 1 and no query above the bound: **missed**, and the means are about 3% worse. The sum of TPC-DS went from
+83.9, 81.7 and 75.7 s to 83.1 and 77.3 s, and its CPU time from 452, 438 and 410 s to 433 and 397 s.
+
+**Wrong guess: fixing the worst ratios moves the mean.** [The outliers](query-matrix.md) did go, but a few queries of 103 barely
+move a geometric mean. Short queries seem to have become slightly slower, which cancels the gain. On a busy machine, with seven small queries alternating between the two
+builds, the coordinators used 15 to 35% more CPU time per query, also for `SELECT 1`, and the workers about the same. So the cost is
+per job and not in the plans or the [parser](spark-grammar.md). It has not been profiled; the history store is the first suspect.

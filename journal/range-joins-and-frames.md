@@ -62,3 +62,45 @@ time is in zstd, the sort and the shuffle, so those jobs were left alone.
 
 Not divided among tasks: RANGE frames with an offset, whose boundary rows have no bound, and running percentiles and distinct
 counts, whose state is the whole prefix.
+
+## Second pass
+
+51d4ee75 on a virtual machine of 8 cores, with a new seed; medians of three runs that alternate with DuckDB. Growth is from separate runs of Willow
+alone on `generate.py cliffs` at scales 1 and 10. The last column is another machine, shortly before that commit.
+
+| Query | Willow, s | DuckDB 2.0.1, s | Ratio | Growth | Ratio elsewhere |
+|---|---|---|---|---|---|
+| Distinct count over a partition | 0.153 | 0.079 | 1.94 | 4.6 | 1.50 |
+| Band self-join of a hot key | 0.145 | 5.47 | 0.03 | 3.4 | 0.02 |
+| `FULL JOIN ... BETWEEN` | 0.067 | 0.033 | 2.05 | 1.0 | 4.20 |
+| Two inequalities | 0.095 | 0.048 | 1.95 | 1.5 | 2.05 |
+| Range join to a subquery | 0.135 | 0.161 | 0.84 | 1.9 | 0.58 |
+| Running median | 1.26 | 2.00 | 0.63 | 8.1 | 0.32 |
+| `max_by` over 5,000 rows | 0.52 | 0.36 | 1.46 | 11.1 | 1.36 |
+| `stddev` over 5,000 rows | 0.99 | 0.37 | 2.71 | 7.8 | 2.14 |
+| 50 medians | 0.41 | 0.35 | 1.17 | 1.2 | 0.84 |
+| 300 distinct counts | 1.27 | 5.16 | 0.25 | 3.8 | 0.34 |
+| 3,000 sums | 1.93 | 1.51 | 1.28 | 1.9 | 1.18 |
+| Three percentiles | 0.53 | 0.31 | 1.71 | 9.6 | 1.40 |
+| `IN` with 90,000 strings | 4.52 | 2.50 | 1.81 | 1.1 | 2.13 |
+
+On the other machine, three percentiles once grew 17 times, after 8.0 and 8.9 in two earlier runs. The 300 distinct counts grew 17 times there, because one task
+combined their groups; that estimate is fixed. The outputs of these queries match. A moving `covar_pop` differs from DuckDB's by about 1e-10, and DuckDB's own
+error against exact fractions reaches 8e-9 on such data.
+
+**The small joins** run for 30 ms in one task. In a profile of a new cluster, 35 to 65% of the workers' samples are JIT compilation, and the join has 12 to 28%.
+The rest of the time is the job's fixed cost, so no further attempt was made on the join itself.
+
+**The moving deviation** is bound by the hot partition's task: 35% of the samples are in the accumulator, 19% in rows and the sort, 11% in zstd.
+
+| Attempt | Result |
+|---|---|
+| Batched stacks and a 106-bit result (above) | 1.19 s |
+| An eighth of the fallback's size threshold (above) | No gain. The plan did not switch, because the test of the ratio failed too |
+| Both tests weighted by four for such calls (1da8e27d, removed by d742d314) | It switches: 1.14 to 1.05 s, and 1.84 to 1.59 for `covar_pop`, for 70% more CPU time |
+| A fast path for integers | Halves `corr` of integers, but these values are fractions |
+
+Subtracting the leaving row would avoid two of three merges. But a binned sum drops digits below its largest value, so the result would depend on rows outside the frame.
+
+**Phases made a moving median seven times slower** than DuckDB (5.2 s, from 0.55): each part of the divided task sorted the whole partition for its index, looked
+slow and was divided again. Such windows now stay in one task (1.7 s). Only rerunning this workload showed it.

@@ -29,25 +29,24 @@ sort) uses 35 to 49% more CPU time than at 35ed558. The other telemetry jobs tha
 
 ## Single queries
 
-35ed558 against 78206da2, three alternating runs. Each suite had 8 cores of an otherwise idle machine, and the suites ran at the same
-time. The clusters were cold, and outputs were not compared. One TPC-DS run of 78206da2 was lost to a race for ports, since fixed.
+`speed.time_queries` on virtual machines of 8 cores, whose speed varies. Each query's time is the median of three runs that alternate with DuckDB 2.0.1,
+so two of them can use the [scan cache](scan-cache.md). Only the first query of a suite meets a cold cluster. Before is e7a88c7d on the same machine.
 
-| Suite | Geometric mean over DuckDB 2.0.1, 35ed558 | 78206da2 | Queries above 1.5x + 0.1 s, before | After |
-|---|---|---|---|---|
-| TPC-H, scale factor 10 | 1.58, 1.59, 1.62 | 1.65, 1.66, 1.62 | 6 to 8 | 8 to 10 |
-| TPC-DS, scale factor 10 | 1.69, 1.69, 1.70 | 1.72, 1.77 | 35 to 38 | 37 to 38 |
-| The matrix's reports, ClickBench and H2O styles | 2.00, 1.85, 1.92 | 1.98, 1.98, 1.90 | | |
+| Suite | Geometric mean over DuckDB, before | bf6e0b99 | 51d4ee75 | Queries above 1.5x + 0.1 s, before | After |
+|---|---|---|---|---|---|
+| TPC-H, scale factor 10 | 1.51 | 0.93 | 0.94 | 4 | 2 of 22 |
+| TPC-DS, scale factor 10 | 1.40 | 1.07 | 1.10 | 17 | 10, then 7 of 103 |
+| The matrix, with a new seed | | 0.88 | | | 10 of 322 |
+| Its reports, ClickBench and H2O styles | | 1.24 | | | 4 of 58 |
 
-The target is a mean of 1 and no query above the bound: **missed**, and the means are about 3% worse. The sum of TPC-DS went from
-83.9, 81.7 and 75.7 s to 83.1 and 77.3 s, and its CPU time from 452, 438 and 410 s to 433 and 397 s.
+The mean of 1 is met on TPC-H and the matrix and **missed** on TPC-DS. The bound per query is **missed** on all three.
+[The plans](avoidable-work.md#what-remains) have the attempts and the profiles of what remains; the scan cache, the kernels and the cost per job changed too.
 
-**Wrong guess: fixing the worst ratios moves the mean.** [The outliers](query-matrix.md) did go, but a few queries of 103 barely
-move a geometric mean. Short queries seem to have become slightly slower, which cancels the gain. On a busy machine, with seven small queries alternating between the two
-builds, the coordinators used 15 to 35% more CPU time per query, also for `SELECT 1`, and the workers about the same. So the cost is
-per job and not in the plans or the [parser](spark-grammar.md). It has not been profiled; the history store is the first suspect.
+The matrix's outputs equal DuckDB's, but for the type of one decimal quotient. The timed TPC runs do not compare outputs. `TpcTest` at scale factor 10
+matched 124 of 125 queries. In TPC-DS 49 it stops at a rank where DuckDB divides as doubles, and exact fractions give Willow's rank.
 
-About half of the [quadratic shapes](range-joins-and-frames.md) are within twice DuckDB's time. Distinct counts over windows, full joins on a
-range, joins on two inequalities, moving deviations and many medians are not. Their growth with ten times the rows was not measured.
+Of the 13 [quadratic shapes](range-joins-and-frames.md#second-pass), all grow at most 11.1 times for ten times the rows (target 15). Eleven take at most twice DuckDB's time.
+A full join on a range (2.05x) and a moving deviation (2.7x) **miss**, and three more are between 1.8x and 2x, where other runs put two of them above.
 
 ## Large jobs
 

@@ -285,6 +285,12 @@ final class AggregatePusher {
   }
 
   private @Nullable Relation pushIntoJoin(JoinInput input, Request request) {
+    // A padded row has no state, but an ordered FIRST or LAST may have to return its NULL.
+    if (input.isNullPadded()
+        && aggregate.measures().values().stream()
+            .anyMatch(measure -> !measure.orderings().isEmpty())) {
+      return null;
+    }
     Relation source = input.getRelation();
     List<ColumnReference> sourceColumns = source.columns();
     boolean keepsRows =

@@ -103,6 +103,7 @@ One entry per decision: the problem, each option with its numbers, and what fail
 ## Faults and clients
 
 - [Fault testing on real processes](fault-testing.md)
+- [The audit after phases and shuffle copies](fault-audit.md)
 - [Two-hour soaks](soak.md)
 - [The cost of a fault](recovery-cost.md)
 - [Raft with old and erased disks](raft-rejoin.md)

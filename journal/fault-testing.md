@@ -200,7 +200,7 @@ row order after compaction; a retry after a timeout; three simultaneous exports;
 Not run: S3 under faults, power losses, separate machines, a soak, queue shares, and another engine writing to an Iceberg
 table during faults. The harness compares a night with Willow's own undisturbed run, so it cannot see an answer that is always wrong.
 
-Changes to existing tests since 35ed558 lower no timeout, seed count or fault count. These check less than before:
+Changes to existing tests since 35ed558 lower no timeout, seed count or fault count. These checked less than before, until [the next audit](fault-audit.md#weakened-tests):
 
 - `downloads.py` compares rows instead of file bytes, and accepts any unreadable directory after a failed export; it required the marker.
 - `resources.py` omits `history.mv` from the soak's disk growth.

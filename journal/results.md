@@ -139,6 +139,19 @@ Not run: DuckDB on S3, because it refuses the only S3 extension at hand as unsig
 
 Windows with a percentile or a distinct count have no checkpoint.
 
+## Faults
+
+[The audit](fault-audit.md) has each run, on virtual machines.
+
+| Measure | Result | Target | |
+|---|---|---|---|
+| Random faults | 20 seeds and 240 faults with every commit right. Two left an export unfinished; after the fix, those two and ten new seeds pass | No violation | Met after the fix |
+| Commit crashes; simulation seeds; planted bugs | 84 of 84; 10,000; 6 of 6 | All; 10,000; 3 | Met |
+| Five hosts with power losses, partitions, a slow disk and two destroyed hosts | Nothing lost | Nothing lost | Met |
+| A killed worker; a frozen one | +10% (5 to 19%); +10% (0 to 16%) | 15%; 20% | Met on average |
+| First commit after the leader's death | 1.0 to 1.5 s | 5 s | Met |
+| [Two-hour soak](soak.md#the-third-round) | Workers are flat. A coordinator's heap goes from 85 to 103 MiB; a native leak is fixed since | No growth | Missed |
+
 ## Not run on this code
 
-The two-hour soak, the 20 fault seeds, the roofline, a third workload written without knowledge of the engine, and the test suite on 2 cores.
+The roofline, a third workload written without knowledge of the engine, and the test suite on 2 cores.

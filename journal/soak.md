@@ -15,7 +15,7 @@ A coordinator that has caught up now keeps only its latest corrupt log. Its disk
 | 10 | 21e955d | A violation after 16 minutes: a repeated submission was refused as expired, and then was not. Stopped |
 | 12 | 21e955d | The same after 30 minutes. Stopped |
 | 11 | 21e955d | 547 faults and 318,000 jobs keep P1 to P4. Fails the growth check: the coordinator's heap is 50, 56, 61, 64 MiB, and its resident size 272, 287, 313, 323 |
-| 10 | d5e859f with the fix of d52ab8c | The run in [docs/fault-testing.md](../docs/fault-testing.md#soak) |
+| 10 | d5e859f with the fix of d52ab8c | 555 faults and no violation; the heap is 54, 63, 62, 66 MiB |
 
 Both violations came within 2 s of a coordinator's rejoining. It looked up the run in its local state, which lagged, and
 confirmed a run that the others had expired. Nothing committed twice, but a node must not answer before it has caught up.
@@ -57,3 +57,27 @@ an aligned buffer by chance and kept it. Growing sizes leak every time: 103 MB f
 
 The retention of finished jobs stays as it is, so the heap still rises until 25,000 jobs of committed runs, and 25,000 of failed ones, are retained.
 A lower bound would turn the repetition of a recent `run --id` into an error.
+
+## The third round
+
+Seed 21 on e7a88c7d: two hours and 511 faults on a virtual machine of 8 cores. P1 to P4 held. **It fails the growth check.** The workers are flat
+(222 MiB resident, peak 232; heap 10 MiB; 57 threads; about 90 descriptors). Medians of the four quarters, for the coordinator that never restarted:
+
+| Run | Resident MiB | Heap MiB | Threads | Descriptors | Mean disk MiB |
+|---|---|---|---|---|---|
+| Seed 21, 120 minutes | 386, 486, 573, 679 | 69, 85, 94, 103 | 98, 98, 154, 142 | 130, 132, 134, 134 | 10, 14, 18, 19, without `history.mv`, which reached 615 |
+| Seed 22, 58 minutes, 083e9724 with the leak fixed | 350, 383, 418, 441 | 63, 79, 89, 95 | 115, 114, 139, 231 | 132, 130, 129, 129 | 15, 17, 21, 20, with a history of 8 MB |
+
+Seed 22 kept P1 to P4 through 263 faults, and fails the check too, also by 11% on the workers' disks (441, 433, 461, 481 MiB), which is unexplained. Its largest
+native regions had 28 and 19 MB at the end, against 100 and 44 MB after 48 minutes of seed 21. No two-hour soak ran with the fix.
+
+A histogram and a heap dump forced two full collections in the second quarter of seed 21.
+
+- **Outside the heap: a real leak.** The first guess, cached direct buffers, was wrong by a heap dump: they held 15 MB. But `malloc` had 186 MB in use and
+  3 MB free. A walk of its chunks through `/proc/PID/mem` found 62 of 1 MiB and 441 of 116 KB, all starting with TLS records, so they were temporary buffers that Java had forgotten.
+  JDK 25's `getTemporaryAlignedDirectBuffer` removes a cached buffer, and drops it if it is unaligned; such a buffer has no cleaner. Every export wrote small files that way.
+- **The heap.** 84 MB were live after 48 minutes, against 68 MB in a new process with the same replicated state. The difference is cached footers and Raft entries.
+  The 25,000 finished jobs were reached only after 45 minutes, and the 25,000 that can be retried not at all. These are bounded, but that no other
+  growth hides behind them is **not shown**. The check needs limits that a soak can lower, or finished jobs on disk.
+- **Threads.** One burst took Jetty's pool up by 80 threads, and it then shrank by about one a minute. The threads of seed 22 were not listed.
+- **Disk.** Two snapshots, which grow with the same histories, and one quarantined log.

@@ -52,11 +52,10 @@ def wait_until(condition: Callable[[], object], description: str, timeout_second
 
 def list_coordinator_faults(history: History, operation: Event) -> list[str]:
     """Return the kinds of the faults that affected a coordinator during `operation`."""
-    kinds = []
+    kinds, ends = [], history.list_events("fault-end")
     for fault in history.list_events("fault"):
         has_ended = any(
-            end["node"] == fault["node"] and fault["time"] < end["time"] < operation["start_time"]
-            for end in history.list_events("fault-end")
+            end["node"] == fault["node"] and fault["time"] < end["time"] < operation["start_time"] for end in ends
         )
         is_relevant = fault["kind"] == "kill-many" or not fault["node"].startswith("worker")
         if is_relevant and fault["time"] < operation["time"] and not has_ended:

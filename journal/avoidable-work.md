@@ -93,8 +93,11 @@ An underestimated scan is still broadcast, up to the fallback's threshold: 15 mi
 | TPC-DS 17 | 22% decoding and 15% probing, for all of `store_sales`; DuckDB uses a fifth of the CPU time |
 | TPC-DS 21, 39, 57, 99 | Pruning by date leaves few tasks with work (see interleaving). In 39, deviations are 18% |
 | TPC-DS 67 | 24 million rolled-up rows with long string keys: 43% hashing, comparing and copying them, 26% shuffle |
-| `click_16` | 90 sums of a column plus a constant, 13 times DuckDB's time. Not profiled |
+| `click_16` | 90 sums of a column plus a constant, 13 times DuckDB's time. The checked addition is 63%, at 3 ns per row through two index arrays |
 | `h2o_06`, `h2o_09` | Sorting groups of 1,000 rows for a median; exact moments |
-| `anti_*_high`, `click_03`, two scalar functions | Not profiled |
+| `click_03` | Flat: slots 24%, rows and keys 13%, decompression 10% |
+| `anti_*_high` | In `anti_long_high`, decompression is 19%, and hashing and comparing strings 14%. Warm it takes 4.9 CPU s against DuckDB's 5.4, and in its first two runs 11.5 |
+| Two scalar functions | [The first runs](scalar-kernels.md) of such queries cost up to three times the later ones |
 
 A partial aggregation of 300,000 groups that come in a cycle, as 300 distinct counts of a million rows do, freezes its table early and emits 258 million of 300 million rows.
+The [rule that was blamed](hash-aggregation.md#the-insertion-policy-and-keys-that-recur-in-cycles) has been removed, and the query was not timed again.

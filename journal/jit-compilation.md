@@ -153,7 +153,7 @@ About 35 of those queries, each once, on 2 cold workers x 4 cores of a busy mach
 | 8; 30,000; 15,000 | 4 | | 7.1 | 20.1 | 147 | 23.7 |
 | 8; 60,000; 30,000 | 4 | No uncommon traps | 9.0 | 17.4 | 153 | 25.2 |
 
-Workers with 4 cores now use 16; 80,000; 40,000 and three threads. On the telemetry workload that is neutral: C1 code falls from 11 to 7 s and the
-compilers rise from 10 to 15 s. C2's time there is a long tail of 1,200 methods per worker at 6 ms each, so no list of exclusions would help.
+Workers with 4 cores now use 16; 80,000; 40,000 and three threads. The telemetry workload loses up to 2% by it: C1 code falls from 11 to 7 s and the
+compilers rise from 10 to between 15 and 16.5 s. Thresholds of 16; 150,000; 150,000 were worse than both. C2's time there is a long tail of 1,200 methods per worker at 6 ms each, so no list of exclusions would help.
 
 **Lesson:** the earlier tuning used workloads of few templates, and so traded away the cost that unseen queries pay most.

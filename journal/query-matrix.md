@@ -73,7 +73,9 @@ three runs each, outputs not checked:
 
 Both use 1.7 times the CPU time of one core (320 s), which points to shared caches or hyperthreads. The lock was left alone.
 
-## Not built
+## Not built at first
+
+The [page cache](scan-cache.md), [the loops](scalar-kernels.md) and [several of the plans](avoidable-work.md) have since been built.
 
 - **A cache of decompressed pages shared by jobs**, considered for the third time. It could save up to 17% of the night. But the first
   touch of a gigabyte costs 2 to 3.7 CPU s on these virtual machines, as much as decompressing it three times, and placement would have

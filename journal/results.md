@@ -77,9 +77,9 @@ Seconds, as medians of three alternating runs. The outputs of the first run of t
 | `sorted_events`: global sort | 26.7 | 45.6 | 57 | 181 |
 | **Total** | **91** | **160** | | |
 
-48 jobs that each read all of 1,000,000 files finished correctly in 405 s on 100 workers of 256 MB (one run, peak 160 MiB). The leader
+With an earlier build, 48 jobs that each read all of 1,000,000 files finished correctly in 405 s on 100 workers of 256 MB (one run, peak 160 MiB). The leader
 was the bottleneck: planning took three minutes, its event loop was 76% busy, often decoding split pages, and its resident size reached
-2.3 GB. `cluster status` once showed it as down during planning.
+2.3 GB. `cluster status` once showed it as down during planning. [Planning still takes that long](control-plane-scale.md).
 
 ## The control plane
 

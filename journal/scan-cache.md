@@ -34,6 +34,9 @@ in speed, which the last column shows: compression does the same work in all of 
 With one worker the cache saves about 11% of the night. With four it saves 28 s, or 6%, and the kernel's time rose from 38 to 58 s, so a
 cluster's first night gains only about 2%. Later nights reuse that memory. It stays on, since real clusters run for weeks.
 
+Alternating cold runs agree that a first night gains nothing. On a virtual machine of 8 cores at scale 0.5, the night took 26.1, 30.4 and 27.0 s with the cache
+and 29.1, 30.1 and 24.3 s without it, and the resident size rose from 3.4 GB at 35ed558 to 9.6 GB. The gain of later nights is inferred from the profiles, not timed.
+
 **Wrong guess: the four workers lack memory, or their tasks straddle files.** Neither twice the memory nor task boundaries at files changed
 anything, and the second was removed. About a fifth of the tasks run away from their file's worker, because a free core takes any task
 rather than wait. That explains the difference.

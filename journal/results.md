@@ -1,31 +1,31 @@
 # Results against the targets
 
 Figures are measured. Most come from the commit that finished each feature, and many from a machine that ran other work; the
-linked entries say which. Only the first two sections are alternating runs on an idle machine.
+linked entries say which. The first section has the latest code.
 
 ## Whole nights
 
-35ed558 against 19fefc5f on 16 cores of an idle machine: scale 1, seed 8103, 4 workers x 4 cores x 8 GB, three alternating runs. The
-outputs of 19fefc5f were checked.
+be8f2169 on 16 cores of an idle machine: scale 1, seed 8419, 4 cold workers x 4 cores x 8 GB, three alternating runs. Its outputs were checked.
 
-| Measure | 35ed558 | 19fefc5f | Ratio of the medians | Target | |
+| Workload | be8f2169, s | 35ed558, s | DuckDB 2.0.1, s | Time over 35ed558 | Jobs per hour over DuckDB (target 2x) |
 |---|---|---|---|---|---|
-| Nightly, s | 31.6, 28.7, 26.7 | 30.0, 28.7, 29.5 | 1.03 | No slower | Within the noise |
-| Telemetry, s | 8.7, 9.9, 8.7 | 10.3, 10.5, 10.4 | 1.20 | | A regression |
-| Small job at p50, ms | 44, 48, 52 | 56, 52, 66 | 1.17 | No slower, and 100 ms | Missed; met |
-| Export of 20 million rows, s | 0.35, 0.40, 0.38 | 0.54, 0.51, 0.60 | 1.42 | | A regression: an export is now a job |
+| Nightly | 39.7, 34.0, 32.9 | 31.7, 34.3, 29.2 | 51.2, 63.5, 48.6 | 1.07; "no slower" is missed | 1.51x, missed |
+| Telemetry | 12.4, 13.7, 12.8 | 10.6, 11.2, 10.9 | 10.7, 10.6, 10.5 | 1.17, a regression | 0.83x, missed |
+| Payments, never tuned on | 36.2, 38.8, 34.9 | | Out of disk, 97.3, 43.4 | | 1.2x against DuckDB's best run, missed |
+
+The resident size in the nightly workload is 21 GB against 7 GB. The first touch of the [scan cache](scan-cache.md) and the
+[earlier compilation](jit-compilation.md#nights-of-many-different-queries) are the suspects for the slowdown; neither was isolated at this size.
+
+On a noisy machine of 32 cores, at 39e986df, with outputs not checked:
 
 | Measure | Result | Target | |
 |---|---|---|---|
-| Nightly, jobs per hour over DuckDB 2.0.1 (50.6, 50.2, 53.2 s) | 1.72x | 2x | Missed |
-| Telemetry, the same (8.2, 9.8, 9.8 s) | 0.94x | 2x | Missed |
-| Nightly on 256 MB workers (45.0, 47.3, 55.5 s), over 8 GB | 1.60x | 1.5x | Missed |
+| Nightly against d051b31, s | 24.2, 27.6, 36.6 against 54.7, 38.5, 49.6 | | 1.8x |
+| Telemetry against d051b31, s | 9.5, 10.8, 13.6 against 19.6, 16.8, 22.7 | | 1.8x |
+| CPU time over the [roofline](../docs/roofline.md), one run | 3.8x | 2.5x | Missed |
+| Speedup from 1 to 32 cores | Willow 393 to 21.7 s, 18x; DuckDB 789 to 53.0 s, 15x | 85% of DuckDB's | Not established: the 1-core runs are from another, busy machine |
 
-d051b31 was not run again. [Its ratios](baseline.md) to 35ed558 on an idle machine, about 1.2 and 1.6, would now be about 1.2 and 1.3.
-
-The nights were not compared with 35ed558 while the features were added, so the regressions were found last and are not attributed to a
-change. Run that comparison after each feature. One job at a time on a busy machine, `crash_archive` (wide strings through a join and a
-sort) uses 35 to 49% more CPU time than at 35ed558. The other telemetry jobs that were timed changed about as much as DuckDB's runs beside them.
+At 19fefc5f (seed 8103) the nightly workload took 29.5 s against 28.7 s at 35ed558, and telemetry 10.4 s against 8.7 s. On 256 MB workers the former took 47.3 s.
 
 ## Single queries
 
@@ -154,4 +154,4 @@ Windows with a percentile or a distinct count have no checkpoint.
 
 ## Not run on this code
 
-The roofline, a third workload written without knowledge of the engine, and the test suite on 2 cores.
+The test suite on 2 cores.

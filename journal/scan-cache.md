@@ -27,21 +27,23 @@ in speed, which the last column shows: compression does the same work in all of 
 |---|---|---|---|---|---|
 | 4 x 2 cores x 8 GB | None | About 75 | Not separated | Not separated | About 31 |
 | 1 x 8 cores x 32 GB | Yes | 24, and 3 for lookups | 4 | 13 | Not separated |
-| 4 x 2 cores x 8 GB | Yes, with a home worker for each file | 47 | 11 | 20 | 30 |
+| 4 x 2 cores x 8 GB | Yes | 47 | 11 | 20 | 30 |
 | The same | And no task spans two large files | 47 | 10 | 21 | 33 |
 | 4 x 2 cores x 16 GB | The same | 46 | 9 | 20 | 33 |
 
 With one worker the cache saves about 11% of the night. With four it saves 28 s, or 6%, and the kernel's time rose from 38 to 58 s, so a
-cluster's first night gains only about 2%. Later nights reuse that memory. It stays on, since real clusters run for weeks.
+cluster's first night gains only about 2%. Later nights reuse that memory. It is on for their sake, although [cold nights are slower](results.md#whole-nights).
 
 Alternating cold runs agree that a first night gains nothing. On a virtual machine of 8 cores at scale 0.5, the night took 26.1, 30.4 and 27.0 s with the cache
 and 29.1, 30.1 and 24.3 s without it, and the resident size rose from 3.4 GB at 35ed558 to 9.6 GB. The gain of later nights is inferred from the profiles, not timed.
 
 **Wrong guess: the four workers lack memory, or their tasks straddle files.** Neither twice the memory nor task boundaries at files changed
-anything, and the second was removed. About a fifth of the tasks run away from their file's worker, because a free core takes any task
-rather than wait. That explains the difference.
+anything, and the second was removed.
 
-A first version chose the worker by 32 MB regions of a file. Jobs cut files at different offsets, so the regions are now 256 MB.
+**Placement by file never ran.** 99df3074 was meant to send each outside file to one worker, but it looked only at decoded splits, and the driver
+passes those of outside files on undecoded. So in every run above, each worker cached its own copy of whatever it read twice. No hit rate
+was measured, and no test covered the placement. The dead code is removed. Placement needs a hash per group in `SplitList`, so that the
+event loop decodes nothing; the row with one worker bounds its gain.
 
 ## The output codec
 

@@ -3,7 +3,7 @@
 Each case is a function of its seed. Both engines run the same statements, and the column names, the types and the
 sorted rows must be equal. A refusal where Spark has rows is reported too, with its message.
 
-    python compare_files.py --launcher ../bin/willow --directory NEW_DIRECTORY --cases 300 --seed 1
+    python -m compatibility.compare_files --launcher ../bin/willow --directory NEW_DIRECTORY --cases 300 --seed 1
 """
 
 import argparse

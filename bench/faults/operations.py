@@ -1,6 +1,6 @@
 """Measure what an operator relies on: finish estimates, queue shares, retries and a frozen follower.
 
-Example: python operations.py estimate --workload DIR --scratch DIR
+Example: python -m faults.operations estimate --workload DIR --scratch DIR
 """
 
 import argparse

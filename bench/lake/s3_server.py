@@ -3,7 +3,7 @@
 A bucket is a subdirectory of `--directory`. Signatures are not checked. A session token `expires-SECONDS` is refused
 after that Unix time, and every request gets SlowDown while the file `.slow-down` exists in the directory.
 
-    python s3_server.py --directory DIR --port 9000 --latency-ms 50 --connection-mb-per-second 90
+    python -m lake.s3_server --directory DIR --port 9000 --latency-ms 50 --connection-mb-per-second 90
 """
 
 import argparse

@@ -99,7 +99,7 @@ final class AttemptLauncher {
     this.isolation = isolation;
     this.attempts = attempts;
     this.division = division;
-    taskInputs = new TaskInputs(workers, locator, affinity);
+    taskInputs = new TaskInputs(workers, locator);
     locality = new TaskLocality(state, workers, taskInputs, forwarding);
   }
 

@@ -4,19 +4,12 @@ import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.membership.WorkerTopology;
 import io.willow.coordinator.state.ClusterState;
-import io.willow.memory.PageCache;
 import io.willow.memory.TaskDemand;
-import io.willow.plan.FileFormat;
-import io.willow.plan.ScanSplit;
-import io.willow.rpc.control.TaskInput;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.WorkerSlots;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +22,6 @@ final class JobAffinity {
 
   /** Some seconds of work, which bounds the delay that affinity can cause a job. */
   private static final long MAX_SCAN_BYTES_PER_CORE = 256L << 20;
-
-  private static final long CACHED_REGION_BYTES = 256L << 20;
 
   private final ClusterState state;
   private final WorkerRegistry workers;
@@ -57,33 +48,6 @@ final class JobAffinity {
   int getWorkerCount() {
     return workers.getCapacity().workerCount()
         / (isEnabled() ? workers.getTopology().getGroupCount() : 1);
-  }
-
-  /**
-   * Returns the worker to which all jobs send the largest outside file among {@code inputs}, so
-   * that they share its cached pages. Returns none if the job is alone or keeps to its group.
-   */
-  List<WorkerSlots> findCachingWorkers(Map<Integer, TaskInput> inputs) {
-    List<WorkerSession> ring = workers.getTopology().getRing();
-    if (state.getJobs().getRunningJobCount() < 2
-        || isEnabled()
-        || workers.getCapacity().poolBytes() <= ring.size() * PageCache.MIN_POOL_BYTES) {
-      return List.of();
-    }
-    return inputs.values().stream()
-        .flatMap(
-            input -> input instanceof TaskInput.Scan scan ? scan.splits().stream() : Stream.empty())
-        .filter(split -> !(split.format() instanceof FileFormat.Range))
-        .max(Comparator.comparingLong(ScanSplit::estimatedBytes))
-        .map(split -> ring.get(Math.floorMod(hashSplit(split), ring.size())).getSlots())
-        .stream()
-        .toList();
-  }
-
-  /** The regions of a large file go to consecutive workers. */
-  private static long hashSplit(ScanSplit split) {
-    return split.file().location().hashCode()
-        + (split.offset() + split.length() / 2) / CACHED_REGION_BYTES;
   }
 
   /** Returns false if the job prefers another group than that of {@code worker}. */

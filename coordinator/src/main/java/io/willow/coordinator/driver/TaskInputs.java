@@ -27,12 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class TaskInputs {
   private final WorkerRegistry workers;
   private final BlockLocator locator;
-  private final JobAffinity affinity;
 
-  TaskInputs(WorkerRegistry workers, BlockLocator locator, JobAffinity affinity) {
+  TaskInputs(WorkerRegistry workers, BlockLocator locator) {
     this.workers = workers;
     this.locator = locator;
-    this.affinity = affinity;
   }
 
   Map<Integer, TaskInput> createInputs(StageExecution stage, TaskSlice slice) {
@@ -159,8 +157,7 @@ final class TaskInputs {
 
   /**
    * Returns the workers that store the task's largest input block, its first map output, or its
-   * merged input. A merger has connections to the others of its range. Outside files have a worker
-   * that caches them.
+   * merged input. A merger has connections to the others of its range.
    */
   List<WorkerSlots> findPreferredWorkers(
       StageExecution stage, TaskSlice slice, Map<Integer, TaskInput> inputs) {
@@ -190,9 +187,6 @@ final class TaskInputs {
           }
         }
       }
-    }
-    if (replicas.isEmpty()) {
-      return affinity.findCachingWorkers(inputs);
     }
     return replicas.stream()
         .map(address -> workers.findAvailable(address.id()))

@@ -46,7 +46,8 @@ final class FormatHistory {
                   TableDefinition.Managed.class, ManagedV4.class, ManagedV4::migrate),
               new RecordMigration<>(JobSpec.class, JobSpecV4.class, JobSpecV4::migrate),
               new RecordMigration<>(Catalog.Snapshot.class, CatalogV4.class, CatalogV4::migrate)),
-          List.of(new RecordMigration<>(JobSpec.Locks.class, LocksV5.class, LocksV5::migrate)));
+          List.of(new RecordMigration<>(JobSpec.Locks.class, LocksV5.class, LocksV5::migrate)),
+          List.of());
 
   static final int CURRENT_VERSION = CHANGES.size() + 1;
 

@@ -53,7 +53,14 @@ class ReleaseCompatibilityTest {
     JsonObject[] expected = Json.GSON.fromJson(Files.readString(expectedFile), JsonObject[].class);
     assertThat(actual).hasSameSizeAs(expected);
     for (int index = 0; index < expected.length; index++) {
-      List.of("seconds", "started_task_count", "size_bytes", "file_count")
+      List.of(
+              "seconds",
+              "queued_seconds",
+              "cpu_seconds",
+              "minimum_seconds",
+              "started_task_count",
+              "size_bytes",
+              "file_count")
           .forEach(expected[index]::remove);
       assertThat(Json.GSON.toJsonTree(actual.get(index)).getAsJsonObject().asMap())
           .containsAllEntriesOf(expected[index].asMap());

@@ -97,11 +97,14 @@ public final class Decimals {
 
   /** Stores an unscaled value of {@code type}; returns false if it has too many digits. */
   public static boolean tryStore(DataType type, long address, Int128 unscaled) {
+    if (!fitsPrecision(unscaled, type.precision())) {
+      return false;
+    }
     if (type.precision() <= MAX_SHORT_DECIMAL_PRECISION) {
       NativeMemory.putLong(address, unscaled.low());
     } else {
       unscaled.store(address);
     }
-    return fitsPrecision(unscaled, type.precision());
+    return true;
   }
 }

@@ -34,15 +34,21 @@ final class Numbers {
         : NativeMemory.getByte(address);
   }
 
-  /** Stores an integer, date or timestamp; returns false if it is out of range. */
+  /**
+   * Stores an integer, date or timestamp. If it is out of range, returns false and leaves {@code
+   * address} unchanged, which may still hold the view of the parsed string.
+   */
   static boolean tryWriteInteger(DataType type, long address, long value) {
     long max = getMaxInteger(type);
+    if (value > max || value < ~max) {
+      return false;
+    }
     if (max == Long.MAX_VALUE) {
       NativeMemory.putLong(address, value);
     } else {
       NativeMemory.putInt(address, (int) value);
     }
-    return value <= max && value >= ~max;
+    return true;
   }
 
   /** Stores the low bits of {@code value} that an integer {@code type} has. */

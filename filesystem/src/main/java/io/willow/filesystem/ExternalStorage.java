@@ -4,7 +4,6 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.DataFile;
 import java.io.IOException;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +32,8 @@ public final class ExternalStorage implements FileStore {
             .toList();
     localStore =
         new LocalFileStore(
-            allowedPaths.stream().filter(path -> !isS3Location(path)).map(Path::of).toList());
+            allowedPaths.stream().filter(path -> !isS3Location(path)).map(Path::of).toList(),
+            new ProtectedPaths(configuration));
   }
 
   public static boolean isS3Location(String location) {
@@ -84,15 +84,16 @@ public final class ExternalStorage implements FileStore {
     return getStore(location).normalizeLocation(location);
   }
 
-  /** Returns the same text for all spellings of a location, also through symbolic links. */
+  @Override
   public String resolveLocation(String location) {
-    try {
-      return isS3Location(location)
-          ? S3FileStore.normalizeUri(location)
-          : LocalFileStore.resolveLinks(Path.of(location)).toString();
-    } catch (IOException | InvalidPathException _) {
-      return location; // The job that uses the location reports the error.
-    }
+    return isS3Location(location)
+        ? S3FileStore.normalizeUri(location)
+        : localStore.resolveLocation(location);
+  }
+
+  @Override
+  public void deleteDirectory(String directory) throws IOException {
+    getStore(directory).deleteDirectory(directory);
   }
 
   @Override

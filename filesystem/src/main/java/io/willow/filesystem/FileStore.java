@@ -14,8 +14,16 @@ import org.jspecify.annotations.Nullable;
 public interface FileStore extends FileOpener {
   String PENDING_SUFFIX = ".willow-upload";
 
-  /** Returns {@code location} as it is spelled at the start of its files' locations. */
+  /**
+   * Returns {@code location} as it is spelled at the start of its files' locations. Throws {@code
+   * INVALID_ARGUMENT} if it is ambiguous.
+   */
   String normalizeLocation(String location);
+
+  /** Returns the same text for all spellings of a location, also through symbolic links. */
+  default String resolveLocation(String location) {
+    return normalizeLocation(location);
+  }
 
   /** Throws {@code PERMISSION_DENIED} unless {@code location} is under an allowed path. */
   void checkAllowed(String location) throws IOException;

@@ -12,6 +12,7 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -29,7 +30,10 @@ final class LocalFileStore implements FileStore {
 
   private final List<Path> allowedPaths;
 
-  LocalFileStore(List<Path> allowedPaths) {
+  private final ProtectedPaths protectedPaths;
+
+  LocalFileStore(List<Path> allowedPaths, ProtectedPaths protectedPaths) {
+    this.protectedPaths = protectedPaths;
     this.allowedPaths = List.copyOf(allowedPaths);
   }
 
@@ -40,13 +44,37 @@ final class LocalFileStore implements FileStore {
 
   @Override
   public String normalizeLocation(String location) {
-    return Path.of(location).toAbsolutePath().normalize().toString();
+    return requireAbsolute(Path.of(location)).normalize().toString();
+  }
+
+  /** Each node has its own working directory, so a relative path would name several files. */
+  private static Path requireAbsolute(Path path) {
+    if (!path.isAbsolute()) {
+      throw new WillowException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The location '" + path + "' is neither an absolute path nor an s3:// URI");
+    }
+    return path;
+  }
+
+  @Override
+  public String resolveLocation(String location) {
+    try {
+      return resolveLinks(Path.of(location)).toString();
+    } catch (IOException | InvalidPathException _) {
+      return location; // The job that uses the location reports the error.
+    }
   }
 
   @Override
   public @Nullable FileEntry findEntry(String location) throws IOException {
     checkAllowed(location);
     return readEntry(Path.of(normalizeLocation(location)));
+  }
+
+  /** An unreadable entry with such a name does not fail a listing. */
+  static boolean isHidden(String name) {
+    return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
   }
 
   private static @Nullable FileEntry readEntry(Path path) throws IOException {
@@ -64,8 +92,7 @@ final class LocalFileStore implements FileStore {
               attributes.lastModifiedTime().toMillis())
           : null;
     } catch (NoSuchFileException e) {
-      String name = String.valueOf(path.getFileName());
-      if (Files.isSymbolicLink(path) && !name.startsWith(".") && !name.startsWith("_")) {
+      if (Files.isSymbolicLink(path) && !isHidden(String.valueOf(path.getFileName()))) {
         throw new WillowException(
             ErrorCode.FILE_NOT_FOUND, "Symbolic link " + path + " has no target", e);
       }
@@ -163,13 +190,44 @@ final class LocalFileStore implements FileStore {
 
   @Override
   public void deleteFile(String location) throws IOException {
-    checkAllowed(location);
-    Files.deleteIfExists(Path.of(location));
+    Files.deleteIfExists(checkDeletable(location));
+  }
+
+  /**
+   * Deleting a symbolic link does not touch its target, which may lie outside the allowed paths.
+   */
+  private Path checkDeletable(String location) throws IOException {
+    Path path = Path.of(normalizeLocation(location));
+    resolveAllowed(Files.isSymbolicLink(path) ? requireNonNull(path.getParent()) : path);
+    return path;
+  }
+
+  @Override
+  public void deleteDirectory(String directory) throws IOException {
+    Path path = checkDeletable(directory);
+    if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      return;
+    }
+    try {
+      ConcurrentIo.forEach(
+          SortedNames.listNames(path).map(path::resolve),
+          child -> {
+            if (Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)) {
+              deleteDirectory(child.toString());
+            } else {
+              deleteFile(child.toString());
+            }
+          });
+    } catch (NoSuchFileException _) {
+      // Another process has deleted the directory.
+    }
+    deleteEmptyDirectory(directory);
   }
 
   @Override
   public void deleteVersion(DataFile file) throws IOException {
-    if (findEntry(file.location()) instanceof FileEntry entry && entry.toDataFile().equals(file)) {
+    if (readEntry(checkDeletable(file.location())) instanceof FileEntry entry
+        && entry.toDataFile().equals(file)) {
       deleteFile(file.location());
     }
   }
@@ -206,9 +264,10 @@ final class LocalFileStore implements FileStore {
   }
 
   private Path resolveAllowed(Path path) throws IOException {
-    Path realPath = resolveLinks(path);
+    Path realPath = resolveLinks(requireAbsolute(path));
     for (Path allowedPath : allowedPaths) {
       if (realPath.startsWith(resolveLinks(allowedPath))) {
+        protectedPaths.checkUnprotected(realPath);
         return realPath;
       }
     }

@@ -6,6 +6,7 @@ import static software.amazon.awssdk.http.SdkHttpMethod.DELETE;
 import static software.amazon.awssdk.http.SdkHttpMethod.GET;
 import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
 
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.S3Client.ConditionFailedException;
 import io.willow.plan.DataFile;
@@ -31,11 +32,19 @@ final class S3FileStore implements FileStore {
 
   S3FileStore(S3Client client, List<String> allowedLocations) {
     this.client = client;
-    this.allowedLocations = allowedLocations.stream().map(this::normalizeLocation).toList();
+    this.allowedLocations = allowedLocations.stream().map(S3FileStore::normalizeUri).toList();
   }
 
   @Override
   public String normalizeLocation(String location) {
+    // Some servers merge repeated slashes in keys, but not in the prefix of a listing.
+    if (location.indexOf("//") != location.lastIndexOf("//")) {
+      throw new WillowException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The location "
+              + location
+              + " has a repeated slash, which S3 servers interpret differently; remove it");
+    }
     return normalizeUri(location);
   }
 
@@ -45,7 +54,7 @@ final class S3FileStore implements FileStore {
 
   @Override
   public void checkAllowed(String location) {
-    String directory = normalizeLocation(location) + "/";
+    String directory = normalizeUri(location) + "/";
     // Some servers resolve dot segments.
     boolean hasDotSegment =
         Arrays.stream(directory.split("/")).anyMatch(segment -> segment.trim().equals(".."));
@@ -58,7 +67,7 @@ final class S3FileStore implements FileStore {
   @Override
   public @Nullable FileEntry findEntry(String location) throws IOException {
     checkAllowed(location);
-    String path = normalizeLocation(location);
+    String path = normalizeUri(location);
     if (path.equals(getBucketLocation(path))) {
       return FileEntry.ofDirectory(path);
     }
@@ -80,7 +89,7 @@ final class S3FileStore implements FileStore {
   @Override
   public Stream<FileEntry> listDirectory(String directory) throws IOException {
     checkAllowed(directory);
-    String prefix = normalizeLocation(directory) + "/";
+    String prefix = normalizeUri(directory) + "/";
     return listEntries(prefix, MAX_PAGE_KEYS)
         .filter(entry -> entry.location().length() > prefix.length());
   }

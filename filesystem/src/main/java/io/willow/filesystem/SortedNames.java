@@ -67,7 +67,14 @@ final class SortedNames {
       if (names.size() == maxCount) {
         return false;
       }
-      names.add(String.valueOf(paths.next().getFileName()));
+      Path path = paths.next();
+      String name = String.valueOf(path.getFileName());
+      // The decoded name would address another file, so this one would seem deleted.
+      if (!path.endsWith(name) && !LocalFileStore.isHidden(name)) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED, "The name of " + path + " is not valid UTF-8; rename it");
+      }
+      names.add(name);
     }
     Collections.sort(names);
     return true;

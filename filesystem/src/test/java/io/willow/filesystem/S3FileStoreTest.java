@@ -65,6 +65,13 @@ class S3FileStoreTest {
   }
 
   @Test
+  void refusesALocationWithARepeatedSlash() {
+    assertThatThrownBy(() -> storage.normalizeLocation("s3://bucket/logs//t"))
+        .hasMessageContaining("repeated slash");
+    assertThat(storage.normalizeLocation("s3a://bucket/logs/t/")).isEqualTo("s3://bucket/logs/t");
+  }
+
+  @Test
   void retriesAThrottledRequestAndResumesABrokenBody() throws IOException {
     replies.addAll(
         List.of(new Reply(503, "busy", 0), new Reply(206, "ab", 4), new Reply(206, "cdef", 0)));

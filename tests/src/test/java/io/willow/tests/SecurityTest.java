@@ -96,6 +96,44 @@ class SecurityTest {
   }
 
   @Test
+  void clusterFilesAreOutOfReachUnderAnAllowedAncestor(@TempDir Path disk) throws IOException {
+    try (TestCluster exposed =
+        TestCluster.start(
+            "--coordinators=1",
+            "--workers=1",
+            "--worker-memory=256m",
+            "--allow-path=" + TestCluster.HOME,
+            "--allow-path=" + disk,
+            "--data-dir=" + disk)) {
+      Path directory = exposed.getDirectory();
+      exposed.queryRows("CREATE TABLE kept AS SELECT 1 AS n");
+      Path link = Files.createSymbolicLink(disk.resolve("link"), directory.resolve("token"));
+      for (Path file :
+          List.of(
+              link,
+              directory.resolve("willow.properties"),
+              directory.resolve("nodes/worker-1/node.properties"),
+              TestCluster.HOME.resolve("bin/willow"))) {
+        assertThatThrownBy(() -> exposed.queryRows("SELECT * FROM text.`" + file + "`"))
+            .hasMessageContaining("the cluster's own");
+      }
+      for (Path target : List.of(directory.resolve("data"), directory, disk)) {
+        assertThatThrownBy(
+                () ->
+                    exposed.queryRows(
+                        "INSERT OVERWRITE DIRECTORY '" + target + "' USING csv SELECT 1"))
+            .hasMessageContaining("the cluster's own");
+      }
+      assertThat(
+              exposed.queryRows(
+                  "CREATE TABLE beside USING csv LOCATION '"
+                      + disk
+                      + "/beside' AS TABLE kept; TABLE beside"))
+          .containsExactly(List.of("1"));
+    }
+  }
+
+  @Test
   void deeplyNestedSqlIsRefused() {
     for (String expression :
         List.of(

@@ -148,4 +148,19 @@ public record ClusterDirectory(Path path) {
   private Path getMembersFile() {
     return path.resolve("coordinators");
   }
+
+  /** Returns the entries that jobs must not use. Users may keep their files beside them. */
+  List<Path> listOwnPaths() {
+    return List.of(
+        getSettingsFile(),
+        getTokenFile(),
+        getKeyStoreFile(),
+        getBootstrapMarker(),
+        getMembersFile(),
+        getNodesDirectory(),
+        getDataDirectory("coordinator-*"),
+        getDataDirectory("worker-*"),
+        path.resolve(ClusterAddress.URLS_FILE),
+        path.resolve(ClusterAddress.CERTIFICATE_FILE));
+  }
 }

@@ -81,4 +81,9 @@ record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
       }
     }
   }
+
+  /** Returns patterns for the directories of all workers, including those that are added later. */
+  List<Path> listWorkerPatterns() {
+    return disks.stream().map(disk -> disk.resolve("worker-*")).toList();
+  }
 }

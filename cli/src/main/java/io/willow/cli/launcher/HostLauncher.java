@@ -303,6 +303,15 @@ public final class HostLauncher {
         "coordinators",
         coordinators.stream().map(CoordinatorAddress::toString).collect(Collectors.joining(",")));
     configuration.setProperty("allowed.paths", settings.allowedPaths());
+    configuration.setProperty(
+        "protected.paths",
+        Stream.of(
+                directory.listOwnPaths(),
+                dataDirectories.listWorkerPatterns(),
+                NodeProgram.listProgramDirectories())
+            .flatMap(List::stream)
+            .map(Path::toString)
+            .collect(Collectors.joining(",")));
     configuration.setProperty("memory.policy", settings.memoryPolicy());
     if (directory.usesTls()) {
       configuration.setProperty("tls.keystore", directory.getKeyStoreFile().toString());

@@ -5,6 +5,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 
 /** The installed files of a node's JVM. */
 public record NodeProgram(String module, String mainClass) {
@@ -40,5 +41,9 @@ public record NodeProgram(String module, String mainClass) {
       }
     }
     return true;
+  }
+
+  static List<Path> listProgramDirectories() {
+    return List.of(getLibraryDirectory(), Path.of(System.getProperty("willow.home"), "bin"));
   }
 }

@@ -29,7 +29,8 @@ public interface TableSnapshot {
       long sizeBytes,
       boolean isColumnar,
       Map<String, String> properties,
-      @Nullable String directoryFormat) {
+      @Nullable String directoryFormat,
+      boolean isAttached) {
     public Metadata(
         Schema schema,
         List<PartitionField> partitionFields,
@@ -37,7 +38,7 @@ public interface TableSnapshot {
         long sizeBytes,
         boolean isColumnar,
         Map<String, String> properties) {
-      this(schema, partitionFields, rowCount, sizeBytes, isColumnar, properties, null);
+      this(schema, partitionFields, rowCount, sizeBytes, isColumnar, properties, null, false);
     }
   }
 

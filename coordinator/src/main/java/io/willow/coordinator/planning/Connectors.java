@@ -107,7 +107,8 @@ public final class Connectors {
           job);
     }
     return spec.location() != null
-        ? hive.beginCreate(name, spec, mayReplace, job)
+        ? hive.beginReplace(
+            name, spec, replaced == null ? null : replaced.definition().findRecord(), job)
         : ManagedTable.beginCreate(spec);
   }
 }

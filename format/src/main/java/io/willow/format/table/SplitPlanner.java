@@ -90,6 +90,10 @@ public final class SplitPlanner {
         DeletedRows.estimateWorkspaceBytes(split));
   }
 
+  /** A table may list one file several times, also with other partition values or deletes. */
+  private record SplitSource(
+      DataFile file, FileFormat format, Map<String, String> partitionValues) {}
+
   private final class Scan {
     private final Schema columns;
     private final List<Expression> filters;
@@ -115,11 +119,14 @@ public final class SplitPlanner {
               isPruned
                   || (page.size() <= SAMPLE_FILE_COUNT && !isLarge)
                   || file.file().length() > getMaxUndividedBytes(file);
-      Map<DataFile, List<ScanSplit>> divided = readSplits(page.stream().filter(isDivided).toList());
+      Map<SplitSource, List<ScanSplit>> divided =
+          readSplits(page.stream().filter(isDivided).toList());
       List<ScanSplit> splits = new ArrayList<>();
       for (TableFile file : page) {
         if (isDivided.test(file)) {
-          splits.addAll(divided.getOrDefault(file.file(), List.of()));
+          splits.addAll(
+              divided.getOrDefault(
+                  new SplitSource(file.file(), file.format(), file.partitionValues()), List.of()));
         } else if (file.rowCount() > 0) {
           splits.addAll(estimateSplits(file, getSample(page)));
         }
@@ -127,7 +134,8 @@ public final class SplitPlanner {
       return splits;
     }
 
-    private Map<DataFile, List<ScanSplit>> readSplits(List<TableFile> files) {
+    /** Returns the splits of one occurrence of each entry. */
+    private Map<SplitSource, List<ScanSplit>> readSplits(List<TableFile> files) {
       return footers
           .planSplits(
               files,
@@ -135,7 +143,10 @@ public final class SplitPlanner {
               statistics -> StatisticsPruner.mayMatch(filters, statistics),
               targetBytes)
           .stream()
-          .collect(Collectors.groupingBy(ScanSplit::file));
+          .distinct()
+          .collect(
+              Collectors.groupingBy(
+                  split -> new SplitSource(split.file(), split.format(), split.partitionValues())));
     }
 
     /**

@@ -93,7 +93,8 @@ final class TableClauses {
     // Spark's Hive tables keep the partitions that receive no rows, whatever the session's mode.
     if ((clauses.isHiveTable
             || (clauses.format.isEmpty() && context.settings.createsHiveTablesByDefault()))
-        && !clauses.partitionFields.isEmpty()
+        && (!clauses.partitionFields.isEmpty()
+            || (clauses.isHiveTable && statement instanceof CreateTableLikeContext))
         && !clauses.format.equals("iceberg")) {
       clauses.properties.putIfAbsent(SessionSettings.OVERWRITE_MODE_PROPERTY, "dynamic");
     }
@@ -247,6 +248,9 @@ final class TableClauses {
     String key = readText(tree.getRuleContext(ParserRuleContext.class, 0));
     if (key.toLowerCase(Locale.ROOT).startsWith(ColumnRules.PROPERTY_PREFIX)) {
       throw context.createInvalid(tree, "The property " + key + " is reserved");
+    }
+    if (key.equalsIgnoreCase(SessionSettings.OVERWRITE_MODE_PROPERTY)) {
+      key = SessionSettings.OVERWRITE_MODE_PROPERTY;
     }
     ParserRuleContext value = tree.getRuleContext(ParserRuleContext.class, 1);
     boolean isTableComment =

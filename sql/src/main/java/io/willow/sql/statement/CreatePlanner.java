@@ -1,5 +1,6 @@
 package io.willow.sql.statement;
 
+import static io.willow.sql.syntax.ColumnRules.TABLE_COMMENT;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
@@ -9,6 +10,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.plan.TypeCoercion;
 import io.willow.spi.PartitionField;
+import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.sql.PlannedStatement;
@@ -33,6 +35,9 @@ import java.util.stream.IntStream;
 
 /** Plans the statements that define a table, a view or the files of a directory. */
 record CreatePlanner(PlanningContext context, ParsedQuery session) {
+  private static final Set<String> UNINHERITED_PROPERTIES =
+      Set.of(TableRecord.LOCATION, "provider", TABLE_COMMENT);
+
   PlannedStatement planTable(Statement.CreateTable create) {
     JobPlanner planner = new JobPlanner(context);
     TableSpec declared = create.spec();
@@ -116,20 +121,31 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
   PlannedStatement planTableLike(Statement.CreateTableLike like) {
     TableSnapshot.Metadata source = context.getMetadata(like.source());
     TableSpec clauses = like.spec();
-    Map<String, String> properties = new TreeMap<>(source.properties());
-    properties
-        .keySet()
-        .removeIf(
-            key ->
-                !key.startsWith(ColumnRules.PROPERTY_PREFIX)
-                    && !(clauses.format().isEmpty()
-                        && key.equalsIgnoreCase(SessionSettings.OVERWRITE_MODE_PROPERTY)));
+    // As in Spark, a directory table passes on its format and options.
+    boolean inheritsOptions =
+        clauses.location() != null
+            && !source.isAttached()
+            && source.directoryFormat() != null
+            && (clauses.format().isEmpty() || clauses.format().equals(source.directoryFormat()));
+    Map<String, String> properties = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     properties.putAll(clauses.properties());
+    source
+        .properties()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(ColumnRules.PROPERTY_PREFIX)
+                  || (inheritsOptions && !UNINHERITED_PROPERTIES.contains(key))
+                  || (clauses.format().isEmpty()
+                      && key.equalsIgnoreCase(SessionSettings.OVERWRITE_MODE_PROPERTY))) {
+                properties.putIfAbsent(key, value);
+              }
+            });
+
     TableSpec spec =
         new TableSpec(
             source.schema(),
             source.partitionFields(),
-            clauses.format(),
+            inheritsOptions ? requireNonNull(source.directoryFormat()) : clauses.format(),
             clauses.location(),
             properties,
             false);

@@ -36,6 +36,7 @@ import io.willow.sql.syntax.QueryNode.InlineTable;
 import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.Span;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -123,7 +124,8 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
   private static Optional<String> findOverwriteMode(Map<String, String> properties) {
     return properties.keySet().stream()
         .filter(OVERWRITE_MODE_PROPERTY::equalsIgnoreCase)
-        .findAny()
+        // New statements store the canonical spelling, which overrides any stored before.
+        .max(Comparator.comparing(OVERWRITE_MODE_PROPERTY::equals))
         .map(properties::get);
   }
 

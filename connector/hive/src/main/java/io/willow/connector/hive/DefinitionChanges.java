@@ -16,11 +16,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** Applies ALTER TABLE to a directory table. No file changes. */
 final class DefinitionChanges {
   /** The locations are part of the replicated catalog. */
   private static final int MAX_PARTITION_LOCATIONS = 10_000;
+
+  private static final Pattern RELATIVE_PATH = Pattern.compile("(?!/|\\p{Alpha}[\\w+.-]*:/).+");
 
   private DefinitionChanges() {}
 
@@ -90,7 +93,11 @@ final class DefinitionChanges {
       if (add.keepsExisting() && locations.containsKey(path)) {
         continue;
       }
-      String location = store.normalizeLocation(partition.getValue());
+      // As in Spark, a relative location is beneath the table's.
+      String given = partition.getValue();
+      String location =
+          store.normalizeLocation(
+              RELATIVE_PATH.matcher(given).matches() ? table.location() + "/" + given : given);
       var _ = ConcurrentIo.callUnchecked(() -> store.listDirectory(location));
       String defaultLocation = store.normalizeLocation(table.location() + "/" + path);
       if (add.keepsExisting()

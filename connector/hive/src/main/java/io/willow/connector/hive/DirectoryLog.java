@@ -113,6 +113,10 @@ final class DirectoryLog {
         .anyMatch(entry -> entry.getName().endsWith(".applied-" + id));
   }
 
+  boolean isAppliedAs(long version, String id) throws IOException {
+    return store.findEntry(getEntryLocation(version, "applied-" + id)) != null;
+  }
+
   /** Returns the directories, as relative paths, that the commits after {@code version} change. */
   Set<String> listDirectoriesChangedAfter(long version) throws IOException {
     Set<String> directories = new HashSet<>();

@@ -58,14 +58,16 @@ final class DirectoryWalker {
   private final boolean findsPartitions;
 
   /** Complete listings from this job's sample of the table, which its scans need not repeat. */
-  private final Map<String, List<Node>> listings = new ConcurrentHashMap<>();
-
   private final Map<String, List<FileEntry>> entriesByDirectory = new ConcurrentHashMap<>();
+
+  private final Map<String, PinnedListing> pinnedListings = new ConcurrentHashMap<>();
 
   DirectoryWalker(FileStore store, FileOptions options) {
     this.store = store;
     nameFilter = options.get("pathglobfilter").map(PathGlobs::compilePattern).orElse(_ -> true);
-    findsPartitions = !options.getFlag("recursivefilelookup", false);
+    findsPartitions =
+        !options.getFlag("recursivefilelookup", false)
+            || options.has(HiveDefinition.DECLARED_PARTITIONS);
   }
 
   /** Spark's rule: {@code _SUCCESS} and {@code .x.crc} are hidden, but {@code _day=1} is not. */
@@ -107,7 +109,7 @@ final class DirectoryWalker {
   }
 
   private Stream<Node> prefetchChildren(Node node) throws IOException {
-    Iterator<Node> children = listChildren(node).iterator();
+    Iterator<Node> children = listChildren(node, /* isPinned= */ true).iterator();
     List<Node> first = new ArrayList<>();
     while (first.size() < PREFETCHED_ENTRY_COUNT && children.hasNext()) {
       first.add(children.next());
@@ -115,32 +117,48 @@ final class DirectoryWalker {
     return Stream.concat(first.stream(), toStream(children));
   }
 
-  /** Returns the visible entries of a directory, or a file itself. */
-  Stream<Node> listChildren(Node node) throws IOException {
+  /**
+   * Returns the visible entries of a directory, or a file itself. All calls with {@code isPinned}
+   * return the same.
+   */
+  Stream<Node> listChildren(Node node, boolean isPinned) throws IOException {
     if (!node.isDirectory()) {
       return Stream.of(node).filter(file -> isData(file.entry));
     }
     String directory = node.entry.location();
-    if (listings.get(directory) instanceof List<Node> children) {
-      return children.stream();
-    }
     if (node.segments.size() + node.plainDepth > MAX_DEPTH) {
       throw new WillowException(
           ErrorCode.LIMIT_EXCEEDED,
           "%s is more than %d directories deep; a symbolic link may form a cycle"
               .formatted(directory, MAX_DEPTH));
     }
-    return (entriesByDirectory.get(directory) instanceof List<FileEntry> entries
-            ? entries.stream()
-            : store.listDirectory(directory))
-        .filter(
-            entry -> {
-              ForeignLogs.rejectTableFormat(store, entry);
-              String name = entry.getName();
-              return !isHidden(name)
-                  && (entry.isDirectory() || (isData(entry) && node.isCommitted.test(name)));
-            })
+    Stream<FileEntry> entries;
+    if (entriesByDirectory.get(directory) instanceof List<FileEntry> kept) {
+      entries = kept.stream().filter(this::isVisible);
+    } else {
+      ConcurrentIo.Call<Stream<FileEntry>> lister =
+          () -> store.listDirectory(directory).filter(this::isVisible);
+      entries =
+          isPinned
+              ? pinnedListings
+                  .computeIfAbsent(directory, _ -> new PinnedListing())
+                  .listEntries(directory, lister)
+              : lister.call();
+    }
+    return entries
+        .filter(entry -> entry.isDirectory() || node.isCommitted.test(entry.getName()))
         .map(entry -> createChild(node, entry));
+  }
+
+  private boolean isVisible(FileEntry entry) {
+    ForeignLogs.rejectTableFormat(store, entry);
+    return !isHidden(entry.getName()) && (entry.isDirectory() || isData(entry));
+  }
+
+  /** Returns whether a file at {@code relativePath} would be listed. */
+  boolean isListed(String relativePath) {
+    List<String> names = List.of(relativePath.split("/", -1));
+    return names.stream().noneMatch(DirectoryWalker::isHidden) && nameFilter.test(names.getLast());
   }
 
   /** Empty files are markers, such as {@code day=1_$folder$}, or the output of idle tasks. */
@@ -168,8 +186,10 @@ final class DirectoryWalker {
     entriesByDirectory.put(directory, entries);
   }
 
+  /** Keeps only the entries, because several partitions may share {@code directory}. */
   void keepListing(Node directory, List<Node> children) {
-    listings.put(directory.entry.location(), children);
+    entriesByDirectory.putIfAbsent(
+        directory.entry.location(), children.stream().map(Node::entry).toList());
   }
 
   /** Unlike {@link Stream#flatMap}, this does not buffer a whole part when it is iterated. */

@@ -18,6 +18,7 @@ import io.willow.spi.CommitLog;
 import io.willow.spi.ExternalTransaction;
 import io.willow.spi.JobContext;
 import io.willow.spi.RecordSwap;
+import io.willow.spi.TableRecord;
 import io.willow.spi.WriteMode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -44,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryWrite implements ExternalTransaction {
   private static final String LOCATION = "location";
   private static final String KIND = "kind";
+  private static final String DEFINITION = "definition";
 
   /** Lists the files that a commit replaces, or throws if the commit is not allowed. */
   @FunctionalInterface
@@ -58,6 +60,11 @@ final class DirectoryWrite implements ExternalTransaction {
   private final DirectoryLog log;
   private final ReplacedFiles replacedFiles;
   private final Kind kind;
+
+  /**
+   * The {@link HiveDefinition#getId} of the table whose files and definition this write replaces.
+   */
+  private String replacedId = "none";
 
   /** What a write does besides adding files. */
   enum Kind {
@@ -180,9 +187,18 @@ final class DirectoryWrite implements ExternalTransaction {
         .map(DirectoryWalker.Node::entry);
   }
 
-  /** Begins a write that replaces all files if {@code mayReplace}, and otherwise needs none. */
+  /**
+   * Begins a write whose files become the only ones in the directory. Except for {@link
+   * Kind#OVERWRITE_DIRECTORY}, the directory may have only the files of {@code replaced}.
+   *
+   * @param replaced a table at the same location, with an id
+   */
   static DirectoryWrite beginFill(
-      FileStore store, HiveDefinition table, Kind kind, boolean mayReplace, JobContext job)
+      FileStore store,
+      HiveDefinition table,
+      Kind kind,
+      @Nullable HiveDefinition replaced,
+      JobContext job)
       throws IOException {
     DirectoryWrite write =
         new DirectoryWrite(
@@ -190,22 +206,51 @@ final class DirectoryWrite implements ExternalTransaction {
             table,
             job,
             kind,
-            _ -> {
-              Stream<FileEntry> files = DirectoryWalker.listAllFiles(store, table.location());
-              if (!mayReplace && files.findAny().isPresent()) {
-                throw new WillowException(
-                    ErrorCode.TABLE_ALREADY_EXISTS,
-                    "The directory " + table.location() + " is not empty");
-              }
-              return mayReplace ? files : Stream.of();
-            });
-    if (mayReplace
+            _ ->
+                kind == Kind.OVERWRITE_DIRECTORY
+                    ? DirectoryWalker.listAllFiles(store, table.location())
+                    : listOwnedFiles(store, table.location(), replaced, job));
+    if (replaced != null) {
+      write.replacedId = replaced.getId();
+    }
+    if (ForeignLogs.hasStreamingLog(store, table.location())) {
+      throw ForeignLogs.newStreamingOutputError(table.location());
+    }
+    if (kind == Kind.OVERWRITE_DIRECTORY
         || write.log.applyLatestCommit() == 0
         || !write.log.isAppliedAfter(0, job.id())) {
       // Fails before any task has run.
       var _ = write.replacedFiles.list(Set.of()).findAny();
     }
     return write;
+  }
+
+  private static Stream<FileEntry> listOwnedFiles(
+      FileStore store, String directory, @Nullable HiveDefinition owner, JobContext job)
+      throws IOException {
+    Set<String> ownedPaths =
+        owner == null
+            ? Set.of()
+            : new PartitionSelector(owner, owner.getPartitionZone(job))
+                .listFiles(new TableDirectory(store, owner.location(), owner.options()), _ -> true)
+                .map(file -> file.entry().location())
+                .filter(location -> location.startsWith(owner.location() + "/"))
+                .map(location -> location.substring(owner.location().length()))
+                .collect(Collectors.toSet());
+    return DirectoryWalker.listAllFiles(store, directory)
+        .map(
+            file -> {
+              if (!ownedPaths.contains(file.location().substring(directory.length()))) {
+                throw new WillowException(
+                    ErrorCode.TABLE_ALREADY_EXISTS,
+                    "The directory %s is not empty: it has %s%s"
+                        .formatted(
+                            directory,
+                            file.location(),
+                            owner == null ? "" : ", which is not a file of the replaced table"));
+              }
+              return file;
+            });
   }
 
   @Override
@@ -231,21 +276,25 @@ final class DirectoryWrite implements ExternalTransaction {
 
   @Override
   public void commit(List<WrittenFile> files, CommitLog commitLog) {
+    TableRecord definition =
+        kind == Kind.CREATE_TABLE
+            ? table.toRecord(
+                files.stream().mapToLong(WrittenFile::rowCount).sum(),
+                files.stream().mapToLong(WrittenFile::sizeBytes).sum(),
+                files.size())
+            : null;
     try {
-      // A table's creation is repeated if its driver is lost between the files and the entry.
+      // A creation whose logged intent has no definition is repeated after its files' commit.
       long version = log.applyLatestCommit();
       if (kind != Kind.CREATE_TABLE || version == 0 || !log.isAppliedAfter(0, job.id())) {
-        commitFiles(version, nameFiles(files), commitLog);
+        commitFiles(version, nameFiles(files), definition, commitLog);
       }
       finishCommit(store, table.location(), job, kind != Kind.EXPORT);
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
-    if (kind == Kind.CREATE_TABLE) {
-      long rowCount = files.stream().mapToLong(WrittenFile::rowCount).sum();
-      long sizeBytes = files.stream().mapToLong(WrittenFile::sizeBytes).sum();
-      new RecordSwap(table.toRecord(rowCount, sizeBytes, files.size()))
-          .commit(List.of(), commitLog);
+    if (definition != null) {
+      new RecordSwap(definition).commit(List.of(), commitLog);
     }
   }
 
@@ -290,7 +339,10 @@ final class DirectoryWrite implements ExternalTransaction {
   }
 
   private void commitFiles(
-      long firstVersion, SequencedMap<String, String> added, CommitLog commitLog)
+      long firstVersion,
+      SequencedMap<String, String> added,
+      @Nullable TableRecord definition,
+      CommitLog commitLog)
       throws IOException {
     Set<String> partitions =
         added.keySet().stream()
@@ -298,10 +350,23 @@ final class DirectoryWrite implements ExternalTransaction {
             .collect(Collectors.toSet());
     Map<String, String> intent =
         new TreeMap<>(Map.of(LOCATION, table.location(), KIND, kind.name()));
-    for (long version = firstVersion; ; version = log.applyLatestCommit()) {
+    CommitValidation validation =
+        new CommitValidation(store, table.location(), log.getStagingDirectory(job.id()));
+    DefinitionFiles definitions = new DefinitionFiles(store, table.location());
+    checkReadable(added.keySet());
+    validation.checkAdditions(added);
+    for (long version = firstVersion; ; version = applyLaterCommit(version)) {
       List<DataFile> removed = replacedFiles.list(partitions).map(FileEntry::toDataFile).toList();
+      validation.checkDirectories(added.keySet(), removed);
+      String definitionLocation = definitions.getLocation(replacedId, version + 1, job.id());
+      if (definition != null) {
+        intent.put(DEFINITION, definitionLocation);
+      }
       // A later driver takes the next version before it goes on, so this attempt cannot follow it.
-      commitLog.beginAttempt(HiveConnector.NAME, intent);
+      commitLog.beginAttempt(HiveConnector.NAME, new TreeMap<>(intent));
+      if (definition != null) {
+        definitions.writeDefinition(definitionLocation, definition);
+      }
       if (!removed.isEmpty()) {
         // Running jobs may have listed these files. The attempt keeps other writers from waiting
         // here for this one.
@@ -309,6 +374,29 @@ final class DirectoryWrite implements ExternalTransaction {
       }
       if (log.tryCommit(version, job.id(), added, removed)) {
         return;
+      }
+    }
+  }
+
+  private long applyLaterCommit(long version) throws IOException {
+    long latestVersion = log.applyLatestCommit();
+    if (latestVersion <= version) {
+      throw new IOException(
+          "The listing of %s lacks the commit record of version %d"
+              .formatted(table.location(), version + 1));
+    }
+    return latestVersion;
+  }
+
+  /** Refuses files that the table's own scans would skip. */
+  private void checkReadable(Set<String> paths) {
+    DirectoryWalker walker = new DirectoryWalker(store, table.options());
+    for (String path : paths) {
+      if (!walker.isListed(path)) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "Readers of %s would skip the new file %s, because it has a hidden directory or does not match the option pathGlobFilter"
+                .formatted(table.location(), path));
       }
     }
   }
@@ -327,16 +415,23 @@ final class DirectoryWrite implements ExternalTransaction {
   }
 
   /** Implements {@link Connector#recoverCommit} by taking the version that an old attempt needs. */
-  static boolean recoverCommit(FileStore store, Map<String, String> intent, JobContext job)
+  static boolean recoverCommit(
+      FileStore store, Map<String, String> intent, JobContext job, CommitLog commitLog)
       throws IOException {
     String location = requireNonNull(intent.get(LOCATION));
     Kind kind = Kind.valueOf(requireNonNull(intent.get(KIND)));
     DirectoryLog log = new DirectoryLog(store, location);
     log.fenceAttempts(job.id());
-    if (kind == Kind.CREATE_TABLE || !log.isAppliedAfter(0, job.id())) {
+    String definitionLocation = intent.get(DEFINITION);
+    if ((kind == Kind.CREATE_TABLE && definitionLocation == null)
+        || !log.isAppliedAfter(0, job.id())) {
       return false;
     }
     finishCommit(store, location, job, kind != Kind.EXPORT);
+    if (definitionLocation != null) {
+      new RecordSwap(new DefinitionFiles(store, location).readDefinition(definitionLocation))
+          .commit(List.of(), commitLog);
+    }
     return true;
   }
 

@@ -37,7 +37,9 @@ final class ForeignLogs {
   private static final Map<String, String> TABLE_FORMATS =
       Map.of("_delta_log", "Delta Lake", ".hoodie", "Hudi");
   private static final Pattern BATCH_NAME = Pattern.compile("(\\d{1,18})(\\.compact)?");
-  private static final Pattern ACID_DIRECTORY = Pattern.compile("delete_delta_\\d+_\\d+.*");
+  private static final Pattern ACID_DIRECTORY =
+      Pattern.compile(
+          "delete_delta_\\d+_\\d+.*|delta_\\d{7,}_\\d{7,}_(\\d{4}|v\\d{7,})|(delta_\\d{7}_|base_)\\d{7}(_v\\d+)?");
   private static final JsonFactory JSON = new JsonFactory();
 
   private ForeignLogs() {}
@@ -139,7 +141,18 @@ final class ForeignLogs {
     return hashes.build().toArray();
   }
 
-  private static long hashName(String name) {
+  static long hashName(String name) {
     return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getLeastSignificantBits();
+  }
+
+  static boolean hasStreamingLog(FileStore store, String directory) throws IOException {
+    return store.listDirectory(directory + "/" + STREAMING_LOG).findAny().isPresent();
+  }
+
+  static WillowException newStreamingOutputError(String directory) {
+    return new WillowException(
+        ErrorCode.UNSUPPORTED,
+        "%s is the output of a streaming query, whose readers would not see other files. If that query has ended for good, delete its directory %s"
+            .formatted(directory, STREAMING_LOG));
   }
 }

@@ -109,7 +109,18 @@ public final class HiveConnector implements Connector {
       throw new WillowException(
           ErrorCode.FILE_NOT_FOUND, "Path " + table.location() + " does not exist");
     }
-    return new HiveTable(store, catalog, job, table, directory, record);
+    HiveDefinition identified = table.withDefaultId(name);
+    return ConcurrentIo.callUnchecked(
+        () -> {
+          if (directory.getVersion() > 0
+              && new DefinitionFiles(store, table.location())
+                      .findSuccessor(identified.getId(), directory.getVersion())
+                  instanceof TableRecord successor) {
+            return loadTable(name, successor, job);
+          }
+          TableInference.checkOnlySubdirectory(store, table);
+          return new HiveTable(store, catalog, job, identified, directory, record);
+        });
   }
 
   /** Such an entry lacks the format and the dialect, so they are inferred again. */
@@ -166,9 +177,28 @@ public final class HiveConnector implements Connector {
 
   @Override
   public Transaction beginCreate(String name, TableSpec spec, boolean mayReplace, JobContext job) {
-    HiveDefinition given = toDefinition(spec);
+    return beginReplace(name, spec, null, job);
+  }
+
+  /**
+   * Like {@link #beginCreate}, but deletes the files that {@code replaced} has at the same
+   * location.
+   */
+  public Transaction beginReplace(
+      String name, TableSpec spec, @Nullable TableRecord replaced, JobContext job) {
+    HiveDefinition given =
+        toDefinition(spec).withDefaultOptions(Map.of(HiveDefinition.ID, job.id()));
     if (spec.hasQuery()) {
-      return beginFill(given, DirectoryWrite.Kind.CREATE_TABLE, mayReplace, job);
+      HiveDefinition owner =
+          replaced != null
+                  && replaced.connector().equals(NAME)
+                  && HiveDefinition.fromRecord(replaced) instanceof HiveDefinition table
+                  && store
+                      .resolveLocation(table.location())
+                      .equals(store.resolveLocation(given.location()))
+              ? table.withDefaultId(name)
+              : null;
+      return beginFill(given, DirectoryWrite.Kind.CREATE_TABLE, owner, job);
     }
     TableInference.Result inferred = inferTable(given, TableSample.Budget.THOROUGH);
     return new RecordSwap(
@@ -179,18 +209,21 @@ public final class HiveConnector implements Connector {
 
   /** Begins INSERT OVERWRITE DIRECTORY. */
   public Transaction beginDirectoryWrite(TableSpec spec, JobContext job) {
-    return beginFill(toDefinition(spec), DirectoryWrite.Kind.OVERWRITE_DIRECTORY, true, job);
+    return beginFill(toDefinition(spec), DirectoryWrite.Kind.OVERWRITE_DIRECTORY, null, job);
   }
 
   /** Begins an export to a directory that is new or empty. */
   public Transaction beginExport(TableSpec spec, JobContext job) {
-    return beginFill(toDefinition(spec), DirectoryWrite.Kind.EXPORT, false, job);
+    return beginFill(toDefinition(spec), DirectoryWrite.Kind.EXPORT, null, job);
   }
 
   private Transaction beginFill(
-      HiveDefinition table, DirectoryWrite.Kind kind, boolean mayReplace, JobContext job) {
+      HiveDefinition table,
+      DirectoryWrite.Kind kind,
+      @Nullable HiveDefinition replaced,
+      JobContext job) {
     return ConcurrentIo.callUnchecked(
-        () -> DirectoryWrite.beginFill(store, table, kind, mayReplace, job));
+        () -> DirectoryWrite.beginFill(store, table, kind, replaced, job));
   }
 
   /** As for Spark's external tables, the files stay. */
@@ -201,6 +234,6 @@ public final class HiveConnector implements Connector {
 
   @Override
   public boolean recoverCommit(Map<String, String> intent, JobContext job, CommitLog log) {
-    return ConcurrentIo.callUnchecked(() -> DirectoryWrite.recoverCommit(store, intent, job));
+    return ConcurrentIo.callUnchecked(() -> DirectoryWrite.recoverCommit(store, intent, job, log));
   }
 }

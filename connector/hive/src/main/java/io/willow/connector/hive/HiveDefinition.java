@@ -1,5 +1,6 @@
 package io.willow.connector.hive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,12 @@ record HiveDefinition(
   static final String INFERRED_UNTIL = "inferred-until";
 
   static final String WARNINGS = "warnings";
+
+  /** An option with the id of the job that created the table. */
+  static final String ID = "definition-id";
+
+  /** An option with the statement's location, if the table is in its only subdirectory. */
+  static final String GIVEN_LOCATION = "given-location";
 
   /** An option with a line for each partition column that the files have too. */
   static final String FILE_PARTITION_COLUMNS = "file-partition-columns";
@@ -91,6 +99,26 @@ record HiveDefinition(
   HiveDefinition withSchema(Schema newSchema) {
     return new HiveDefinition(
         location, newSchema, partitionColumns, options, properties, partitionLocations);
+  }
+
+  HiveDefinition withDefaultOptions(Map<String, String> defaults) {
+    return new HiveDefinition(
+        location,
+        schema,
+        partitionColumns,
+        options.withDefaults(defaults),
+        properties,
+        partitionLocations);
+  }
+
+  /** A stored definition without an id is identified by its table's name. */
+  HiveDefinition withDefaultId(String tableName) {
+    return withDefaultOptions(
+        Map.of(ID, UUID.nameUUIDFromBytes(tableName.getBytes(UTF_8)).toString()));
+  }
+
+  String getId() {
+    return options.get(ID).orElseThrow();
   }
 
   List<Field> getPartitionFields() {

@@ -166,7 +166,8 @@ final class HiveTable implements TableSnapshot {
         sizeBytes,
         definition.options().isParquet(),
         properties,
-        definition.options().getFormat());
+        definition.options().getFormat(),
+        !definition.options().isSparkDialect());
   }
 
   /** Returns the property in which the SQL layer keeps a part of a column's declaration. */
@@ -221,6 +222,7 @@ final class HiveTable implements TableSnapshot {
         definition
             .options()
             .without(HiveDefinition.WARNINGS)
+            .without(HiveDefinition.ID)
             .without(HiveDefinition.INFERRED_UNTIL);
     TextSplitter splitter =
         new TextSplitter(options, definition.getRecordFields(), request.columns(), rowsPerByte);
@@ -258,10 +260,7 @@ final class HiveTable implements TableSnapshot {
   @Override
   public Transaction beginWrite(WriteMode mode) {
     if (directory.hasStreamingLog()) {
-      throw new WillowException(
-          ErrorCode.UNSUPPORTED,
-          definition.location()
-              + " is the output of a streaming query, whose readers would not see other files");
+      throw ForeignLogs.newStreamingOutputError(definition.location());
     }
     return DirectoryWrite.beginInsert(store, definition, mode, job);
   }

@@ -97,14 +97,16 @@ final class PartitionSelector {
                         || (!isReplaced(node) && mayMatch.test(node.segments()))));
   }
 
-  /** Returns whether {@code node} is a partition that ADD PARTITION has moved elsewhere. */
+  /**
+   * Returns whether {@code node} is a partition that {@link #streamAddedPartitions} lists instead.
+   */
   private boolean isReplaced(Node node) {
     return !partitionLocations.isEmpty()
         && countMatchingSegments(node.segments()) == columns.size()
         && partitionLocations.get(
                 HivePartitions.formatPath(columns, getKnownValues(node.segments()), zone))
             instanceof String location
-        && !location.equals(node.entry().location());
+        && !(location.equals(node.entry().location()) && location.equals(node.basePath()));
   }
 
   /**

@@ -44,12 +44,7 @@ final class TableDirectory {
       ConcurrentIo.Step readLog =
           () -> probe.version = new DirectoryLog(store, location).applyLatestCommit();
       ConcurrentIo.Step findStreamingLog =
-          () ->
-              probe.hasStreamingLog =
-                  store
-                      .listDirectory(location + "/" + ForeignLogs.STREAMING_LOG)
-                      .findAny()
-                      .isPresent();
+          () -> probe.hasStreamingLog = ForeignLogs.hasStreamingLog(store, location);
       if (ExternalStorage.isS3Location(location) && !PathGlobs.isPattern(location)) {
         ConcurrentIo.runAll(
             findRoots,
@@ -112,6 +107,10 @@ final class TableDirectory {
 
   DirectoryWalker getWalker() {
     return walker;
+  }
+
+  long getVersion() {
+    return version;
   }
 
   List<Node> getRoots() {

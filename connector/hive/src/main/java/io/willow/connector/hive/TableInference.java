@@ -7,6 +7,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.connector.hive.DirectoryWalker.Node;
 import io.willow.connector.hive.PartitionNames.Segment;
+import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Derives what a statement leaves open about a table from a sample of its files. */
@@ -71,7 +73,12 @@ final class TableInference {
     if (!layout.location().equals(location)) {
       return inferTable(
           new HiveDefinition(
-              layout.location(), given.schema(), List.of(), options, given.properties(), Map.of()));
+              layout.location(),
+              given.schema(),
+              List.of(),
+              options.withDefaults(Map.of(HiveDefinition.GIVEN_LOCATION, location)),
+              given.properties(),
+              Map.of()));
     }
     Predicate<Node> isData = new PartitionSelector(layout, ZoneOffset.UTC)::isTableData;
     TableSample sample =
@@ -80,7 +87,7 @@ final class TableInference {
             : new TableSample(directory.getWalker(), roots, isData, budget);
     if (isDeclared) {
       return new Result(
-          addOptions(layout, Map.of(HiveDefinition.DECLARED_COLUMNS, "true")),
+          layout.withDefaultOptions(Map.of(HiveDefinition.DECLARED_COLUMNS, "true")),
           directory,
           sample,
           0);
@@ -114,7 +121,7 @@ final class TableInference {
     if (partitioned.isEmpty()) {
       return given.options().isSparkDialect() || given.options().has("recursivefilelookup")
           ? given
-          : addOptions(given, decideRecursion(sample.getFiles()));
+          : given.withDefaultOptions(decideRecursion(sample.getFiles()));
     }
     Node first = partitioned.getFirst();
     boolean isPattern =
@@ -242,14 +249,21 @@ final class TableInference {
         Map.of());
   }
 
-  private static HiveDefinition addOptions(HiveDefinition table, Map<String, String> options) {
-    return new HiveDefinition(
-        table.location(),
-        table.schema(),
-        table.partitionColumns(),
-        table.options().withDefaults(options),
-        table.properties(),
-        table.partitionLocations());
+  /** Throws if table data has arrived beside the subdirectory that inference made the location. */
+  static void checkOnlySubdirectory(FileStore store, HiveDefinition table) {
+    Optional<Node> otherFile =
+        new DirectoryWalker(store, table.options())
+            .listFiles(
+                table.options().get(HiveDefinition.GIVEN_LOCATION).stream()
+                    .map(location -> Node.ofRoot(FileEntry.ofDirectory(location), List.of())),
+                node -> !node.entry().location().equals(table.location()))
+            .findAny();
+    if (otherFile.isPresent()) {
+      throw new WillowException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "%s is not beneath %s, which had all partitions when the table was defined. Move it away, or define the table again with option basePath or recursiveFileLookup"
+              .formatted(otherFile.get().entry().location(), table.location()));
+    }
   }
 
   /**
@@ -259,7 +273,7 @@ final class TableInference {
   static Schema evolveSchema(HiveDefinition table, TableSample sample, Stream<Schema> fileSchemas) {
     SchemaMerger merger = new SchemaMerger();
     merger.addSchema(table.schema());
-    fileSchemas.forEach(merger::addSchema);
+    fileSchemas.map(schema -> matchColumns(table, schema)).forEach(merger::addSchema);
     List<Field> fields = new ArrayList<>(merger.getSchema().fields());
     Set<String> typedColumns = table.options().getColumnTypes().keySet();
     Set<Field> partitionFields = Set.copyOf(table.getPartitionFields());
@@ -279,5 +293,28 @@ final class TableInference {
       }
     }
     return new Schema(fields);
+  }
+
+  /**
+   * SQL's CSV is matched by position, so a header can only name additional columns. DROPMALFORMED
+   * would then drop every record of the older files.
+   */
+  private static Schema matchColumns(HiveDefinition table, Schema fileSchema) {
+    if (!table.options().isSparkDialect() || !table.options().getFormat().equals("csv")) {
+      return fileSchema;
+    }
+    Schema known = table.getRecordFields();
+    boolean mayAddColumns =
+        !table.options().get("mode").orElse("").equalsIgnoreCase("DROPMALFORMED");
+    return new Schema(
+        IntStream.range(0, fileSchema.size())
+            .filter(index -> index < known.size() || mayAddColumns)
+            .mapToObj(
+                index ->
+                    new Field(
+                        (index < known.size() ? known : fileSchema).field(index).name(),
+                        fileSchema.field(index).type()))
+            .filter(field -> !field.name().isEmpty())
+            .toList());
   }
 }

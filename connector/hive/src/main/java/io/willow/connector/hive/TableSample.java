@@ -132,7 +132,7 @@ final class TableSample {
     Summary summary = new Summary();
     List<Node> kept = new ArrayList<>();
     int count = 0;
-    Iterator<Node> children = walker.listChildren(directory).iterator();
+    Iterator<Node> children = walker.listChildren(directory, /* isPinned= */ false).iterator();
     for (; count < budget.entryCount && children.hasNext(); count++) {
       Node child = children.next();
       if (count < MAX_KEPT_ENTRY_COUNT) {

@@ -55,6 +55,8 @@ class DirectoryWriteTest {
   private static final class Driver implements CommitLog {
     Runnable runningReader = () -> {};
     volatile boolean isReplaced;
+    boolean isKilledBeforeSwap;
+    TableRecord record;
     volatile Map<String, String> intent;
 
     @Override
@@ -70,12 +72,16 @@ class DirectoryWriteTest {
 
     @Override
     public TableRecord readRecord() {
-      throw new UnsupportedOperationException();
+      return record;
     }
 
     @Override
     public boolean trySwapRecord(TableRecord expected, TableRecord replacement) {
-      throw new UnsupportedOperationException();
+      if (isKilledBeforeSwap) {
+        throw new CancellationException();
+      }
+      record = replacement;
+      return true;
     }
 
     @Override
@@ -119,7 +125,8 @@ class DirectoryWriteTest {
                 oldDriver.isReplaced = true;
                 boolean isCommitted =
                     oldDriver.intent != null
-                        && DirectoryWrite.recoverCommit(store, oldDriver.intent, createJob("job"));
+                        && DirectoryWrite.recoverCommit(
+                            store, oldDriver.intent, createJob("job"), new Driver());
                 if (!isCommitted) {
                   runJob(store, directory, "job", isExport, SECOND, new Driver());
                 }
@@ -160,7 +167,8 @@ class DirectoryWriteTest {
     assertThatThrownBy(() -> runJob(deletingStore, directory, "job", true, List.of("a"), driver))
         .hasMessageContaining("was deleted before its publication");
 
-    assertThat(DirectoryWrite.recoverCommit(store, driver.intent, createJob("job"))).isFalse();
+    assertThat(DirectoryWrite.recoverCommit(store, driver.intent, createJob("job"), new Driver()))
+        .isFalse();
   }
 
   /** Each seed is one interleaving of the storage calls of two clusters' exports. */
@@ -224,6 +232,71 @@ class DirectoryWriteTest {
     assertThat(root.resolve(".willow/staged")).isEmptyDirectory();
   }
 
+  @Test
+  void commitRecordOfAReplacementAlsoDecidesItsDefinition() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    Schema expected = Schema.of(new Field("price", DataType.decimal(9, 2)));
+    Driver driver = new Driver();
+    replaceTable(store, root, "old", Schema.of(new Field("cents", DataType.BIGINT)), driver);
+    driver.isKilledBeforeSwap = true;
+    assertThatThrownBy(() -> replaceTable(store, root, "new", expected, driver))
+        .isInstanceOf(CancellationException.class);
+
+    HiveConnector connector = new HiveConnector(store, new FileCatalog(store));
+    assertThat(connector.loadTable("t", driver.record, createJob("reader")).getMetadata().schema())
+        .as("schema of a reader that holds the replaced entry")
+        .isEqualTo(expected);
+    driver.isKilledBeforeSwap = false;
+    assertThat(connector.recoverCommit(driver.intent, createJob("new"), driver)).isTrue();
+    assertThat(driver.record.schema()).isEqualTo(expected);
+  }
+
+  @Test
+  void readsAStoredDefinitionFile() throws IOException {
+    Path file =
+        Files.writeString(
+            root.resolve("1.job.definition"),
+            """
+        {"connector":"hive","schema":{"fields":[{"name":"p","type":{"kind":"DECIMAL","precision":9,"scale":2,"children":[]}}]},
+         "partitionColumns":["p"],"properties":{"location":"/t"},"rowCount":1,"sizeBytes":2,"fileCount":3}
+        """);
+    assertThat(
+            new DefinitionFiles(ExternalStorage.ofDirectory(root), root.toString())
+                .readDefinition(file.toString()))
+        .isEqualTo(
+            new TableRecord(
+                "hive",
+                Schema.of(new Field("p", DataType.decimal(9, 2))),
+                List.of("p"),
+                Map.of("location", "/t"),
+                1,
+                2,
+                3));
+  }
+
+  @Test
+  void missingStagedFileFailsTheJobBeforeItsRecordExists() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    runJob(store, root, "old", false, OLD, new Driver());
+    FileStore deletingStore =
+        interceptCalls(store, () -> store.deleteDirectory(root + "/.willow/staged"));
+    assertThatThrownBy(() -> runJob(deletingStore, root, "new", false, FIRST, new Driver()))
+        .hasMessageContaining("is unchanged");
+    assertThat(readFiles(root)).isEqualTo(OLD);
+    runJob(store, root, "next", false, SECOND, new Driver());
+    assertThat(readFiles(root)).isEqualTo(SECOND);
+  }
+
+  @Test
+  void deletingADirectoryKeepsTheTargetsOfItsLinks() throws IOException {
+    Path kept = Files.writeString(Files.createDirectory(root.resolve("kept")).resolve("a"), "a");
+    Path deleted = Files.createDirectory(root.resolve("deleted"));
+    Files.createSymbolicLink(deleted.resolve("link"), kept.getParent());
+    ExternalStorage.ofDirectory(root).deleteDirectory(deleted.toString());
+    assertThat(kept).exists();
+    assertThat(deleted).doesNotExist();
+  }
+
   private static JobContext createJob(String id) {
     return new JobContext(id, Instant.EPOCH);
   }
@@ -250,13 +323,28 @@ class DirectoryWriteTest {
             (isExport
                 ? connector.beginExport(spec, createJob(id))
                 : connector.beginDirectoryWrite(spec, createJob(id)));
+    transaction.commit(stageFiles(store, transaction, contents), driver);
+  }
+
+  private static void replaceTable(
+      FileStore store, Path directory, String id, Schema schema, Driver driver) throws IOException {
+    TableSpec spec = new TableSpec(schema, List.of(), "csv", directory.toString(), Map.of(), true);
+    ExternalTransaction transaction =
+        (ExternalTransaction)
+            new HiveConnector(store, new FileCatalog(store))
+                .beginReplace("t", spec, driver.record, createJob(id));
+    transaction.commit(stageFiles(store, transaction, List.of(id)), driver);
+  }
+
+  private static List<WrittenFile> stageFiles(
+      FileStore store, ExternalTransaction transaction, List<String> contents) throws IOException {
     List<WrittenFile> files = new ArrayList<>();
     for (String content : contents) {
       String location = transaction.getTarget().directory().location() + "/" + UUID.randomUUID();
       store.writeFile(location, new ByteArrayInputStream(content.getBytes(UTF_8)));
       files.add(new WrittenFile(location, 1, 1, Map.of(), List.of()));
     }
-    transaction.commit(files, driver);
+    return files;
   }
 
   /** Returns the contents of the visible files in name order. */

@@ -193,6 +193,39 @@ class HiveConnectorTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 1", "1, 5000"})
+  void allScansOfAJobSeeTheSameFiles(int partitionCount, int fileCount) throws IOException {
+    for (int index = 0; index < partitionCount * fileCount; index++) {
+      writeFiles("day=" + index % partitionCount + "/" + index + ".json");
+    }
+    TableSnapshot table = load(attach("", Map.of()));
+    List<String> expected = listSplits(table, _ -> true);
+    for (int day = 0; day < partitionCount; day++) {
+      writeFiles("day=" + day + "/1-late.json");
+    }
+    assertThat(listSplits(table, _ -> true))
+        .hasSize(partitionCount * fileCount)
+        .isEqualTo(expected);
+    Files.delete(root.resolve("day=" + 50 % partitionCount + "/50.json"));
+    assertThatThrownBy(() -> listSplits(table, _ -> true)).hasMessageContaining("has changed");
+  }
+
+  @Test
+  void partitionsBesideTheOnlySubdirectoryFailTheQuery() throws IOException {
+    writeFiles("2026/day=1/a.json");
+    TableRecord record = attach("", Map.of());
+    assertThat(listSplits(load(record), _ -> true)).containsExactly("a.json{day=1}");
+    writeFiles("2027/day=1/a.json");
+    assertThatThrownBy(() -> load(record)).hasMessageContaining("2027/day=1/a.json");
+  }
+
+  @Test
+  void refusesAnInsertOnlyHiveTable() throws IOException {
+    writeFiles("delta_0000001_0000001_0000/a.json", "base_0000002/a.json");
+    assertThatThrownBy(() -> attach("", Map.of())).hasMessageContaining("Hive ACID");
+  }
+
   private TableRecord attach(String path, Map<String, String> options) {
     TableSpec spec =
         new TableSpec(

@@ -1,0 +1,178 @@
+package io.willow.tests.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.tests.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which files the statements on a directory table read, write and delete. */
+class DirectoryTableTest {
+  private final TestCluster cluster = TestCluster.getShared();
+  private final String table = "t" + UUID.randomUUID().toString().replace("-", "");
+  private final Path root = cluster.getFilesDirectory().resolve(table);
+
+  @Test
+  void overwriteDeletesNothingThroughADirectoryLink() throws IOException {
+    createDays("parquet");
+    Files.createSymbolicLink(root.resolve("days/day=latest"), Path.of("day=monday"));
+    Files.createSymbolicLink(
+        Files.createDirectory(root.resolve("report")).resolve("input"), root.resolve("days"));
+    assertRefused("INSERT OVERWRITE $table PARTITION (day = 'latest') SELECT 7", "symbolic link");
+    assertRefused("INSERT OVERWRITE DIRECTORY '$root/report' USING csv SELECT 7", "symbolic link");
+    assertThat(queryText("SELECT id FROM $table WHERE day = 'monday'")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void overwriteOfALinkedRootDeletesALinkToAnOutsideFile(@TempDir Path outside) throws IOException {
+    Path target = Files.writeString(outside.resolve("a.csv"), "1\n");
+    Files.createSymbolicLink(
+        Files.createDirectories(root.resolve("real")).resolve("a.csv"), target);
+    Files.createSymbolicLink(root.resolve("link"), root.resolve("real"));
+    assertThat(
+            queryText(
+                "INSERT OVERWRITE DIRECTORY '$root/link' USING csv SELECT 7; SELECT * FROM csv.`$root/link`"))
+        .isEqualTo("[[7]]");
+    assertThat(target).hasContent("1");
+  }
+
+  @Test
+  void replacementDeletesOnlyTheFilesOfTheReplacedTable() {
+    createDays("parquet");
+    String replacement =
+        "CREATE OR REPLACE TABLE $table_other USING parquet LOCATION '$root' AS SELECT 2 AS id";
+    assertRefused("CREATE TABLE $table_other AS SELECT 1 AS id; " + replacement, "is not empty");
+    queryText(
+        "CREATE TABLE $table_nested USING parquet LOCATION '$root/days/nested' AS SELECT 3 AS id");
+    assertRefused(
+        "CREATE OR REPLACE TABLE $table USING parquet LOCATION '$root/days' AS SELECT 2 AS id",
+        "not a file of the replaced table");
+    assertThat(queryText("SELECT * FROM $table, $table_nested")).isEqualTo("[[1, monday, 3]]");
+  }
+
+  @Test
+  void overwriteOfStreamingOutputIsRefused() throws IOException {
+    writeFile("a.csv", "1\n");
+    writeFile("_spark_metadata/0", "v1\n{\"path\":\"file:///t/a.csv\"}");
+    assertRefused("INSERT OVERWRITE DIRECTORY '$root' USING csv SELECT 2", "streaming query");
+    assertThat(queryText("SELECT * FROM csv.`$root`")).isEqualTo("[[1]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"repeat('x', 300)|is unchanged", "'a._COPYING_'|would skip"})
+  void partitionThatCannotBePublishedFailsOnlyItsJob(String value, String expectedMessage) {
+    createDays("parquet");
+    assertRefused("INSERT INTO $table VALUES (2, 'monday'), (3, " + value + ")", expectedMessage);
+    assertThat(queryText("SELECT * FROM $table")).isEqualTo("[[1, monday]]");
+  }
+
+  @Test
+  void committedRowsAreVisibleUnderListingOptions() {
+    createDays("parquet OPTIONS (recursiveFileLookup 'true')");
+    assertThat(queryText("SELECT * FROM $table")).isEqualTo("[[1, monday]]");
+    assertRefused(
+        "CREATE TABLE $table_filtered USING parquet OPTIONS (pathGlobFilter '*.snappy.parquet') LOCATION '$root/filtered' AS SELECT 1 AS id",
+        "pathGlobFilter");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".", "output/report", "hdfs:///reports"})
+  void locationMustBeAbsolute(String location) {
+    assertRefused(
+        "INSERT OVERWRITE DIRECTORY '" + location + "' USING csv SELECT 1", "absolute path");
+  }
+
+  @Test
+  void fileNameThatIsNotUtf8FailsTheQuery() throws IOException {
+    writeFile("a.csv", "1\n");
+    cluster.runProcess(
+        new ProcessBuilder("bash", "-c", "cp a.csv $'caf\\xe9.csv'").directory(root.toFile()));
+    assertRefused("SELECT * FROM csv.`$root`", "not valid UTF-8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"parquet", "csv"})
+  void eachPartitionReadsItsLocationOnce(String format) {
+    assertThat(
+            queryText(
+                """
+        INSERT OVERWRITE DIRECTORY '$root/month=01' USING %1$s SELECT 7 AS id;
+        CREATE TABLE $table (id INT, month INT) USING %1$s PARTITIONED BY (month) LOCATION '$root';
+        ALTER TABLE $table ADD PARTITION (month = 01) LOCATION '$root/month=01';
+        ALTER TABLE $table ADD PARTITION (month = 2) LOCATION 'month=01';
+        SELECT * FROM $table ORDER BY month
+        """
+                    .formatted(format)))
+        .isEqualTo("[[7, 1], [7, 2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "USING csv"})
+  void createLikeInheritsFormatAndOptions(String clause) throws IOException {
+    writeFile("a.csv", "id|name\n1|a\n");
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table (id INT, name STRING) USING csv OPTIONS (header 'true', sep '|') LOCATION '$root';
+        CREATE TABLE $table_copy LIKE $table %s LOCATION '$root';
+        INSERT INTO $table_copy SELECT id + 1, name FROM $table_copy;
+        SELECT * FROM $table ORDER BY id
+        """
+                    .formatted(clause)))
+        .isEqualTo("[[1, a], [2, a]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "STORED AS PARQUET",
+        "TBLPROPERTIES (partitionOverwriteMode = 'static'); ALTER TABLE $table_copy SET TBLPROPERTIES (partitionoverwritemode = 'dynamic')"
+      })
+  void dynamicOverwriteModeOfATableKeepsOtherPartitions(String clauses) {
+    createDays("parquet");
+    assertThat(
+            queryText(
+                """
+        SET spark.sql.sources.partitionOverwriteMode=static;
+        CREATE TABLE $table_copy LIKE $table %s;
+        INSERT INTO $table_copy TABLE $table;
+        INSERT OVERWRITE $table_copy PARTITION (day) VALUES (2, 'tuesday');
+        SELECT id FROM $table_copy ORDER BY id
+        """
+                    .formatted(clauses)))
+        .isEqualTo("[[1], [2]]");
+  }
+
+  private void createDays(String format) {
+    queryText(
+        "CREATE TABLE $table (id INT, day STRING) USING "
+            + format
+            + " PARTITIONED BY (day) LOCATION '$root/days'; INSERT INTO $table VALUES (1, 'monday')");
+  }
+
+  private void writeFile(String path, String text) throws IOException {
+    Files.createDirectories(root.resolve(path).getParent());
+    Files.writeString(root.resolve(path), text);
+  }
+
+  private void assertRefused(String sql, String expectedMessage) {
+    assertThatThrownBy(() -> queryText(sql)).hasMessageContaining(expectedMessage);
+  }
+
+  private String queryText(String sql) {
+    return cluster
+        .queryRows(sql.replace("$table", table).replace("$root", root.toString()))
+        .toString();
+  }
+}

@@ -287,7 +287,9 @@ final class S3Client {
     String code = matcher.find() ? matcher.group(1) : "";
     String status = ("status " + statusCode + " " + code).strip();
     String refusal = "S3 refused the request for " + location + " (" + status + "); ";
-    if (TRANSIENT_CODE.matcher(code).matches()) {
+    // A 404 without an error code is a gateway's, and says nothing about the object.
+    if (TRANSIENT_CODE.matcher(code).matches()
+        || (statusCode == HTTP_NOT_FOUND && code.isEmpty())) {
       return new IOException(status);
     }
     return switch (code) {

@@ -65,6 +65,13 @@ class S3FileStoreTest {
   }
 
   @Test
+  void repeatsADeletionAfterA404WithoutAnErrorCode() throws IOException {
+    replies.addAll(List.of(new Reply(404, "no route", 0), newError(404, "NoSuchKey")));
+    storage.deleteVersion(FILE);
+    assertThat(requests).hasSize(2);
+  }
+
+  @Test
   void refusesALocationWithARepeatedSlash() {
     assertThatThrownBy(() -> storage.normalizeLocation("s3://bucket/logs//t"))
         .hasMessageContaining("repeated slash");

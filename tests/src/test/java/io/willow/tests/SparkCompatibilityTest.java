@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +97,16 @@ class SparkCompatibilityTest {
                 .getFirst()
                 .subList(0, 2))
         .containsExactly(expected.split(": ", 2));
+  }
+
+  @Test
+  void toCsvOfAThousandColumnsFitsASmallWorker() {
+    String columns =
+        IntStream.range(0, 1000).mapToObj(index -> "id AS c" + index).collect(joining(", "));
+    assertThat(
+            cluster.queryRows(
+                "SELECT length(to_csv(struct(*))) FROM (SELECT " + columns + " FROM range(1))"))
+        .containsExactly(List.of("1999"));
   }
 
   @Test

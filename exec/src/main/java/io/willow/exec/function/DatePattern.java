@@ -38,7 +38,9 @@ final class DatePattern {
     zone = bound.createZone(type);
     isInstant = type.kind() == TypeKind.TIMESTAMP;
     boolean isLegacy = bound.mode().usesLegacyPatterns() && type.kind() != TypeKind.TIMESTAMP_NTZ;
-    legacyPattern = isLegacy ? new LegacyDatePattern(pattern, zone.getZone()) : null;
+    // The JSON functions have further arguments, and so have the calls for a CSV field.
+    boolean isField = bound.argumentTypes().size() > 2;
+    legacyPattern = isLegacy ? new LegacyDatePattern(pattern, zone.getZone(), isField) : null;
     digits = isLegacy ? null : DigitPattern.tryCompile(pattern);
     formatter = createFormatter(isLegacy ? "" : pattern, forParsing);
   }

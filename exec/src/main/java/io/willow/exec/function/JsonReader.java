@@ -161,7 +161,9 @@ final class JsonReader {
       return Numbers.tryWriteInteger(
           type, address, type.kind() == TypeKind.DATE ? Dates.toEpochDay(micros) : micros);
     } catch (DateTimeException mismatch) {
-      return false;
+      return usesLegacyPatterns
+          && type.kind() != TypeKind.TIMESTAMP_NTZ
+          && scanner.tryParse(address, type, address);
     }
   }
 

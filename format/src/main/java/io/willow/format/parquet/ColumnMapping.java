@@ -11,8 +11,10 @@ import io.willow.format.TypeMerger;
 import io.willow.plan.DataFile;
 import io.willow.plan.MetadataColumns;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +29,22 @@ public record ColumnMapping(List<Source> sources) {
       DataFile file,
       Map<String, String> partitionValues) {
     Map<String, ColumnNode> nodes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    fileColumns.forEach(node -> nodes.putIfAbsent(node.name(), node));
+    Set<String> ambiguousNames = new HashSet<>();
+    for (ColumnNode node : fileColumns) {
+      if (nodes.putIfAbsent(node.name(), node) instanceof ColumnNode first) {
+        ambiguousNames.add(first.name());
+      }
+    }
     List<Source> sources = new ArrayList<>();
     for (Field column : columns.fields()) {
       String partitionValue = partitionValues.get(HivePartitions.toKey(column.name()));
       ColumnNode node = findNode(nodes, column.name());
+      if (partitionValue == null && node != null && ambiguousNames.contains(node.name())) {
+        throw new WillowException(
+            ErrorCode.SCHEMA_MISMATCH,
+            "%s has several columns whose name is %s, ignoring case"
+                .formatted(file.location(), column.name()));
+      }
       if (partitionValue != null) {
         sources.add(new Source(null, HivePartitions.parseValue(column, partitionValue)));
       } else if (node == null && column.equals(MetadataColumns.FILE_NAME)) {

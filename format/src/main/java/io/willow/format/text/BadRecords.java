@@ -1,11 +1,14 @@
 package io.willow.format.text;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.format.FileOptions;
+import io.willow.format.HivePartitions;
 import io.willow.format.MalformedDataException;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +26,21 @@ final class BadRecords {
 
   private final Mode mode;
   private final int textColumn;
+  private final Set<String> typedColumns;
+
+  /** Whether inference from all records would have given any value a type that holds it. */
+  private final boolean hasProvisionalTypes;
+
+  private final boolean isSparkDialect;
   private boolean isBad;
 
   BadRecords(FileOptions options, Schema columns) {
     mode = getMode(options);
+    typedColumns = options.getColumnTypes().keySet();
+    isSparkDialect = options.isSparkDialect();
+    hasProvisionalTypes =
+        options.has(JsonRecordReader.REJECTS_UNKNOWN_KEYS)
+            && (isSparkDialect || options.getFormat().equals("json"));
     textColumn = columns.indexOf(getTextColumnName(options));
   }
 
@@ -49,8 +63,26 @@ final class BadRecords {
     isBad = true;
   }
 
+  /** The mode applies to malformed values, and not to valid ones that contradict a sample. */
   void reportValue(long line, Field column, String text) {
+    if (mode != Mode.FAILFAST
+        && !isTyped(column)
+        && (hasProvisionalTypes || (!isSparkDialect && fitsWiderType(column.type(), text)))) {
+      throw new MalformedDataException(RecordReader.describeBadValue(line, column, text));
+    }
     reportProblem(() -> RecordReader.describeBadValue(line, column, text));
+  }
+
+  /** Returns whether option {@code types} names {@code column}. */
+  boolean isTyped(Field column) {
+    return typedColumns.contains(HivePartitions.toKey(column.name()));
+  }
+
+  private static boolean fitsWiderType(DataType type, String text) {
+    return (type.isInteger() || type.equals(DataType.DATE))
+        && TextValues.tryParse(
+                type.isInteger() ? DataType.DOUBLE : DataType.TIMESTAMP, text, Notation.PLAIN)
+            != null;
   }
 
   /** Ends the current record. Returns false, and clears {@code row}, if the record is dropped. */

@@ -28,7 +28,10 @@ final class ColumnProfile {
 
   /** Postal codes, telephone numbers and long ids would lose digits as numbers. */
   static final Pattern DIGIT_CODE =
-      Pattern.compile("0\\d+|\\+\\d{7,}|-?(\\d{20,}|9[3-9]\\d{17}|92[3-9]\\d{16}|922[4-9]\\d{15})");
+      Pattern.compile(
+          "0\\d+([.eE]\\d+)?|\\+\\d{7,}|-?(\\d{20,}|9[3-9]\\d{17}|92[3-9]\\d{16}|922[4-9]\\d{15})");
+
+  private static final Pattern DECIMAL_INTEGER = Pattern.compile("0|-?[1-9]\\d{0,37}");
 
   /** Codes such as C536379 show that their column is text, even if most values are digits. */
   private static final Pattern MIXED_CODE = Pattern.compile("(?=.*\\d)[\\w/-]{0,63}\\w");
@@ -76,9 +79,11 @@ final class ColumnProfile {
   private final ColumnAmbiguity ambiguity;
   private long valueCount;
   private boolean hasCodes;
+  private boolean hasOnlyIntegers = true;
   private boolean hasOnlyAddresses = true;
   private boolean hasValueWithBothSeparators;
   private @Nullable Example valueWithPoint;
+  private @Nullable Example roundedInteger;
   private @Nullable Example valueWithComma;
 
   ColumnProfile(String name, @Nullable DataType declaredType, FileOptions options) {
@@ -98,6 +103,18 @@ final class ColumnProfile {
         options.withDefaults(Map.of("decimal", decimal, "date-order", dateOrder)), ZoneOffset.UTC);
   }
 
+  /**
+   * Returns whether {@code text} parses as {@code type}, but inference would not have read it so.
+   */
+  static boolean isMisreadAsNumber(DataType type, String text, boolean mayGroupWithPoints) {
+    boolean mayBeCode =
+        text.charAt(0) == '0'
+            || text.charAt(0) == '+'
+            || (text.length() > DataType.MAX_SHORT_DECIMAL_PRECISION && !type.isDecimal());
+    return (mayBeCode && DIGIT_CODE.matcher(text).matches())
+        || (mayGroupWithPoints && type.isInteger() && text.endsWith(".000"));
+  }
+
   boolean isEmpty() {
     return valueCount == 0;
   }
@@ -107,6 +124,7 @@ final class ColumnProfile {
       return;
     }
     ambiguity.addValue(value.text);
+    hasOnlyIntegers = hasOnlyIntegers && DECIMAL_INTEGER.matcher(value.text).matches();
     if (hasCodes) {
       return;
     }
@@ -134,6 +152,9 @@ final class ColumnProfile {
   private boolean testHypothesis(Hypothesis hypothesis, Example value) {
     Object first = TextValues.tryParse(hypothesis.type, value.text, american);
     Object second = TextValues.tryParse(hypothesis.type, value.text, european);
+    if (first instanceof Long integer && (long) integer.doubleValue() != integer) {
+      roundedInteger = value;
+    }
     hypothesis.americanFailures += first == null ? 1 : 0;
     hypothesis.europeanFailures += second == null ? 1 : 0;
     if (hypothesis.counterexample == null && hypothesis.countFailures() > 0) {
@@ -145,14 +166,23 @@ final class ColumnProfile {
     return first != null || second != null;
   }
 
-  /** {@code hasSemicolons} is true for a file from a locale that may have a decimal comma. */
-  Inference inferType(boolean hasSemicolons) {
+  /**
+   * {@code hasSemicolons} is true for a file from a locale that may have a decimal comma. With
+   * {@code hasMixedLocales}, one file does not prove another's notation.
+   */
+  Inference inferType(boolean hasSemicolons, boolean hasMixedLocales) {
     Hypothesis hypothesis = selectHypothesis();
     if (valueCount == 0 && declaredType == null) {
       return createInference(TypeMerger.UNKNOWN, Map.of());
     }
+    if (hasCodes && hasOnlyIntegers) {
+      return createInference(DataType.decimal(DataType.MAX_DECIMAL_PRECISION, 0), Map.of());
+    }
     if (hypothesis == null || hypothesis.type.equals(DataType.VARCHAR)) {
       return createInference(DataType.VARCHAR, Map.of());
+    }
+    if (hasMixedLocales && hypothesis.ambiguity != null) {
+      throw newAmbiguityError(hypothesis.ambiguity, "decimal or date-order if all files agree");
     }
     if (hypothesis.type.isNumeric()) {
       return inferNumberType(hypothesis, hasSemicolons);
@@ -225,6 +255,10 @@ final class ColumnProfile {
             .anyMatch(
                 other ->
                     other.type.isInteger() && other.countFailures() == hypothesis.countFailures());
+    if (roundedInteger != null && declaredType == null && (hasFraction || !isInteger)) {
+      throw newAmbiguityError(
+          roundedInteger, "null=TEXT, or types=" + name + ":double to round it");
+    }
     return createInference(
         isInteger && !hasFraction ? DataType.BIGINT : DataType.DOUBLE,
         decimal == null ? Map.of() : Map.of("decimal", decimal));

@@ -3,8 +3,10 @@ package io.willow.format.text;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.willow.format.HivePartitions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +33,19 @@ record CsvHeader(List<String> names, int requiredCount, List<String> fields) {
     Map<String, Long> counts =
         fields.stream()
             .collect(Collectors.groupingBy(HivePartitions::toKey, Collectors.counting()));
+    Set<String> usedKeys = new HashSet<>(counts.keySet());
     List<String> names = new ArrayList<>();
     for (String field : fields) {
       boolean isUnique = counts.getOrDefault(HivePartitions.toKey(field), 0L) == 1;
-      names.add(
-          !hasHeader || field.isEmpty()
-              ? "_c" + names.size()
-              : isUnique ? field : field + names.size());
+      if (hasHeader && isUnique && !field.isEmpty()) {
+        names.add(field);
+        continue;
+      }
+      String name = (hasHeader && !field.isEmpty() ? field : "_c") + names.size();
+      while (hasHeader && !usedKeys.add(HivePartitions.toKey(name))) {
+        name += "_";
+      }
+      names.add(name);
     }
     return names;
   }
@@ -49,8 +57,20 @@ record CsvHeader(List<String> names, int requiredCount, List<String> fields) {
       record = records.readRecord();
     } while (record != null
         && names.size() > 1
-        && (record.getFields().equals(fields) || CsvRecords.countUsedFields(record) == 0));
+        && (isRepeatedHeader(record) || CsvRecords.countUsedFields(record) == 0));
     return record;
+  }
+
+  /**
+   * Each concatenated file may start with a byte order mark, behind which quotes are not removed.
+   */
+  private boolean isRepeatedHeader(CsvRecord record) {
+    String first = record.getField(0);
+    return record.getFieldCount() == fields.size()
+        && (first.equals(fields.getFirst())
+            || (first.startsWith("\uFEFF")
+                && first.substring(1).replace("\"", "").equals(fields.getFirst())))
+        && record.getFields().subList(1, fields.size()).equals(fields.subList(1, fields.size()));
   }
 
   /** Reports a record with too few or too many fields, and returns false for it. */

@@ -2,6 +2,7 @@ package io.willow.format.text;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.willow.columnar.Schema;
+import io.willow.format.MalformedDataException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ final class CsvRecordReader implements RecordReader {
   private final Schema columns;
   private final Notation notation;
   private final BadRecords badRecords;
+  private final boolean mayGroupWithPoints;
 
   /** Per field, its scanned column or -1. */
   private final int[] columnIndexes;
@@ -30,6 +32,8 @@ final class CsvRecordReader implements RecordReader {
     }
     columns = scan.columns();
     notation = Notation.of(scan.options(), scan.zone());
+    mayGroupWithPoints =
+        dialect.delimiter() == ';' && notation.decimal() == Notation.Decimal.UNKNOWN;
     badRecords = new BadRecords(scan.options(), columns);
     columnIndexes = header.names().stream().mapToInt(columns::indexOf).toArray();
   }
@@ -50,6 +54,12 @@ final class CsvRecordReader implements RecordReader {
       row[column] = TextValues.tryParse(columns.field(column).type(), text, notation);
       if (row[column] == null && !TextValues.isNullMarker(text)) {
         badRecords.reportValue(record.getStartingLineNumber(), columns.field(column), text);
+      } else if (row[column] instanceof Number
+          && ColumnProfile.isMisreadAsNumber(columns.field(column).type(), text, mayGroupWithPoints)
+          && !badRecords.isTyped(columns.field(column))) {
+        throw new MalformedDataException(
+            RecordReader.describeBadValue(
+                record.getStartingLineNumber(), columns.field(column), text));
       }
     }
     return RecordReader.toOutcome(

@@ -33,6 +33,7 @@ final class CsvSchemaBuilder implements TextSchemaBuilder {
   private final Map<String, String> detectedOptions = new HashMap<>();
   private final BadRecords badRecords;
   private boolean hasSemicolons;
+  private boolean hasOtherDelimiters;
   private List<String> warnings = List.of();
 
   CsvSchemaBuilder(FileOptions options) {
@@ -71,6 +72,7 @@ final class CsvSchemaBuilder implements TextSchemaBuilder {
   }
 
   private void recordDialect(CsvDialect dialect, CsvHeader header) {
+    hasOtherDelimiters |= dialect.delimiter() != ';' && header.names().size() > 1;
     hasSemicolons |= dialect.delimiter() == ';';
     header.names().stream()
         .limit(header.requiredCount())
@@ -115,7 +117,9 @@ final class CsvSchemaBuilder implements TextSchemaBuilder {
         .entrySet()
         .removeIf(entry -> !namedColumns.contains(entry.getKey()) && entry.getValue().isEmpty());
     List<ColumnProfile.Inference> inferences =
-        columns.values().stream().map(column -> column.inferType(hasSemicolons)).toList();
+        columns.values().stream()
+            .map(column -> column.inferType(hasSemicolons, hasSemicolons && hasOtherDelimiters))
+            .toList();
     for (String option : List.of("decimal", "date-order")) {
       decideNotation(option, inferences);
     }

@@ -30,6 +30,9 @@ final class CsvSniffer {
   private static final int SAMPLE_CHARS = 128 << 10;
   private static final int SAMPLE_RECORDS = 200;
 
+  /** More skipped lines than these, each half as wide as the header, may be rows. */
+  private static final int MAX_WIDE_TITLES = 3;
+
   /** Few records show how quotes are escaped. */
   private static final int MAX_QUOTED_SAMPLE_RECORDS = 5_000;
 
@@ -46,7 +49,7 @@ final class CsvSniffer {
     int findTableStart() {
       for (int index = 0; index < records.size(); index++) {
         List<String> fields = records.get(index).getFields();
-        long usedCount = fields.stream().filter(field -> !field.isEmpty()).count();
+        long usedCount = countFilledFields(records.get(index));
         // pandas leaves the name of its index column empty.
         boolean isIndexHeader = width == 2 && fields.getFirst().isEmpty();
         if (2 * usedCount > width || isIndexHeader) {
@@ -115,7 +118,12 @@ final class CsvSniffer {
     Quoting quoting = best.quoting;
     if (isHive && !options.has("quoting")) {
       quoting = Quoting.NONE;
-    } else if (quoting == Quoting.ASSUMED_DOUBLED && options.has(DEFAULT_QUOTING)) {
+    } else if (quoting == Quoting.ASSUMED_DOUBLED
+        && options.has(DEFAULT_QUOTING)
+        // A quote in a value shows that this file doubles its quotes.
+        && best.records.stream()
+            .flatMap(record -> record.getFields().stream())
+            .noneMatch(field -> field.contains("\""))) {
       quoting = Quoting.BACKSLASH;
     }
     return new CsvDialect(
@@ -135,6 +143,7 @@ final class CsvSniffer {
     List<String> names = getHeader().names().stream().map(HivePartitions::toKey).toList();
     List<String> knownNames = options.get(HEADER_NAMES).orElse("").lines().toList();
     int titleCount = best.records.size() - table.size();
+    checkTitles(best.records.subList(0, titleCount), header);
     if (names.containsAll(knownNames) && !knownNames.isEmpty()) {
       return;
     }
@@ -158,6 +167,27 @@ final class CsvSniffer {
         throw newHeaderError(line, "other files start with " + knownNames);
       }
     }
+  }
+
+  /** A note beside a table makes its row the first that fills most of the sheet's width. */
+  private static void checkTitles(List<CsvRecord> titles, CsvRecord header) {
+    long nameCount = countFilledFields(header);
+    long similarCount =
+        titles.stream().filter(title -> 2 * countFilledFields(title) >= nameCount).count();
+    if (similarCount > MAX_WIDE_TITLES
+        || titles.stream()
+            .anyMatch(
+                title ->
+                    2 * countFilledFields(title) > nameCount && countFilledFields(title) > 1)) {
+      long line = header.getStartingLineNumber();
+      throw new MalformedDataException(
+          "the lines above line %d may be titles or rows; set option skip-lines=%d or skip-lines=0"
+              .formatted(line, line - 1));
+    }
+  }
+
+  private static long countFilledFields(CsvRecord record) {
+    return record.getFields().stream().filter(field -> !field.isEmpty()).count();
   }
 
   private static MalformedDataException newHeaderError(long line, String reason) {

@@ -46,10 +46,10 @@ final class DeclaredValues {
     zone = getZone(options, sessionZone);
     if (usesLegacyPatterns) {
       addLegacyFormat(TypeKind.DATE, options.get("dateformat").orElse("yyyy-MM-dd"));
-      // SimpleDateFormat would take more than three digits of a fraction for milliseconds.
+      // SimpleDateFormat would take a fraction with any number of digits for milliseconds.
       options
           .get("timestampformat")
-          .filter(pattern -> !pattern.contains("SSSS"))
+          .filter(pattern -> pattern.replaceAll("'[^']*'|[^S]", "").matches("(SSS)?"))
           .ifPresent(pattern -> addLegacyFormat(TypeKind.TIMESTAMP, pattern));
     }
     addFormatter(TypeKind.DATE, options, "dateformat");

@@ -61,12 +61,16 @@ final class JsonRecordReader implements RecordReader {
     values = new DeclaredValues(options, scan.zone(), scan.usesLegacyPatterns());
     notation = Notation.of(options, scan.zone());
     isSparkDialect = options.isSparkDialect();
-    ignoresKeyCase = options.getFlag("case.insensitive", !isSparkDialect);
+    ignoresKeyCase = ignoresKeyCase(options);
     rejectsUnknownKeys =
         options.has(REJECTS_UNKNOWN_KEYS)
             && !options.has("unknown-keys")
             && scan.format().readsAllFields();
     rowType = DataType.struct(scan.columns().fields());
+  }
+
+  static boolean ignoresKeyCase(FileOptions options) {
+    return options.getFlag("case.insensitive", !options.isSparkDialect());
   }
 
   @Override
@@ -83,11 +87,17 @@ final class JsonRecordReader implements RecordReader {
 
   private void readFields(DataType struct, @Nullable Object[] fields) throws IOException {
     Map<String, Integer> indexes = fieldIndexes.computeIfAbsent(struct, this::indexFields);
+    Map<Integer, String> keysByIndex = new HashMap<>();
     while (parser.nextToken() == JsonToken.FIELD_NAME) {
       String key = parser.currentName();
       Integer index = indexes.get(toKey(key));
       parser.nextToken();
       if (index != null) {
+        if (!isSparkDialect
+            && keysByIndex.put(index, key) instanceof String other
+            && !other.equals(key)) {
+          throw JsonSchemaBuilder.newKeyCaseError(other, key);
+        }
         Object value = readValue(struct.children().get(index));
         fields[index] = value instanceof Mismatch ? null : value;
         continue;

@@ -176,7 +176,13 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
     }
 
     private Shape getOrAddField(String fieldName) {
-      return fields.computeIfAbsent(HivePartitions.toKey(fieldName), _ -> new Shape(fieldName));
+      Shape field =
+          fields.computeIfAbsent(HivePartitions.toKey(fieldName), _ -> new Shape(fieldName));
+      // A scan that matches keys with their case would find only one of the spellings.
+      if (!field.name.equals(fieldName) && !JsonRecordReader.ignoresKeyCase(options)) {
+        throw newKeyCaseError(field.name, fieldName);
+      }
+      return field;
     }
 
     Optional<String> findWarning() {
@@ -222,5 +228,11 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
         default -> DataType.of(kind);
       };
     }
+  }
+
+  static MalformedDataException newKeyCaseError(String first, String second) {
+    return new MalformedDataException(
+        "the keys %s and %s differ only in case; declare one of them with CREATE TABLE ... USING json, or read the file as text"
+            .formatted(RecordReader.abbreviate(first), RecordReader.abbreviate(second)));
   }
 }

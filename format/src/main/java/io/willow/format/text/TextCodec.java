@@ -1,6 +1,8 @@
 package io.willow.format.text;
 
+import io.airlift.compress.v3.lz4.Lz4Decompressor;
 import io.airlift.compress.v3.lz4.Lz4HadoopStreams;
+import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.airlift.compress.v3.snappy.SnappyHadoopStreams;
 import io.airlift.compress.v3.zstd.ZstdInputStream;
 import io.airlift.compress.v3.zstd.ZstdOutputStream;
@@ -13,11 +15,10 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.zip.DeflaterOutputStream;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
-import java.util.zip.InflaterInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** The compression of a whole text file. Snappy and LZ4 have Hadoop's framing. */
 public enum TextCodec {
@@ -31,6 +32,12 @@ public enum TextCodec {
 
   static final int MAX_MAGIC_BYTES = 10;
   private static final int BUFFER_BYTES = 8 << 10;
+
+  /**
+   * In hexadecimal: a UTF-16 byte order mark, or bytes without the zeros and the method code of a
+   * gzip header.
+   */
+  private static final Pattern TEXT_START = Pattern.compile("(feff|fffe).*|((?!00|08)..)*");
 
   private final Pattern extensions;
   private final Pattern magic;
@@ -57,7 +64,7 @@ public enum TextCodec {
     return Arrays.stream(values())
         .filter(codec -> codec.hasMagic() && codec.magic.matcher(hex).lookingAt())
         .findFirst()
-        .orElse(named == GZIP ? NONE : named);
+        .orElse(named == GZIP && TEXT_START.matcher(hex).matches() ? NONE : named);
   }
 
   private boolean hasMagic() {
@@ -112,12 +119,17 @@ public enum TextCodec {
   InputStream openContent(InputStream bytes) throws IOException {
     return switch (this) {
       case NONE -> bytes;
-      case GZIP -> new GZIPInputStream(bytes, BUFFER_BYTES);
-      case DEFLATE -> new InflaterInputStream(bytes);
+      case GZIP -> // Unlike the JDK's decoder, this one fails on a damaged header of a later
+          // member.
+          GzipCompressorInputStream.builder()
+              .setInputStream(bytes)
+              .setDecompressConcatenated(true)
+              .get();
+      case DEFLATE -> new ConcatenatedInflaterInputStream(bytes);
       case ZSTD -> new ZstdInputStream(bytes);
       case BZIP2 -> new BZip2CompressorInputStream(bytes, /* decompressConcatenated= */ true);
-      case SNAPPY -> new SnappyHadoopStreams().createInputStream(bytes);
-      case LZ4 -> new Lz4HadoopStreams().createInputStream(bytes);
+      case SNAPPY -> new HadoopBlockInputStream(bytes, SnappyDecompressor.create());
+      case LZ4 -> new HadoopBlockInputStream(bytes, Lz4Decompressor.create());
     };
   }
 }

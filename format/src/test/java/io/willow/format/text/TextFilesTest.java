@@ -19,6 +19,7 @@ import io.willow.format.FileFuzzer;
 import io.willow.format.TestTables.Memory;
 import io.willow.format.TestTables.Table;
 import io.willow.plan.ScanSplit;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -27,11 +28,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class TextFilesTest {
@@ -97,6 +100,9 @@ class TextFilesTest {
         arguments("duplicate names", "id,name,Name\n1,a,b\n", "[[1, a, b]]"),
         arguments("dotted codes", "p,c\n1.250,10.200.300\n", "[[1.25, 10.200.300]]"),
         arguments("empty string", "name\nann\n\"\"\n\nbob\n", "[[ann], [null], [bob]]"),
+        arguments("colliding names", "n,a,a,a2\n1,x,y,z\n", "[[1, x, y, z]]"),
+        arguments("concatenated sheets", "id,q1\n1,9\n\uFEFFid,q1\n2,10\n", "[[1, 9], [2, 10]]"),
+        arguments("codes", "code,n\n010.10,1\n10.1,2\n", "[[010.10, 1], [10.1, 2]]"),
         arguments("addresses", "ip,x\n10.100.200.123,1.5\n", "[[10.100.200.123, 1.5]]"));
   }
 
@@ -148,6 +154,15 @@ class TextFilesTest {
         arguments("a.csv", "recipients\nann;bob\ncat;dan\n", "option delimiter"),
         arguments("a.csv", "a,b\nx," + "y".repeat(2 << 20), "invalid CSV"),
         arguments("a.tsv", "id\tquery\n1\t\"red\n2\ttv 55\"\n", "quoting=doubled or quoting=none"),
+        arguments("a.json", "{\"t\": 1, \"T\": 2}", "differ only in case"),
+        arguments(
+            "a.csv",
+            "name,amount,,,\nann,1,,,\ncid,pending,,,ask again\ndan,2,,,\n",
+            "titles or rows"),
+        arguments(
+            "a.csv",
+            "id,n\n1234567890123456789,1\n1234567890123456788,2\nnan,3\n",
+            "types=id:double"),
         arguments("a.log", "{\"level\": \"info\"}\n", "set option format"),
         arguments("a.json", "{\"a\": 1}\n{\"a\": ", "invalid JSON in line 2"),
         arguments("a.json", "{\"a\": 1}\n7\n", "line 2 is not a JSON object"),
@@ -250,6 +265,67 @@ class TextFilesTest {
   }
 
   @Test
+  void readsEveryConcatenatedStreamOrFails() throws IOException {
+    ByteArrayOutputStream deflated = new ByteArrayOutputStream();
+    ByteArrayOutputStream gzipped = new ByteArrayOutputStream();
+    int lastMemberOffset = 0;
+    for (String line : List.of("a,b\n1,x\n", "2,y\n", "3,z\n")) {
+      lastMemberOffset = gzipped.size();
+      for (OutputStream output :
+          List.of(new DeflaterOutputStream(deflated), new GZIPOutputStream(gzipped))) {
+        output.write(line.getBytes(UTF_8));
+        output.close();
+      }
+    }
+    assertThat(
+            openTable(Files.write(directory.resolve("a.csv.deflate"), deflated.toByteArray()))
+                .readRows())
+        .hasSize(3);
+    for (int offset : List.of(0, lastMemberOffset)) {
+      byte[] damaged = gzipped.toByteArray();
+      damaged[offset] ^= 1;
+      Path file = Files.write(directory.resolve(offset + ".csv.gz"), damaged);
+      assertThatThrownBy(() -> readContent(file)).hasMessageContaining("gzip data is corrupt");
+    }
+  }
+
+  @Test
+  void checksTheLengthOfAHadoopChunkBeforeAllocatingIt() throws IOException {
+    for (String name : List.of("a.json.snappy", "a.json.lz4")) {
+      Path file = writeFile(name, "abcd{\"id\": 1}");
+      assertThatThrownBy(() -> readContent(file)).hasMessageContaining("Hadoop's framing");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "01234, FAILFAST",
+    "+4915112345678, FAILFAST",
+    "2.000, FAILFAST",
+    "2.5, PERMISSIVE",
+    "2.5, DROPMALFORMED"
+  })
+  void failsOnAValidValueThatContradictsTheSample(String value, String mode) throws IOException {
+    Path file =
+        writeFile(
+            "a.csv", "n;note\n" + ("7;" + "x".repeat(1000) + "\n").repeat(4500) + value + ";x\n");
+    assertThatThrownBy(() -> openTable(file, Map.of("mode", mode)).readRows())
+        .hasMessageContainingAll(value, "sample=all");
+    assertThat(
+            openTable(file, Map.of("mode", mode, "types", "n:double"))
+                .readRows()
+                .getLast()
+                .getFirst())
+        .isEqualTo(Double.valueOf(value));
+  }
+
+  @Test
+  void readsIntegersAboveBigintAsDecimals() throws IOException {
+    assertThat(readContent(writeFile("a.csv", "id,n\n7,1\n19014103211118510721,2\n")))
+        .isEqualTo("[id DECIMAL(38,0), n BIGINT][[7, 1], [19014103211118510721, 2]]");
+  }
+
+  @Test
   void skipsOrKeepsBadRecords() throws IOException {
     Path csv = writeFile("a.csv", "a,b\n1,x\n2,y\n3\n4,z\nTotal,\n");
     Path json = writeFile("a.json", "{\"a\": 1}\n{\"b\": 2, \n{\"a\": 3}\n");
@@ -261,6 +337,13 @@ class TextFilesTest {
             "[[1, x, null], [2, y, null], [3, null, 3], [4, z, null], [null, null, Total,]]");
     assertThat(openTable(json, Map.of("mode", "PERMISSIVE")).readRows())
         .hasToString("[[null, 1], [{\"b\": 2, , null], [null, 3]]");
+  }
+
+  @Test
+  void oneFileDoesNotDecideTheNotationOfAnotherLocale() throws IOException {
+    writeFile("a.csv", "item;kg\nx;2,5\n");
+    writeFile("b.csv", "item,kg\ny,1.250\n");
+    assertThatThrownBy(() -> openTable(directory)).hasMessageContainingAll("b.csv", "ambiguous");
   }
 
   @Test

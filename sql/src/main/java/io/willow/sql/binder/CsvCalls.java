@@ -99,6 +99,14 @@ final class CsvCalls {
               createCall(ScalarFunction.REPLACE, text, createString(",")),
               createString("^\\S+\\z"));
     } else if (findPattern(type) instanceof String pattern) {
+      if (Dialect.getCurrent().usesLegacyPatterns()) {
+        return createCall(
+            ScalarFunction.COALESCE,
+            Expressions.returnNullOnError(
+                createLegacyFieldCall(
+                    ScalarFunction.valueOf("TO_" + type.kind()), text, pattern, type)),
+            FunctionCalls.createExplicitCast(text, type, /* isTry= */ true));
+      }
       return Expressions.returnNullOnError(
           createCall(ScalarFunction.valueOf("TO_" + type.kind()), text, createString(pattern)));
     }
@@ -143,12 +151,17 @@ final class CsvCalls {
     CsvCalls calls = new CsvCalls(arguments.subList(1, arguments.size()));
     Expression struct = requireValue(arguments.getFirst());
     NestedValues.requireKind("to_csv", struct, TypeKind.STRUCT);
+    // Each field access would repeat the whole constructor, which is quadratic in the field count.
+    List<Expression> fields =
+        struct instanceof Call call
+                && call.function() == ScalarFunction.MAKE_STRUCT
+                && !struct.type().equals(DataType.VOID)
+            ? call.arguments()
+            : NestedValues.listFields(struct);
     Expression record =
         createCall(
             ScalarFunction.CONCAT_WS,
-            Lists.concat(
-                List.of(calls.separator),
-                Lists.map(NestedValues.listFields(struct), calls::formatField)));
+            Lists.concat(List.of(calls.separator), Lists.map(fields, calls::formatField)));
     return createCall(ScalarFunction.NVL2, struct, record, Expressions.UNTYPED_NULL);
   }
 
@@ -184,6 +197,21 @@ final class CsvCalls {
   }
 
   private static Expression formatTime(Expression value, String pattern) {
-    return createCall(ScalarFunction.DATE_FORMAT, value, createString(pattern));
+    return Dialect.getCurrent().usesLegacyPatterns() && value.type().isTimestamp()
+        ? createLegacyFieldCall(
+            ScalarFunction.DATE_FORMAT,
+            createCast(value, DataType.TIMESTAMP),
+            pattern,
+            DataType.VARCHAR)
+        : createCall(ScalarFunction.DATE_FORMAT, value, createString(pattern));
+  }
+
+  /** The third argument selects the legacy rules of CSV and JSON, which keep microseconds. */
+  private static Expression createLegacyFieldCall(
+      ScalarFunction function, Expression value, String pattern, DataType resultType) {
+    return Dialect.getCurrent()
+        .configureCall(
+            new Call(
+                function, List.of(value, createString(pattern), Expressions.TRUE), resultType));
   }
 }

@@ -7,6 +7,7 @@ import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -152,6 +153,50 @@ class DirectoryTableTest {
         """
                     .formatted(clauses)))
         .isEqualTo("[[1], [2]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"csv, SSSSSS, 987654", "json, SSSSSS, 987654", "csv, SS, 98"})
+  void legacyTimeParserKeepsTheWrittenFraction(String format, String pattern, String expected) {
+    assertThat(
+            queryText(
+                """
+        SET spark.sql.legacy.timeParserPolicy=LEGACY;
+        CREATE TABLE $table USING %s OPTIONS (timestampFormat 'yyyy-MM-dd HH:mm:ss.%s') LOCATION '$root'
+          AS SELECT TIMESTAMP '2024-01-05 10:11:12.987654' AS time;
+        TABLE $table
+        """
+                    .formatted(format, pattern)))
+        .isEqualTo("[[2024-01-05 10:11:12." + expected + "]]");
+  }
+
+  @Test
+  void bigintThatADoubleColumnWouldRoundFailsTheQuery() {
+    queryText(
+        """
+        INSERT OVERWRITE DIRECTORY '$root/day=1' USING parquet SELECT 9007199254740993 AS id;
+        INSERT OVERWRITE DIRECTORY '$root/day=2' USING parquet SELECT 7L AS id;
+        INSERT OVERWRITE DIRECTORY '$root/day=3' USING parquet SELECT 1.5D AS id
+        """);
+    cluster.attachTable(table, root);
+    assertRefused("SELECT id FROM $table", "would round");
+    assertThat(queryText("SELECT sum(id) FROM $table WHERE day > 1")).isEqualTo("[[8.5]]");
+  }
+
+  @Test
+  void renamedCsvHeaderAddsNoColumn() throws IOException {
+    writeFile("a.csv", "id,name\n1,a\n");
+    Files.setLastModifiedTime(root.resolve("a.csv"), FileTime.fromMillis(0));
+    queryText(
+        "CREATE TABLE $table USING csv OPTIONS (header 'true', mode 'DROPMALFORMED') LOCATION '$root'");
+    writeFile("b.csv", "id,title\n2,b\n");
+    assertThat(queryText("SELECT * FROM $table ORDER BY id")).isEqualTo("[[1, a], [2, b]]");
+  }
+
+  @Test
+  void jsonKeysThatDifferOnlyInCaseAreNotInferredAsOneColumn() throws IOException {
+    writeFile("a.json", "{\"t\": 1}\n{\"T\": 2}\n");
+    assertRefused("SELECT * FROM json.`$root`", "differ only in case");
   }
 
   private void createDays(String format) {

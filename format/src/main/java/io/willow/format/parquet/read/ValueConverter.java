@@ -2,10 +2,12 @@ package io.willow.format.parquet.read;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Decimals;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Int128;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.StringView;
+import io.willow.columnar.WillowException;
 import io.willow.columnar.row.LongArrays;
 import io.willow.format.MalformedDataException;
 import io.willow.format.parquet.ColumnNode.Leaf;
@@ -215,8 +217,17 @@ final class ValueConverter {
       return (source, target) -> NativeMemory.putDouble(target, NativeMemory.getFloat(source));
     }
     if (tableType.isFloatingPoint()) {
-      return (source, target) ->
-          NativeMemory.putDouble(target, (double) readInteger(physicalType, source));
+      return (source, target) -> {
+        long integer = readInteger(physicalType, source);
+        double widened = (double) integer;
+        if ((long) widened != integer || integer == Long.MAX_VALUE) {
+          throw new WillowException(
+              ErrorCode.SCHEMA_MISMATCH,
+              "A file has the BIGINT %d in a DOUBLE column, which would round it. Give the column one type in all files"
+                  .formatted(integer));
+        }
+        NativeMemory.putDouble(target, widened);
+      };
     }
     if (tableType.isInteger()) {
       return (source, target) -> NativeMemory.putLong(target, NativeMemory.getInt(source));

@@ -278,7 +278,7 @@ public final class CoordinatorNode implements AutoCloseable {
     isServing = true;
   }
 
-  /** Returns true once the Raft server has stopped itself, for example after a disk error. */
+  /** Returns true once the Raft server has failed for good. */
   public boolean hasFailed() {
     return raft.hasStopped();
   }
@@ -405,6 +405,11 @@ public final class CoordinatorNode implements AutoCloseable {
     public void restoreSnapshot(byte[] bytes) {
       ClusterState.Snapshot snapshot = StateCodec.SNAPSHOT.decode(bytes);
       loop.execute(() -> controlPlane.restoreSnapshot(snapshot));
+    }
+
+    @Override
+    public boolean isSnapshotIntact(byte[] bytes) {
+      return StateCodec.SNAPSHOT.canDecode(bytes);
     }
 
     @Override

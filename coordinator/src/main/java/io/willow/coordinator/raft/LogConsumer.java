@@ -14,5 +14,8 @@ public interface LogConsumer {
 
   void restoreSnapshot(byte[] snapshot);
 
+  /** Returns whether a snapshot that no digest confirms is complete and undamaged. */
+  boolean isSnapshotIntact(byte[] snapshot);
+
   void onLeaderChanged();
 }

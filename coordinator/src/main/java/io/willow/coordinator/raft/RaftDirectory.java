@@ -1,109 +1,97 @@
 package io.willow.coordinator.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.io.File;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Matcher;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.util.FileUtils;
-import org.apache.ratis.util.MD5FileUtil;
-import org.apache.ratis.util.SizeInBytes;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies Ratis's files before it opens them, and remembers across restarts that they were lost.
+ * Repairs Ratis's files before it opens them, and remembers across restarts what was lost. Damage
+ * to one file never discards valid entries that remain usable without it.
  */
 final class RaftDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(RaftDirectory.class);
 
-  private static final class UnrecoverableLogException extends IOException {
-    private static final long serialVersionUID = 1;
-
-    UnrecoverableLogException(String cause) {
-      super(
-          cause
-              + ", and there is no other coordinator to recover the catalog from."
-              + " Restore it from a backup, or create a new cluster");
-    }
-  }
+  /** The causes of a loss after which a wholly quarantined directory may have an intact log. */
+  private static final Pattern AUXILIARY_FILE_CAUSE =
+      Pattern.compile("/(raft-meta|raft-meta\\.conf|snapshot\\.[\\d_]+) is corrupt");
 
   private final RaftNode.Options options;
+  private final Predicate<byte[]> isSnapshotIntact;
   private final Path directory;
+  private final Path logDirectory;
+  private final Path snapshotDirectory;
+  private final Path voteFile;
+  private final AppliedIndexFile appliedIndex;
   private final Path lossMarker;
+  private final Path voteLossMarker;
   private final String quarantinePrefix;
-  private long lastValidIndex = -1;
+  private final Path quarantine;
 
-  RaftDirectory(RaftNode.Options options) {
+  RaftDirectory(RaftNode.Options options, Predicate<byte[]> isSnapshotIntact) {
     this.options = options;
+    this.isSnapshotIntact = isSnapshotIntact;
     directory = options.directory();
+    Path groupDirectory = directory.resolve(RatisMember.GROUP_ID.getUuid().toString());
+    logDirectory = groupDirectory.resolve(RaftStorageDirectory.CURRENT_DIR_NAME);
+    snapshotDirectory = groupDirectory.resolve(RaftStorageDirectory.STATE_MACHINE_DIR_NAME);
+    voteFile = logDirectory.resolve("raft-meta");
+    appliedIndex = new AppliedIndexFile(directory);
     lossMarker = Path.of(directory + "-lost");
+    voteLossMarker = Path.of(directory + "-vote-lost");
     quarantinePrefix = directory + "-corrupt-";
+    quarantine = Path.of(quarantinePrefix + Instant.now());
   }
 
-  /** Leaves the directory either valid or absent. A corrupt one is quarantined. */
+  /** Leaves the directory either valid or absent. Corrupt files are quarantined. */
   void prepareFiles() throws IOException {
-    if (!Files.exists(directory)) {
+    restoreQuarantinedLog();
+    if (listFiles(logDirectory, _ -> true).isEmpty() && !hasEntries()) {
       if (options.startMode() != RaftNode.StartMode.BOOTSTRAP) {
-        markLost(directory + " is missing");
+        markLost(directory + " is missing", /* keepsEntries= */ false);
       }
       return;
     }
-    List<Path> files;
-    try (Stream<Path> paths = Files.walk(directory)) {
-      files = paths.toList();
+    if (!prepareMembers()) {
+      LOG.warn("Moved {} to {}", directory, Files.move(directory, quarantine));
+      return;
     }
-    Optional<Path> latestSnapshot =
-        files.stream()
-            .filter(file -> getSnapshotIndex(file) >= 0)
-            .filter(file -> MD5FileUtil.getDigestFileForFile(file.toFile()).exists())
-            .max(Comparator.comparingLong(RaftDirectory::getSnapshotIndex));
-    for (Path file : files) {
-      try {
-        if (latestSnapshot.equals(Optional.of(file))) {
-          verifySnapshot(file.toFile());
-        } else {
-          verifyFile(file);
-        }
-      } catch (FileSystemException | UnrecoverableLogException e) {
-        throw e; // A file that cannot be opened may be intact.
-      } catch (IOException | IllegalArgumentException | IllegalStateException e) {
-        markLost(file + " is corrupt (" + e.getMessage() + ")");
-        LOG.warn("Moved {} to {}", directory, Files.move(directory, newQuarantinePath()));
-        return;
+    List<SnapshotFile> snapshots = listSnapshots();
+    SnapshotFile latest = findIntactSnapshot(snapshots);
+    long snapshotIndex = latest == null ? -1 : latest.getPosition().getIndex();
+    List<SegmentFile> segments = prepareSegments(snapshotIndex, snapshots);
+    for (SnapshotFile snapshot : snapshots) {
+      // If even an old snapshot's digest is malformed, Ratis starts as if it had no snapshot.
+      if (snapshot.getPosition().getIndex() > snapshotIndex || snapshot.findDigest() == null) {
+        quarantineFile(snapshot.path());
+        Files.deleteIfExists(snapshot.getDigestPath());
       }
     }
-    // Ratis cannot append to a log that ends before the snapshot, which supersedes it.
-    if (lastValidIndex < latestSnapshot.map(RaftDirectory::getSnapshotIndex).orElse(-1L)) {
-      for (Path file : files) {
-        if (LogSegmentPath.matchLogSegment(file) != null) {
-          Files.delete(file);
-        }
-      }
-    }
+    prepareVote(
+        segments.stream()
+            .mapToLong(SegmentFile::getLastTerm)
+            .reduce(latest == null ? 0 : latest.getPosition().getTerm(), Math::max));
   }
 
   /** Returns whether the log is known to lack entries that this node may have acknowledged. */
@@ -111,31 +99,211 @@ final class RaftDirectory {
     return Files.exists(lossMarker);
   }
 
-  /** The recovered log supersedes the quarantined ones. The latest of them stays for diagnosis. */
+  /** Returns whether the stored term may be lower than one in which this node has voted. */
+  boolean isVoteLost() {
+    return Files.exists(voteLossMarker);
+  }
+
+  /** Returns whether {@link #markRecovered} has something to remove. */
+  boolean wasDamaged() {
+    return isLost() || isVoteLost() || Files.exists(quarantine);
+  }
+
+  /**
+   * The recovered log supersedes the quarantined ones, unless the recovery was forced. The latest
+   * of them stays for diagnosis.
+   */
   void markRecovered() throws IOException {
-    try (Stream<Path> siblings = Files.list(requireNonNull(directory.getParent()))) {
-      List<Path> superseded =
-          siblings
-              .filter(path -> path.toString().startsWith(quarantinePrefix))
-              .sorted(Comparator.reverseOrder())
-              .skip(1)
-              .toList();
-      for (Path path : superseded) {
+    if (options.startMode() != RaftNode.StartMode.FORCE_REJOIN) {
+      for (Path path : listQuarantines().reversed().stream().skip(1).toList()) {
         FileUtils.deleteFully(path);
       }
     }
     Files.deleteIfExists(lossMarker);
+    Files.deleteIfExists(voteLossMarker);
     syncParent();
   }
 
-  private void markLost(String cause) throws IOException {
-    if (options.memberIds().size() == 1) {
-      // An empty catalog would let garbage collection delete every stored file.
-      throw new UnrecoverableLogException(cause);
+  /** Earlier releases quarantined the whole directory for any file that a full disk had emptied. */
+  private void restoreQuarantinedLog() throws IOException {
+    List<Path> quarantines = listQuarantines();
+    if (!isLost()
+        || hasEntries()
+        || quarantines.isEmpty()
+        || !Files.exists(quarantines.getLast().resolve(directory.relativize(logDirectory)))
+        || !AUXILIARY_FILE_CAUSE
+            .matcher(new String(Files.readAllBytes(lossMarker), UTF_8))
+            .find()) {
+      return;
+    }
+    LOG.warn("Restoring {} from {}", directory, quarantines.getLast());
+    writeMarker(voteLossMarker, directory + " was restored");
+    FileUtils.deleteFully(directory);
+    Files.move(quarantines.getLast(), directory);
+    syncParent();
+    Files.delete(lossMarker);
+  }
+
+  private boolean hasEntries() throws IOException {
+    return !listFiles(logDirectory, SegmentFile::isSegment).isEmpty()
+        || !listFiles(snapshotDirectory, SnapshotFile::isSnapshot).isEmpty();
+  }
+
+  /**
+   * Returns false if the log belongs to other members. Without its two lists of members, Ratis uses
+   * the configured one.
+   */
+  private boolean prepareMembers() throws IOException {
+    Files.deleteIfExists(logDirectory.resolve("raft-meta.bootstrap"));
+    Path file = logDirectory.resolve("raft-meta.conf");
+    Set<String> memberIds = Files.exists(file) ? parseMembers(Files.readAllBytes(file)) : Set.of();
+    if (memberIds.isEmpty()) {
+      Files.deleteIfExists(file);
+    } else if (!memberIds.equals(Set.copyOf(options.memberIds()))) {
+      markLost(
+          "%s is corrupt (it lists %s, expected %s)"
+              .formatted(file, memberIds, options.memberIds()),
+          /* keepsEntries= */ false);
+      return false;
+    }
+    return true;
+  }
+
+  private static Set<String> parseMembers(byte[] bytes) {
+    try {
+      return LogProtoUtils.toRaftConfiguration(LogEntryProto.parseFrom(bytes))
+          .getCurrentPeers()
+          .stream()
+          .map(peer -> peer.getId().toString())
+          .collect(Collectors.toSet());
+    } catch (IOException | IllegalArgumentException | IllegalStateException malformed) {
+      return Set.of();
+    }
+  }
+
+  /** Returns the installed snapshots, newest first. */
+  private List<SnapshotFile> listSnapshots() throws IOException {
+    // A crash between the two renames that install a received snapshot leaves no directory.
+    Files.createDirectories(snapshotDirectory);
+    return listFiles(snapshotDirectory, SnapshotFile::isSnapshot).stream()
+        .map(SnapshotFile::new)
+        .sorted(Comparator.comparing(SnapshotFile::getPosition).reversed())
+        .toList();
+  }
+
+  private @Nullable SnapshotFile findIntactSnapshot(List<SnapshotFile> snapshots)
+      throws IOException {
+    for (SnapshotFile snapshot : snapshots) {
+      if (snapshot.matchesDigest()) {
+        return snapshot;
+      }
+      if (isSnapshotIntact.test(Files.readAllBytes(snapshot.path()))) {
+        LOG.warn("Replaced the digest of {} with {}", snapshot.path(), snapshot.writeDigest());
+        return snapshot;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Keeps and returns the consecutive segments that continue the snapshot at {@code snapshotIndex}.
+   */
+  private List<SegmentFile> prepareSegments(long snapshotIndex, List<SnapshotFile> snapshots)
+      throws IOException {
+    List<SegmentFile> segments = new ArrayList<>();
+    for (Path file : listFiles(logDirectory, SegmentFile::isSegment)) {
+      segments.add(new SegmentFile(file));
+    }
+    segments.sort(Comparator.comparingLong(segment -> segment.firstIndex));
+    List<SegmentFile> usable = new ArrayList<>();
+    long lastIndex = snapshotIndex;
+    String lossCause = null;
+    for (SegmentFile segment : segments) {
+      if (segment.firstIndex > lastIndex + 1) {
+        lossCause =
+            "The entries from index %d up to %s are missing".formatted(lastIndex + 1, segment.path);
+        break;
+      }
+      if (!usable.isEmpty() && usable.getLast().getLastIndex() + 1 != segment.firstIndex) {
+        usable.clear(); // The snapshot covers the gap.
+      }
+      usable.add(segment);
+      lastIndex = Math.max(lastIndex, segment.getLastIndex());
+      if (segment.isCorruptAfter(snapshotIndex)) {
+        lossCause = segment.describeCorruption();
+        break;
+      }
+    }
+    if (!usable.isEmpty() && usable.getLast().getLastIndex() < snapshotIndex) {
+      usable.clear(); // Ratis cannot append to a log that ends before the snapshot.
+    }
+    if (!snapshots.isEmpty() && lastIndex < snapshots.getFirst().getPosition().getIndex()) {
+      lossCause = snapshots.getFirst().path() + " is corrupt";
+    } else if (lossCause == null && lastIndex < appliedIndex.readIndex()) {
+      lossCause =
+          "The log in %s ends at index %d, before the committed index %d"
+              .formatted(logDirectory, lastIndex, appliedIndex.readIndex());
+    }
+    if (lossCause != null) {
+      markLost(lossCause, /* keepsEntries= */ lastIndex >= 0);
+      // The valid entries also stay in place, in case every other log is damaged too.
+      for (SegmentFile segment : segments) {
+        Files.copy(segment.path, createQuarantinePath(segment.path));
+      }
+    }
+    for (SegmentFile segment : segments.reversed()) {
+      if (usable.contains(segment)) {
+        segment.truncateInvalidTail();
+      } else {
+        Files.delete(segment.path);
+      }
+    }
+    return usable;
+  }
+
+  /**
+   * Replaces an invalid vote with one that grants no other member a vote in {@code lastLogTerm}.
+   */
+  private void prepareVote(long lastLogTerm) throws IOException {
+    if (!Files.exists(voteFile) || !isValidVote(Files.readAllBytes(voteFile))) {
+      LOG.warn("{} is corrupt; continuing from term {} of the log", voteFile, lastLogTerm);
+      writeMarker(voteLossMarker, voteFile + " is corrupt");
+      Files.createDirectories(logDirectory);
+      StorageSync.replaceFile(
+          voteFile,
+          ("term=" + lastLogTerm + "\nvotedFor=" + options.nodeId() + "\n").getBytes(UTF_8));
+    }
+  }
+
+  private static boolean isValidVote(byte[] bytes) throws IOException {
+    Properties vote = new Properties();
+    try {
+      vote.load(new ByteArrayInputStream(bytes));
+    } catch (IllegalArgumentException malformed) {
+      return false;
+    }
+    return vote.getProperty("term", "").matches("\\d+") && vote.containsKey("votedFor");
+  }
+
+  private void markLost(String cause, boolean keepsEntries) throws IOException {
+    if (options.memberIds().size() == 1
+        && !(options.startMode() == RaftNode.StartMode.FORCE_REJOIN && keepsEntries)) {
+      throw new IOException(
+          cause
+              + ", and there is no other coordinator to recover the catalog from."
+              + " Restore it from a backup, or "
+              + (keepsEntries
+                  ? "restart it with --force-rejoin and lose the later commits"
+                  : "create a new cluster"));
     }
     LOG.warn("{}; the log will be copied from the other coordinators", cause);
+    writeMarker(lossMarker, cause);
+    appliedIndex.deleteFile();
+  }
+
+  private void writeMarker(Path marker, String cause) throws IOException {
     Files.createDirectories(directory.getParent());
-    Files.writeString(lossMarker, cause + "\n");
+    StorageSync.replaceFile(marker, (cause + "\n").getBytes(UTF_8));
     syncParent();
   }
 
@@ -143,103 +311,26 @@ final class RaftDirectory {
     StorageSync.syncPath(requireNonNull(directory.getParent()));
   }
 
-  private Path newQuarantinePath() {
-    return Path.of(quarantinePrefix + Instant.now());
+  private void quarantineFile(Path file) throws IOException {
+    LOG.warn("Moved the corrupt {} to {}", file, Files.move(file, createQuarantinePath(file)));
   }
 
-  /** Returns -1 for a file that is not a snapshot. */
-  private static long getSnapshotIndex(Path file) {
-    Matcher name = SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getFileName().toString());
-    return name.matches() ? Long.parseLong(name.group(2)) : -1;
+  private Path createQuarantinePath(Path file) throws IOException {
+    return Files.createDirectories(quarantine).resolve(file.getFileName());
   }
 
-  private static void verifySnapshot(File file) throws IOException {
-    MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
+  /** Returns the quarantines, oldest first. */
+  private List<Path> listQuarantines() throws IOException {
+    return listFiles(
+        requireNonNull(directory.getParent()),
+        path -> path.toString().startsWith(quarantinePrefix));
   }
 
-  private void verifyFile(Path file) throws IOException {
-    String name = file.getFileName().toString();
-    LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
-    if (segment != null) {
-      verifySegment(segment);
-    } else if (getSnapshotIndex(file) >= 0) {
-      // If even an old snapshot's digest is malformed, Ratis starts as if it had no snapshot.
-      MD5FileUtil.readStoredMd5ForFile(file.toFile());
-    } else if (name.equals("raft-meta")) {
-      verifyVote(file);
-    } else if (name.equals("raft-meta.conf")) {
-      verifyMembers(file);
-    }
-  }
-
-  private void verifySegment(LogSegmentPath segment) throws IOException {
-    String[] indexes = segment.getPath().getFileName().toString().split("[_-]", -1);
-    boolean isOpen = indexes[1].equals("inprogress");
-    AtomicInteger validBytes = new AtomicInteger(SegmentedRaftLogFormat.getHeaderLength());
-    try {
-      int entryCount =
-          LogSegment.readSegmentFile(
-              segment.getPath().toFile(),
-              segment.getStartEnd(),
-              SizeInBytes.valueOf(SegmentFrames.MAX_SERIALIZED_ENTRY_BYTES),
-              CorruptionPolicy.EXCEPTION,
-              null,
-              entry -> {
-                validBytes.addAndGet(SegmentFrames.getFrameBytes(entry.getSerializedSize()));
-                lastValidIndex = Math.max(lastValidIndex, entry.getIndex());
-              });
-      if (!isOpen && entryCount != Long.parseLong(indexes[2]) - Long.parseLong(indexes[1]) + 1) {
-        throw new IOException("the segment ends after " + entryCount + " entries");
-      }
-    } catch (FileSystemException | CorruptedFileException e) {
-      throw e; // Not even the header is readable.
-    } catch (IOException e) {
-      if (!isOpen) {
-        throw e;
-      }
-      LOG.debug("Cannot read all of {}", segment.getPath(), e);
-    }
-    // Also without an exception: Ratis silently stops at an entry whose length exceeds the file.
-    if (isOpen) {
-      truncateInvalidTail(segment.getPath(), validBytes.get());
-    }
-  }
-
-  private void truncateInvalidTail(Path file, int validBytes) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    if (SegmentFrames.isZero(bytes, validBytes, bytes.length)) {
-      return;
-    }
-    if (!SegmentFrames.isTornEntry(bytes, validBytes)) {
-      // The valid prefix stays, in case every other log is damaged too.
-      markLost(file + " is corrupt at offset " + validBytes);
-      Files.copy(file, newQuarantinePath());
-    }
-    LOG.warn("Truncating {} at offset {}", file, validBytes);
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      channel.truncate(validBytes).force(true);
-    }
-  }
-
-  private static void verifyVote(Path file) throws IOException {
-    Properties vote = new Properties();
-    try (InputStream input = Files.newInputStream(file)) {
-      vote.load(input);
-    }
-    if (!vote.getProperty("term", "").matches("\\d+") || !vote.containsKey("votedFor")) {
-      throw new IOException("term or votedFor is invalid");
-    }
-  }
-
-  private void verifyMembers(Path file) throws IOException {
-    Set<String> memberIds =
-        LogProtoUtils.toRaftConfiguration(LogEntryProto.parseFrom(Files.readAllBytes(file)))
-            .getCurrentPeers()
-            .stream()
-            .map(peer -> peer.getId().toString())
-            .collect(Collectors.toSet());
-    if (!memberIds.equals(Set.copyOf(options.memberIds()))) {
-      throw new IOException("it lists " + memberIds + ", expected " + options.memberIds());
+  private static List<Path> listFiles(Path parent, Predicate<Path> filter) throws IOException {
+    try (Stream<Path> files = Files.list(parent)) {
+      return files.filter(filter).sorted().toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
     }
   }
 }

@@ -2,10 +2,11 @@ package io.willow.coordinator.raft;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -21,7 +22,6 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
@@ -37,15 +37,26 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final LogConsumer consumer;
+  private final AtomicLong consumedIndex;
+  private final AppliedIndexFile appliedIndexFile;
   private final StorageSync sync;
   private final Runnable commitListener;
   private final Runnable snapshotRequester;
   private volatile @Nullable PendingSnapshot pendingSnapshot;
+  private volatile @Nullable Throwable logFailure;
   private long snapshotBytes;
   private long bytesSinceSnapshot;
 
+  /** {@code consumedIndex} is the last index that {@code consumer} has from any state machine. */
   RatisStateMachine(
-      LogConsumer consumer, StorageSync sync, Runnable commitListener, Runnable snapshotRequester) {
+      LogConsumer consumer,
+      AtomicLong consumedIndex,
+      AppliedIndexFile appliedIndexFile,
+      StorageSync sync,
+      Runnable commitListener,
+      Runnable snapshotRequester) {
+    this.consumedIndex = consumedIndex;
+    this.appliedIndexFile = appliedIndexFile;
     this.sync = sync;
     this.consumer = consumer;
     this.commitListener = commitListener;
@@ -66,8 +77,14 @@ final class RatisStateMachine extends BaseStateMachine {
     getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
   }
 
+  /** Ratis calls this before it replaces the snapshot and the log with a received snapshot. */
   @Override
   public void pause() {
+    try {
+      sync.syncReceivedSnapshots();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
@@ -84,7 +101,10 @@ final class RatisStateMachine extends BaseStateMachine {
       MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
     }
     sync.syncSnapshot(file.toPath());
-    consumer.restoreSnapshot(Files.readAllBytes(file.toPath()));
+    if (snapshot.getIndex() > consumedIndex.get()) {
+      consumer.restoreSnapshot(Files.readAllBytes(file.toPath()));
+      consumedIndex.set(snapshot.getIndex());
+    }
     snapshotBytes = file.length();
     setLastAppliedTermIndex(snapshot.getTermIndex());
   }
@@ -99,7 +119,11 @@ final class RatisStateMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     commitListener.run();
     byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
-    consumer.applyEntry(data);
+    if (entry.getIndex() > consumedIndex.get()) {
+      appliedIndexFile.raiseIndex(entry.getIndex());
+      consumer.applyEntry(data);
+      consumedIndex.set(entry.getIndex());
+    }
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     // Ratis counts only entries, but a restart replays bytes, and batched entries are large.
     bytesSinceSnapshot += data.length;
@@ -123,6 +147,9 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public long takeSnapshot() throws IOException {
+    if (getLastAppliedTermIndex().getIndex() < consumedIndex.get()) {
+      return RaftLog.INVALID_LOG_INDEX; // The consumer is ahead of a reopened log's replay.
+    }
     PendingSnapshot pending = pendingSnapshot == null ? startSnapshot() : pendingSnapshot;
     if (!pending.content().isDone()) {
       return RaftLog.INVALID_LOG_INDEX;
@@ -133,10 +160,8 @@ final class RatisStateMachine extends BaseStateMachine {
     byte[] snapshot = pending.content().join();
     snapshotBytes = snapshot.length;
     bytesSinceSnapshot = 0;
-    try (OutputStream output = new AtomicFileOutputStream(file)) {
-      output.write(snapshot);
-    }
-    FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    StorageSync.replaceFile(file.toPath(), snapshot);
+    FileInfo info = new FileInfo(file.toPath(), new SnapshotFile(file.toPath()).writeDigest());
     // Ratis purges the log up to the returned index.
     sync.syncSnapshot(file.toPath());
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, position));
@@ -159,6 +184,18 @@ final class RatisStateMachine extends BaseStateMachine {
       var _ = pending.content().whenComplete((_, _) -> snapshotRequester.run());
     }
     return pending;
+  }
+
+  /** Ratis keeps running after this call, but fails every later write. */
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+    if (logFailure == null) {
+      logFailure = cause;
+    }
+  }
+
+  @Nullable Throwable getLogFailure() {
+    return logFailure;
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.willow.coordinator.raft;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -28,30 +30,66 @@ final class RejoinGuard {
   }
 
   /** Ends recovery and returns true if {@code reports}, one per other peer, are sufficient. */
-  boolean tryRecover(List<PeerStatus> reports, boolean hasLostLog) {
-    long term = reports.stream().mapToLong(PeerStatus::term).max().orElse(0);
-    boolean allReported = reports.size() == clusterSize - 1;
-    // Only a majority of intact logs is certain to include every committed entry.
-    long intactPeerCount = reports.stream().filter(report -> !report.hasLostLog()).count();
-    boolean hasIntactMajority = intactPeerCount + (hasLostLog ? 0 : 1) > clusterSize / 2;
+  boolean tryRecover(List<PeerStatus> reports, PeerStatus own) {
+    if (!areSufficient(reports, own, isForced)) {
+      return false;
+    }
+    long term = findGreatestTerm(reports);
+    // A peer that did not report may be a candidate for term + 1 and hold this node's vote.
+    long voteTerm = term + (reports.size() == clusterSize - 1 ? 1 : 2);
+    bounds = new Bounds(term, voteTerm, findGreatestEntry(reports));
+    return true;
+  }
+
+  /**
+   * Lowers the entry that candidates must have, and returns true, if the new {@code reports} are
+   * sufficient. A reported entry may have been uncommitted, and its only copy lost since. Each
+   * sufficient set of reports bounds what this node forgot before it started.
+   */
+  boolean tryLowerLastEntry(List<PeerStatus> reports, PeerStatus own) throws IOException {
+    if (!areSufficient(reports, own, /* trustsOperator= */ false)) {
+      return false;
+    }
+    Bounds current = getBounds();
+    TermIndex lastEntry = findGreatestEntry(reports);
+    if (lastEntry.compareTo(current.lastEntry()) < 0) {
+      bounds = new Bounds(current.minimumLeaderTerm(), current.minimumVoteTerm(), lastEntry);
+    }
+    return true;
+  }
+
+  private boolean areSufficient(List<PeerStatus> reports, PeerStatus own, boolean trustsOperator) {
+    List<PeerStatus> statuses = Stream.concat(reports.stream(), Stream.of(own)).toList();
+    if (statuses.size() == clusterSize) {
+      // Only a majority of intact logs is certain to include every committed entry. Lost votes do
+      // not matter: every running candidate and the last term of every log are among the reports.
+      return trustsOperator || isMajority(statuses, status -> !status.hasLostLog());
+    }
     // A leader may still count this node's forgotten acknowledgement of an entry that only the
     // leader holds, so a live leader must be among the reports.
+    long term = findGreatestTerm(reports);
     boolean isLeaderMissing =
         reports.stream().anyMatch(PeerStatus::knowsLeader)
             && reports.stream().noneMatch(report -> report.isLeader() && report.term() == term);
-    boolean isSafe =
-        allReported ? hasIntactMajority : intactPeerCount > clusterSize / 2 && !isLeaderMissing;
-    if (!isSafe && !(isForced && (allReported || hasIntactMajority))) {
-      return false;
-    }
-    TermIndex lastEntry =
-        reports.stream()
-            .map(PeerStatus::lastEntry)
-            .max(Comparator.naturalOrder())
-            .orElse(PeerStatus.EMPTY_LOG);
-    // A peer that did not report may be a candidate for term + 1 and hold this node's vote.
-    bounds = new Bounds(term, term + (allReported ? 1 : 2), lastEntry);
-    return true;
+    Predicate<PeerStatus> isIntact = status -> !status.hasLostLog() && !status.hasLostVote();
+    return trustsOperator
+        ? isMajority(statuses, isIntact)
+        : isMajority(reports, isIntact) && !isLeaderMissing;
+  }
+
+  private boolean isMajority(List<PeerStatus> statuses, Predicate<PeerStatus> condition) {
+    return statuses.stream().filter(condition).count() > clusterSize / 2;
+  }
+
+  private static long findGreatestTerm(List<PeerStatus> reports) {
+    return reports.stream().mapToLong(PeerStatus::term).max().orElse(0);
+  }
+
+  private static TermIndex findGreatestEntry(List<PeerStatus> reports) {
+    return reports.stream()
+        .map(PeerStatus::lastEntry)
+        .max(Comparator.naturalOrder())
+        .orElse(PeerStatus.EMPTY_LOG);
   }
 
   /** Returns whether a log that ends at {@code lastEntry} includes all that was reported. */

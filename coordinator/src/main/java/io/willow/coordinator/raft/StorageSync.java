@@ -8,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.util.AtomicFileOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,27 @@ final class StorageSync {
   static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
+    }
+  }
+
+  /** Ratis purges the log as soon as it has renamed a received snapshot into place. */
+  void syncReceivedSnapshots() throws IOException {
+    try (Stream<Path> paths =
+        Files.walk(groupDirectory.resolve(RaftStorageDirectory.TMP_DIR_NAME))) {
+      for (Path path : paths.toList()) {
+        syncPath(path);
+      }
+    }
+  }
+
+  /** Leaves {@code file} unchanged on failure. The caller syncs the directory. */
+  static void replaceFile(Path file, byte[] content) throws IOException {
+    AtomicFileOutputStream output = new AtomicFileOutputStream(file.toFile());
+    try {
+      output.write(content);
+      output.close(); // It renames the file into place, even after a failed write.
+    } finally {
+      output.abort();
     }
   }
 }

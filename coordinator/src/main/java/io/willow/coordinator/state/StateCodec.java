@@ -45,4 +45,14 @@ public final class StateCodec<T> {
       throw new UncheckedIOException("The replicated state is corrupt", e);
     }
   }
+
+  /** Returns false for damaged or truncated bytes, which the checksum of gzip detects. */
+  public boolean canDecode(byte[] bytes) {
+    try {
+      var _ = decode(bytes);
+      return true;
+    } catch (RuntimeException damaged) {
+      return false;
+    }
+  }
 }

@@ -22,13 +22,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A single coordinator must drop a torn last entry, but never an acknowledged one. */
 class RaftDirectoryTest {
-  @TempDir Path directory;
+  @TempDir Path dataDirectory;
+  private Path directory;
+  private RaftNode.StartMode startMode = RaftNode.StartMode.REJOIN;
   private Path segment;
   private int lastEntryOffset;
 
   @BeforeEach
   void writeFirstEntry() throws IOException {
-    segment = directory.resolve("log_inprogress_0");
+    directory = dataDirectory.resolve("raft");
+    segment =
+        Files.createDirectories(directory.resolve(RatisMember.GROUP_ID.getUuid() + "/current"))
+            .resolve("log_inprogress_0");
     lastEntryOffset = appendEntry(0, 10).length;
   }
 
@@ -71,6 +76,34 @@ class RaftDirectoryTest {
     assertThat(segment).hasSize(lastEntryOffset);
   }
 
+  @Test
+  void appliedEntryWithAZeroedSectorIsTruncatedOnlyWhenForced() throws IOException {
+    byte[] bytes = appendEntry(1, 2000);
+    new AppliedIndexFile(directory).raiseIndex(1);
+    Arrays.fill(bytes, 512, 1024, (byte) 0);
+
+    assertThatIOException()
+        .isThrownBy(() -> prepareSegment(bytes))
+        .withMessageContaining("ends at index 0, before the committed index 1");
+    assertThat(segment).hasBinaryContent(bytes);
+    startMode = RaftNode.StartMode.FORCE_REJOIN;
+    prepareSegment(bytes);
+    assertThat(segment).hasSize(lastEntryOffset);
+  }
+
+  @Test
+  void corruptSegmentThatTheSnapshotCoversIsDropped() throws IOException {
+    byte[] bytes = appendEntry(1, 20);
+    bytes[lastEntryOffset + 10] ^= 1;
+    segment = Files.move(segment, segment.resolveSibling("log_0-1"));
+    Path snapshots = Files.createDirectory(segment.getParent().resolveSibling("sm"));
+    Path snapshot = Files.writeString(snapshots.resolve("snapshot.1_1"), "state");
+    prepareSegment(bytes);
+
+    assertThat(segment).doesNotExist();
+    assertThat(snapshot).hasContent("state");
+  }
+
   /** Returns the content of the segment. */
   private byte[] appendEntry(int index, int payloadBytes) throws IOException {
     try (var output =
@@ -91,7 +124,8 @@ class RaftDirectoryTest {
     Files.delete(segment); // Overwriting a file makes ext4 flush it.
     Files.write(segment, bytes);
     new RaftDirectory(
-            new RaftNode.Options("a", List.of("a"), directory, 8, RaftNode.StartMode.REJOIN))
+            new RaftNode.Options("a", List.of("a"), directory, 8, startMode),
+            snapshot -> snapshot.length > 0)
         .prepareFiles();
   }
 }

@@ -10,16 +10,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -29,6 +32,9 @@ import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class RaftNodeTest {
   private static final List<String> MEMBER_IDS = List.of("a", "b", "c");
+  private static final String SNAPSHOT_HEADER = "snapshot of a set of strings\n";
 
   /** The replicated state is the set of appended strings. */
   private final class StringSet implements LogConsumer {
@@ -52,7 +59,7 @@ class RaftNodeTest {
 
     @Override
     public Supplier<byte[]> captureSnapshot() {
-      String text = String.join("\n", values);
+      String text = SNAPSHOT_HEADER + String.join("\n", values);
       return () -> {
         encodingPermit.join();
         return text.getBytes(StandardCharsets.UTF_8);
@@ -63,7 +70,12 @@ class RaftNodeTest {
     public void restoreSnapshot(byte[] snapshot) {
       beforeRestore.run();
       values.clear();
-      new String(snapshot, StandardCharsets.UTF_8).lines().forEach(values::add);
+      new String(snapshot, StandardCharsets.UTF_8).lines().skip(1).forEach(values::add);
+    }
+
+    @Override
+    public boolean isSnapshotIntact(byte[] snapshot) {
+      return new String(snapshot, StandardCharsets.UTF_8).startsWith(SNAPSHOT_HEADER);
     }
 
     @Override
@@ -82,6 +94,7 @@ class RaftNodeTest {
   private volatile Runnable beforeRestore = () -> {};
   private volatile RaftRequest lastSnapshotRequest;
   private volatile String isolatedId = "";
+  private volatile String onlyCandidateId;
 
   @AfterEach
   void stopMembers() throws IOException {
@@ -295,6 +308,141 @@ class RaftNodeTest {
     assertThat(members.values()).allMatch(member -> member.state().values.contains("first"));
   }
 
+  /** Ratis renames a file into place even if writing it has failed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"raft-meta", "raft-meta\\.conf", "snapshot.*md5", "snapshot\\.[\\d_]+"})
+  void fileThatAFullDiskEmptiedOnEveryMemberLosesNoCommit(String pattern) throws Exception {
+    commitValuesAndStop(20);
+    assertThat(findFiles("", pattern)).isNotEmpty();
+    for (Path file : findFiles("", pattern)) {
+      Files.write(file, new byte[0]);
+    }
+
+    assertValuesSurviveRestart(20);
+  }
+
+  @Test
+  void logsThatWereQuarantinedForAnEmptyVoteAreRestored() throws Exception {
+    commitValuesAndStop(3);
+    for (String id : MEMBER_IDS) {
+      Path vote = Files.write(findFiles(id, "raft-meta").getFirst(), new byte[0]);
+      Files.writeString(
+          directory.resolve(id + "-lost"), vote + " is corrupt (term or votedFor is invalid)\n");
+      Files.move(directory.resolve(id), directory.resolve(id + "-corrupt-" + Instant.now()));
+      Files.createDirectories(vote.getParent());
+      Files.writeString(vote, "term=0\nvotedFor=\n");
+    }
+
+    assertValuesSurviveRestart(3);
+  }
+
+  @Test
+  void receivedSnapshotThatWasNotInstalledDoesNotSupersedeTheLog() throws Exception {
+    commitValuesAndStop(3);
+    for (Path snapshots : findFiles("", "sm")) {
+      Path received = Files.createDirectories(snapshots.resolveSibling("tmp/snapshot-request"));
+      MD5FileUtil.computeAndSaveMd5ForFile(
+          Files.writeString(received.resolve("snapshot.1_99"), SNAPSHOT_HEADER).toFile());
+    }
+
+    assertValuesSurviveRestart(3);
+  }
+
+  @Test
+  void membersResumeAfterAFailedLogWrite() throws Exception {
+    startAllMembers();
+    commitValue("first", 700_000);
+    // The next segment cannot be created, whatever its first index.
+    List<Path> links = new ArrayList<>();
+    for (Path logDirectory : findLogDirectories()) {
+      for (int index = 1; index < 200; index++) {
+        Path segment = logDirectory.resolve("log_inprogress_" + index);
+        if (!Files.exists(segment)) {
+          links.add(Files.createSymbolicLink(segment, directory.resolve("missing/file")));
+        }
+      }
+    }
+    waitUntil(
+        () -> {
+          members.get("a").node().append(() -> encodeValue("first", 700_000));
+          return hasWaitReason("Cannot write");
+        });
+    for (Path link : links) {
+      Files.deleteIfExists(link);
+    }
+    commitValue("second", 0);
+
+    assertThat(members.values()).allMatch(member -> member.state().values.contains("first"));
+  }
+
+  @Test
+  void membersElectALeaderAfterAFailedVoteWrite() throws Exception {
+    startAllMembers();
+    commitValue("first", 0);
+    List<Path> links = new ArrayList<>();
+    for (Path logDirectory : findLogDirectories()) {
+      links.add(
+          Files.createSymbolicLink(
+              logDirectory.resolve("raft-meta.tmp"), directory.resolve("missing/file")));
+    }
+    isolatedId = waitForLeader();
+    isBlockedFromIsolated = _ -> true;
+    waitUntil(() -> hasWaitReason("Cannot write"));
+    for (Path link : links) {
+      Files.deleteIfExists(link);
+    }
+    isBlockedFromIsolated = _ -> false;
+    commitValue("second", 0);
+
+    assertThat(members.values()).allMatch(member -> member.state().values.contains("first"));
+  }
+
+  @Test
+  void leaderWhoseLogStallsIsReplaced() throws Exception {
+    CompletableFuture<Boolean> writePermit = new CompletableFuture<>();
+    CodeInjectionForTesting.put(
+        "SegmentedRaftLogWorker.runWorker",
+        (id, _, _) -> !id.toString().equals("a") || writePermit.join());
+    try {
+      onlyCandidateId = "a";
+      startAllMembers();
+      assertThat(waitForLeader()).isEqualTo("a");
+      onlyCandidateId = null;
+      waitUntil(
+          () -> {
+            members.get("b").node().append(() -> encodeValue("first", 0));
+            return members.get("b").state().values.contains("first");
+          });
+      assertThat(members.get("a").node().getRejoinWaitReason()).contains("does not respond");
+    } finally {
+      writePermit.complete(true);
+    }
+    commitValue("second", 0);
+  }
+
+  @Test
+  void leaderIsElectedAfterTheOnlyCopyOfAReportedEntryIsLost() throws Exception {
+    startAllMembers();
+    commitValue("first", 0);
+    isolatedId = waitForLeader();
+    isBlockedFromIsolated = _ -> true;
+    RaftNode leader = members.get(isolatedId).node();
+    long committedIndex = getLastIndex(leader);
+    leader.append(() -> encodeValue("uncommitted", 0));
+    waitUntil(() -> getLastIndex(leader) > committedIndex || leader.getLeaderId() == null);
+    onlyCandidateId = "none";
+    stopMembers();
+    isBlockedFromIsolated = _ -> false;
+    startAllMembers();
+    waitUntil(() -> !hasWaitReason(""));
+    stopMember(isolatedId);
+    onlyCandidateId = null;
+    startMember(isolatedId, "empty");
+    commitValue("second", 0);
+
+    assertThat(members.values()).allMatch(member -> member.state().values.contains("first"));
+  }
+
   /** Ratis renames a file into place and syncs no directory, so a power loss could undo it. */
   @Test
   void directoriesAreSyncedAfterVotesLogWritesAndSnapshots(@TempDir Path outputDirectory)
@@ -307,6 +455,13 @@ class RaftNodeTest {
       for (int index = 0; findFiles("a", "snapshot.*md5").isEmpty() || index < 20; index++) {
         commitValue("value-" + index, 0);
       }
+      for (int index = 0; index < 12; index++) {
+        commitValue("purged-" + index, 400_000);
+      }
+      stopMember("a");
+      FileUtils.deleteFully(directory.resolve("a"));
+      startMember("a", "a");
+      commitValue("after-erase", 0);
       stopMembers();
       recording.dump(output);
     }
@@ -322,6 +477,59 @@ class RaftNodeTest {
     assertThat(names)
         .as("a sync before the flush of a new segment")
         .contains(" current log_inprogress_");
+    assertThat(RecordingFile.readAllEvents(output))
+        .as("a sync before a received snapshot replaces the log")
+        .anyMatch(event -> event.getString("path").matches(".*/snapshot-[^/]+/snapshot[\\d._]+"));
+  }
+
+  private void commitValuesAndStop(int valueCount) throws Exception {
+    startAllMembers();
+    for (int index = 0; index < valueCount; index++) {
+      commitValue("value-" + index, 0);
+    }
+    stopMembers();
+  }
+
+  private void assertValuesSurviveRestart(int valueCount) throws Exception {
+    startAllMembers();
+    commitValue("after-restart", 0);
+    assertThat(members.values()).allMatch(member -> member.state().values.size() == valueCount + 1);
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (!condition.call()) {
+      assertThat(Instant.now()).as("the time of the last poll").isBefore(deadline);
+      Thread.sleep(20);
+    }
+  }
+
+  private String waitForLeader() throws Exception {
+    AtomicReference<String> leaderId = new AtomicReference<>();
+    waitUntil(() -> leaderId.updateAndGet(_ -> members.get("a").node().getLeaderId()) != null);
+    return leaderId.get();
+  }
+
+  private boolean hasWaitReason(String prefix) {
+    return members.values().stream()
+        .map(member -> member.node().getRejoinWaitReason())
+        .anyMatch(reason -> reason != null && reason.startsWith(prefix));
+  }
+
+  private static long getLastIndex(RaftNode node) throws IOException {
+    byte[] status = node.handleRequest(new RaftRequest(RaftRequest.Kind.GET_STATUS, new byte[0]));
+    return PeerStatus.decode(status).lastEntry().getIndex();
+  }
+
+  private static byte[] encodeValue(String value, int paddingLength) {
+    return (value + " ".repeat(paddingLength)).getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Does not list the files, which running members rename. */
+  private List<Path> findLogDirectories() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory, 3)) {
+      return paths.filter(path -> path.endsWith("current")).toList();
+    }
   }
 
   private List<Path> findFiles(String diskName, String pattern) throws IOException {
@@ -341,6 +549,9 @@ class RaftNodeTest {
         (peerId, request) -> {
           Member peer = members.get(peerId);
           if (peer == null
+              || (onlyCandidateId instanceof String candidateId
+                  && !id.equals(candidateId)
+                  && request.kind() == RaftRequest.Kind.REQUEST_VOTE)
               || ((id.equals(isolatedId) || peerId.equals(isolatedId))
                   && isBlockedFromIsolated.test(request))) {
             throw new IOException(peerId + " is unreachable");
@@ -396,12 +607,7 @@ class RaftNodeTest {
         round++) {
       assertThat(round).as("polls for " + value).isLessThan(6_000);
       if (round % 50 == 0) {
-        members
-            .values()
-            .iterator()
-            .next()
-            .node()
-            .append(() -> (value + " ".repeat(paddingLength)).getBytes(StandardCharsets.UTF_8));
+        members.values().iterator().next().node().append(() -> encodeValue(value, paddingLength));
       }
       Thread.sleep(5);
     }

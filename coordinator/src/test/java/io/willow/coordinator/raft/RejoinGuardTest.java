@@ -10,14 +10,14 @@ import org.junit.jupiter.api.Test;
 
 class RejoinGuardTest {
   private static final TermIndex LAST_ENTRY = TermIndex.valueOf(4, 100);
-  private static final PeerStatus LEADER = new PeerStatus(4, LAST_ENTRY, true, true, false);
+  private static final PeerStatus LEADER = new PeerStatus(4, LAST_ENTRY, true, true, false, false);
   private static final PeerStatus FOLLOWER =
-      new PeerStatus(4, TermIndex.valueOf(4, 90), false, true, false);
+      new PeerStatus(4, TermIndex.valueOf(4, 90), false, true, false, false);
 
   @Test
   void takesNoPartBeforeMajorityOfOthersHasReported() {
     RejoinGuard guard = new RejoinGuard(3, false);
-    assertThat(guard.tryRecover(List.of(LEADER), false)).isFalse();
+    assertThat(guard.tryRecover(List.of(LEADER), FOLLOWER)).isFalse();
     assertThatThrownBy(() -> guard.checkLeader(4)).hasMessageContaining("not yet compared");
     assertThatThrownBy(() -> guard.checkVote(9, LAST_ENTRY, false))
         .hasMessageContaining("not yet compared");
@@ -26,7 +26,7 @@ class RejoinGuardTest {
   @Test
   void refusesReportedTermsAndShorterLogs() throws IOException {
     RejoinGuard guard = new RejoinGuard(3, false);
-    assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER), false)).isTrue();
+    assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER), FOLLOWER)).isTrue();
     guard.checkVote(5, LAST_ENTRY, false);
     guard.checkLeader(4);
     assertThatThrownBy(() -> guard.checkVote(4, LAST_ENTRY, false))
@@ -39,22 +39,47 @@ class RejoinGuardTest {
   @Test
   void partialReportsMustIncludeLiveLeaderAndSkipOneMoreTerm() {
     RejoinGuard guard = new RejoinGuard(5, false);
-    assertThat(guard.tryRecover(List.of(FOLLOWER, FOLLOWER, FOLLOWER), false)).isFalse();
-    assertThat(guard.tryRecover(List.of(FOLLOWER, FOLLOWER, LEADER), false)).isTrue();
+    assertThat(guard.tryRecover(List.of(FOLLOWER, FOLLOWER, FOLLOWER), FOLLOWER)).isFalse();
+    assertThat(guard.tryRecover(List.of(FOLLOWER, FOLLOWER, LEADER), FOLLOWER)).isTrue();
     assertThatThrownBy(() -> guard.checkVote(5, LAST_ENTRY, false))
         .hasMessageContaining("may have voted");
   }
 
   @Test
   void majorityOfLostLogsNeedsAnOperator() {
-    PeerStatus lost = new PeerStatus(0, PeerStatus.EMPTY_LOG, false, false, true);
+    PeerStatus lost = new PeerStatus(0, PeerStatus.EMPTY_LOG, false, false, true, false);
 
-    assertThat(new RejoinGuard(3, false).tryRecover(List.of(FOLLOWER, lost), false)).isTrue();
-    assertThat(new RejoinGuard(3, false).tryRecover(List.of(FOLLOWER, lost), true)).isFalse();
-    assertThat(new RejoinGuard(3, false).tryRecover(List.of(lost, lost), false)).isFalse();
-    assertThat(new RejoinGuard(5, false).tryRecover(List.of(LEADER, FOLLOWER, lost), false))
+    assertThat(new RejoinGuard(3, false).tryRecover(List.of(FOLLOWER, lost), FOLLOWER)).isTrue();
+    assertThat(new RejoinGuard(3, false).tryRecover(List.of(FOLLOWER, lost), lost)).isFalse();
+    assertThat(new RejoinGuard(3, false).tryRecover(List.of(lost, lost), FOLLOWER)).isFalse();
+    assertThat(new RejoinGuard(5, false).tryRecover(List.of(LEADER, FOLLOWER, lost), FOLLOWER))
         .isFalse();
-    assertThat(new RejoinGuard(3, true).tryRecover(List.of(FOLLOWER, lost), true)).isTrue();
-    assertThat(new RejoinGuard(3, true).tryRecover(List.of(lost), true)).isFalse();
+    assertThat(new RejoinGuard(3, true).tryRecover(List.of(FOLLOWER, lost), lost)).isTrue();
+    assertThat(new RejoinGuard(3, true).tryRecover(List.of(lost), lost)).isFalse();
+  }
+
+  @Test
+  void peerWithoutItsVoteCountsOnlyIfAllHaveReported() {
+    PeerStatus voteless = new PeerStatus(4, LAST_ENTRY, false, false, false, true);
+    RejoinGuard guard = new RejoinGuard(5, false);
+
+    assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER, voteless), FOLLOWER)).isFalse();
+    assertThat(guard.tryRecover(List.of(voteless, voteless, voteless, voteless), voteless))
+        .isTrue();
+  }
+
+  @Test
+  void onlySufficientReportsLowerTheLastEntryAndTermsStay() throws IOException {
+    PeerStatus lost = new PeerStatus(0, PeerStatus.EMPTY_LOG, false, false, true, false);
+    RejoinGuard guard = new RejoinGuard(3, true);
+    assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER), FOLLOWER)).isTrue();
+
+    assertThat(guard.tryLowerLastEntry(List.of(FOLLOWER), FOLLOWER)).isFalse();
+    assertThat(guard.tryLowerLastEntry(List.of(lost, lost), FOLLOWER)).isFalse();
+    assertThat(guard.isCaughtUp(FOLLOWER.lastEntry())).isFalse();
+    assertThat(guard.tryLowerLastEntry(List.of(lost, FOLLOWER), FOLLOWER)).isTrue();
+    guard.checkVote(5, FOLLOWER.lastEntry(), false);
+    assertThatThrownBy(() -> guard.checkVote(4, LAST_ENTRY, false))
+        .hasMessageContaining("may have voted");
   }
 }

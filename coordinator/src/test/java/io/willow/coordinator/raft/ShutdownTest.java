@@ -64,6 +64,11 @@ class ShutdownTest {
     public void restoreSnapshot(byte[] snapshot) {}
 
     @Override
+    public boolean isSnapshotIntact(byte[] snapshot) {
+      return snapshot.length == 0;
+    }
+
+    @Override
     public void onLeaderChanged() {}
   }
 

@@ -1,0 +1,430 @@
+package io.willow.coordinator.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.coordinator.raft.RaftNode.Options;
+import io.willow.coordinator.raft.RaftNode.StartMode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One embedded Ratis server, from the opening of its files until it is closed or fails. */
+final class RatisMember implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisMember.class);
+  static final RaftGroupId GROUP_ID =
+      RaftGroupId.valueOf(UUID.nameUUIDFromBytes("willow".getBytes(StandardCharsets.UTF_8)));
+  private static final int PEER_TIMEOUT_MILLIS = 2_000;
+  private static final int RECOVERY_RETRY_MILLIS = 50;
+  private static final int SNAPSHOT_TIMEOUT_MILLIS = 60_000;
+
+  /** Clients try the first member first. If it leads, their requests need no forwarding. */
+  private static final Duration FIRST_MEMBER_HEAD_START = Duration.ofMillis(1_500);
+
+  /** A node that knows no leader this long after it has rejoined asks for new reports. */
+  private static final Duration FIRST_ELECTION_TIMEOUT = Duration.ofSeconds(4);
+
+  private final Options options;
+  private final List<String> peerIds;
+  private final PeerTransport transport;
+  private final RaftDirectory directory;
+  private final RejoinGuard guard;
+  private final StorageSync sync;
+  private final RatisRpc rpc;
+  private final RatisStateMachine stateMachine;
+  private final RaftServer server;
+  private final Object appendLock = new Object();
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong nextCallId = new AtomicLong();
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private volatile RaftServer.@Nullable Division division;
+  private volatile long rejoinedAtNanos = System.nanoTime();
+  private volatile @Nullable String rejoinWaitReason = "Loading its log";
+  private volatile boolean hasVoteWriteFailed;
+  private volatile boolean isLogStalled;
+  private long lastFlushIndex;
+  private long flushWaitNanos;
+
+  /** {@code consumedIndex} is the last index that {@code consumer} has from any member. */
+  RatisMember(
+      Options options, PeerTransport transport, LogConsumer consumer, AtomicLong consumedIndex)
+      throws IOException {
+    this.options = options;
+    this.transport = transport;
+    peerIds = options.memberIds().stream().filter(id -> !id.equals(options.nodeId())).toList();
+    directory = new RaftDirectory(options, consumer::isSnapshotIntact);
+    guard =
+        new RejoinGuard(options.memberIds().size(), options.startMode() == StartMode.FORCE_REJOIN);
+    sync = new StorageSync(options.directory(), GROUP_ID);
+    rpc = new RatisRpc(this::callPeer, guard);
+    stateMachine =
+        new RatisStateMachine(
+            consumer,
+            consumedIndex,
+            new AppliedIndexFile(options.directory()),
+            sync,
+            rpc::publishCommitIndex,
+            this::requestSnapshot);
+    Parameters parameters = new Parameters();
+    parameters.put(RatisRpcType.FACTORY_PARAMETER, rpc, RatisRpc.class);
+    List<RaftPeer> peers =
+        options.memberIds().stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList();
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(options.nodeId()))
+            .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
+            .setStateMachine(stateMachine)
+            .setProperties(RatisSettings.createProperties(options))
+            .setParameters(parameters)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+  }
+
+  void start() throws IOException {
+    directory.prepareFiles();
+    server.start();
+    RaftServer.Division started = server.getDivision(GROUP_ID);
+    division = started;
+    executor.execute(() -> monitorVoteWrites(started));
+    executor.execute(this::recover);
+  }
+
+  private void recover() {
+    try {
+      for (int round = 1; !tryRejoin(); round++) {
+        if (round % 200 == 0) {
+          LOG.warn("{}", rejoinWaitReason);
+        }
+        Thread.sleep(RECOVERY_RETRY_MILLIS);
+      }
+      RaftServer.Division current = server.getDivision(GROUP_ID);
+      while (current.getInfo().getLeaderId() == null
+          || !guard.isCaughtUp(stateMachine.getLastAppliedTermIndex())) {
+        Thread.sleep(RECOVERY_RETRY_MILLIS);
+        refreshReports();
+      }
+      rejoinWaitReason = null;
+      if (directory.wasDamaged()) {
+        directory.markRecovered();
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot complete the recovery of the log of {}", options.nodeId(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** After a failed write of its vote, Ratis remains a candidate that never asks for votes. */
+  private void monitorVoteWrites(RaftServer.Division current) {
+    try {
+      while (!hasVoteWriteFailed) {
+        Thread.sleep(RaftNode.CHECK_INTERVAL);
+        // Ratis changes and stores the term under this lock.
+        synchronized (current) {
+          hasVoteWriteFailed =
+              current.getRaftLog().loadMetadata().getTerm() < current.getInfo().getCurrentTerm();
+        }
+      }
+    } catch (IOException e) {
+      hasVoteWriteFailed = true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean tryRejoin() throws InterruptedException, IOException {
+    Map<String, PeerStatus> reports = collectReports();
+    rejoinedAtNanos = System.nanoTime();
+    if (guard.tryRecover(List.copyOf(reports.values()), getStatus())) {
+      LOG.info("Joined the Raft group after comparing with {}", reports);
+      rejoinWaitReason = null;
+      return true;
+    }
+    rejoinWaitReason = describeMissingReports(reports);
+    return false;
+  }
+
+  /** No candidate may be left that has the entry that was reported when this node rejoined. */
+  private void refreshReports() throws InterruptedException, IOException {
+    PeerStatus own = getStatus();
+    if (own.knowsLeader()
+        || guard.isCaughtUp(own.lastEntry())
+        || System.nanoTime() - rejoinedAtNanos < FIRST_ELECTION_TIMEOUT.toNanos()) {
+      rejoinWaitReason = null;
+      return;
+    }
+    Map<String, PeerStatus> reports = collectReports();
+    rejoinWaitReason =
+        guard.tryLowerLastEntry(List.copyOf(reports.values()), own)
+            ? null
+            : describeMissingReports(reports);
+  }
+
+  private Map<String, PeerStatus> collectReports() throws InterruptedException {
+    RaftRequest request = new RaftRequest(RaftRequest.Kind.GET_STATUS, new byte[0]);
+    List<Future<PeerStatus>> calls =
+        executor.invokeAll(
+            peerIds.stream()
+                .<Callable<PeerStatus>>map(
+                    id -> () -> PeerStatus.decode(transport.call(id, request)))
+                .toList());
+    Map<String, PeerStatus> reports = new TreeMap<>();
+    for (int index = 0; index < calls.size(); index++) {
+      if (calls.get(index).state() == Future.State.SUCCESS) {
+        reports.put(peerIds.get(index), calls.get(index).resultNow());
+      }
+    }
+    return reports;
+  }
+
+  private String describeMissingReports(Map<String, PeerStatus> reports) {
+    StringJoiner reason =
+        new StringJoiner(
+            ", ", "Cannot verify its log: ", ". See 'A coordinator waits' in docs/operations.md");
+    if (directory.isLost()) {
+      reason.add(options.nodeId() + " has lost its log");
+    }
+    for (String peerId : peerIds) {
+      PeerStatus report = reports.get(peerId);
+      if (report == null || report.hasLostLog()) {
+        reason.add(peerId + (report == null ? " does not answer" : " has lost its log"));
+      }
+    }
+    return reason.toString();
+  }
+
+  /** A candidate's vote for itself must be durable before it counts the votes of others. */
+  private byte[] callPeer(String peerId, RaftRequest request) throws IOException {
+    if (isLogStalled) {
+      // Ratis commits nothing beyond the leader's own log. Without heartbeats, another member
+      // leads.
+      throw new IOException("The log of " + options.nodeId() + " is stalled");
+    }
+    if (request.kind() == RaftRequest.Kind.REQUEST_VOTE) {
+      if (!options.nodeId().equals(options.memberIds().getFirst())
+          && System.nanoTime() - rejoinedAtNanos < FIRST_MEMBER_HEAD_START.toNanos()) {
+        throw new IOException(options.nodeId() + " leaves the first election to the first member");
+      }
+      sync.syncLogDirectory();
+    }
+    return transport.call(peerId, request);
+  }
+
+  @Nullable String getRejoinWaitReason() {
+    return isLogStalled ? "Cannot write its log: the disk does not respond" : rejoinWaitReason;
+  }
+
+  byte[] handleRequest(RaftRequest request) throws IOException {
+    byte[] payload = request.payload();
+    return switch (request.kind()) {
+      case REQUEST_VOTE -> {
+        RequestVoteRequestProto vote = RequestVoteRequestProto.parseFrom(payload);
+        guard.checkVote(
+            vote.getCandidateTerm(),
+            TermIndex.valueOf(vote.getCandidateLastEntry()),
+            vote.getPreVote());
+        byte[] reply = server.requestVote(vote).toByteArray();
+        sync.syncLogDirectory();
+        yield reply;
+      }
+      case APPEND_ENTRIES -> {
+        AppendEntriesRequestProto append = AppendEntriesRequestProto.parseFrom(payload);
+        guard.checkLeader(append.getLeaderTerm());
+        yield appendEntries(append);
+      }
+      case INSTALL_SNAPSHOT -> {
+        InstallSnapshotRequestProto install = InstallSnapshotRequestProto.parseFrom(payload);
+        guard.checkLeader(install.getLeaderTerm());
+        // Ratis would drop the second request to reload, and never apply an entry again.
+        if (server.getDivision(GROUP_ID).getStateMachine().getLifeCycleState()
+            != LifeCycle.State.RUNNING) {
+          throw new IOException(options.nodeId() + " is still loading the previous snapshot");
+        }
+        yield server.installSnapshot(install).toByteArray();
+      }
+      case START_ELECTION ->
+          server
+              .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload))
+              .toByteArray();
+      case GET_STATUS -> getStatus().encode();
+      case FORWARD_ENTRY -> {
+        submitEntry(payload);
+        yield new byte[0];
+      }
+    };
+  }
+
+  private byte[] appendEntries(AppendEntriesRequestProto request) throws IOException {
+    if (request.getEntriesCount() == 0) {
+      return server.appendEntries(request).toByteArray();
+    }
+    // Ratis acknowledges a request with the first index of a pending one without appending it,
+    // even if a new leader sent other entries.
+    synchronized (appendLock) {
+      return server.appendEntries(request).toByteArray();
+    }
+  }
+
+  private PeerStatus getStatus() throws IOException {
+    RaftServer.Division current = division;
+    if (current == null) {
+      throw new IOException("The Raft log of " + options.nodeId() + " is not loaded yet");
+    }
+    boolean hasLostLog = directory.isLost();
+    boolean hasLostVote = directory.isVoteLost();
+    TermIndex lastEntry = current.getRaftLog().getLastEntryTermIndex();
+    if (lastEntry == null) {
+      SnapshotInfo snapshot = current.getStateMachine().getLatestSnapshot();
+      lastEntry = snapshot == null ? PeerStatus.EMPTY_LOG : snapshot.getTermIndex();
+    }
+    DivisionInfo info = current.getInfo();
+    return new PeerStatus(
+        info.getCurrentTerm(),
+        lastEntry,
+        info.isLeader(),
+        info.getLeaderId() != null,
+        hasLostLog,
+        hasLostVote);
+  }
+
+  void append(Supplier<byte[]> encoder) {
+    String leaderId = getLeaderId();
+    if (leaderId == null || isJvmShuttingDown()) {
+      return;
+    }
+    executor.execute(
+        () -> {
+          try {
+            byte[] entry = encoder.get();
+            if (leaderId.equals(options.nodeId())) {
+              submitEntry(entry);
+            } else {
+              transport.call(leaderId, new RaftRequest(RaftRequest.Kind.FORWARD_ENTRY, entry));
+            }
+          } catch (IOException e) {
+            LOG.debug("Cannot append through leader {}", leaderId, e);
+          }
+        });
+  }
+
+  /**
+   * Libraries' shutdown hooks stop their thread pools, and the errors that follow must not be
+   * logged as the outcomes of jobs. A hook of our own could run after theirs.
+   */
+  private static boolean isJvmShuttingDown() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
+      return false;
+    } catch (IllegalStateException _) {
+      return true;
+    }
+  }
+
+  private void submitEntry(byte[] entry) throws IOException {
+    var _ =
+        server.submitClientRequestAsync(
+            RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(GROUP_ID)
+                .setCallId(nextCallId.incrementAndGet())
+                .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build());
+  }
+
+  private void requestSnapshot() {
+    executor.execute(
+        () -> {
+          try {
+            server.snapshotManagement(
+                SnapshotManagementRequest.newCreate(
+                    clientId,
+                    server.getId(),
+                    GROUP_ID,
+                    nextCallId.incrementAndGet(),
+                    SNAPSHOT_TIMEOUT_MILLIS,
+                    /* creationGap= */ 1));
+          } catch (IOException e) {
+            LOG.warn("Cannot take a snapshot", e);
+          }
+        });
+  }
+
+  @Nullable String getLeaderId() {
+    RaftServer.Division current = division;
+    RaftPeerId leaderId = current == null ? null : current.getInfo().getLeaderId();
+    return leaderId == null ? null : leaderId.toString();
+  }
+
+  boolean isResponsive(String memberId) {
+    return memberId.equals(options.nodeId()) || rpc.hasReplied(memberId, PEER_TIMEOUT_MILLIS);
+  }
+
+  /** Returns why this server will never write again, or null. */
+  @Nullable String findFailure() {
+    if (stateMachine.getLogFailure() instanceof Throwable failure) {
+      return failure.toString();
+    }
+    if (hasVoteWriteFailed) {
+      return "the term and vote were not stored";
+    }
+    RaftServer.Division current = division;
+    return current == null || current.getInfo().isAlive() ? null : "the Raft server has stopped";
+  }
+
+  /** Call every {@link RaftNode#CHECK_INTERVAL}. Counting calls ignores pauses of the process. */
+  void checkLogProgress() {
+    RaftLog log = requireNonNull(division).getRaftLog();
+    long flushIndex = log.getFlushIndex();
+    boolean isWaiting;
+    try {
+      isWaiting = flushIndex == lastFlushIndex && flushIndex < log.getNextIndex() - 1;
+    } catch (IllegalStateException closed) {
+      return; // Ratis has stopped itself, which findFailure reports.
+    }
+    lastFlushIndex = flushIndex;
+    flushWaitNanos = isWaiting ? flushWaitNanos + RaftNode.CHECK_INTERVAL.toNanos() : 0;
+    isLogStalled = flushWaitNanos >= FollowerProgress.STALL_TIMEOUT_NANOS;
+  }
+
+  @Override
+  public void close() throws IOException {
+    executor.shutdownNow();
+    server.close();
+  }
+}

@@ -1,10 +1,13 @@
 package io.willow.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -47,6 +50,39 @@ public record JoinInequality(
     return all.size() == 1 && join.joinType().emitsPairs()
         ? List.of()
         : all.stream().limit(2).toList();
+  }
+
+  /**
+   * Moves the indexable inequalities before the first other conjunct that can fail. That conjunct
+   * then sees the same pairs whether or not a task builds the index.
+   */
+  public static PlanNode.Join orderResidual(PlanNode.Join join) {
+    List<JoinInequality> indexable = findIndexable(join, MAX_INDEXED_ROW_BYTES);
+    if (indexable.isEmpty()) {
+      return join;
+    }
+    List<Expression> conjuncts = new ArrayList<>();
+    List<Expression> deferred = new ArrayList<>();
+    for (Expression conjunct : streamConjuncts(requireNonNull(join.residual())).toList()) {
+      boolean isIndexable =
+          match(conjunct, join.probe().types().size()).anyMatch(indexable::contains);
+      (isIndexable || (deferred.isEmpty() && Infallibility.isInfallible(conjunct))
+              ? conjuncts
+              : deferred)
+          .add(conjunct);
+    }
+    conjuncts.addAll(deferred);
+    return deferred.isEmpty()
+        ? join
+        : new PlanNode.Join(
+            join.joinType(),
+            join.probe(),
+            join.build(),
+            join.probeKeys(),
+            join.buildKeys(),
+            join.nullSafeKeys(),
+            new Call(ScalarFunction.AND, conjuncts, DataType.BOOLEAN),
+            join.outputColumns());
   }
 
   private static Stream<Expression> streamConjuncts(Expression expression) {

@@ -98,6 +98,20 @@ class QueryRewriteTest {
         .hasMessageContaining("Arithmetic overflow");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 500})
+  void rangeJoinEvaluatesItsConditionOnTheSamePairsForAnyKeySize(int periodCount) {
+    assertThat(
+            CLUSTER.queryRows(
+                """
+        SELECT count(*) FROM (SELECT id AS k, id + 10 AS ts FROM range(1000)) e
+        JOIN (SELECT id * 0 AS k, 10 * id AS low, 10 * id + 10 AS high FROM range(%d)) p
+        ON e.k = p.k AND 100 / (high - ts) > 1 AND ts >= low AND ts < high
+        """
+                    .formatted(periodCount)))
+        .containsExactly(List.of("1"));
+  }
+
   @Test
   void outerRangeJoinTellsNegativeZeroFromZero() {
     CLUSTER.queryRows(

@@ -3,8 +3,10 @@ package io.willow.sql.physical;
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createConjunction;
 
+import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.JoinInequality;
 import io.willow.plan.JoinType;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScalarFunction;
@@ -134,6 +136,12 @@ final class JoinPlanner {
         || fragment.distribution().colocates(input.keys)) {
       return input;
     }
+    // Grouping turns -0.0 into 0.0, which a residual condition can tell apart.
+    if (Expressions.findColumns(residuals.stream()).stream()
+        .filter(fragment.columns()::contains)
+        .anyMatch(column -> column.type().containsType(DataType::isFloatingPoint))) {
+      return input;
+    }
     return input.withFragment(fragment.addPartialDistinct());
   }
 
@@ -224,7 +232,7 @@ final class JoinPlanner {
             Lists.concat(probe.fragment.columns(), build.fragment.columns()),
             Stream.ofNullable(join.mark()).toList());
     List<ColumnReference> outputs = Lists.filter(layout, required::contains);
-    PlanNode node =
+    PlanNode.Join node =
         new PlanNode.Join(
             type,
             probe.fragment.node(),
@@ -239,7 +247,7 @@ final class JoinPlanner {
     // A column that an outer join fills with NULLs no longer determines a row's partition.
     Distribution probeDistribution = probe.fragment.distribution();
     return new Fragment(
-        node,
+        JoinInequality.orderResidual(node),
         outputs,
         switch (type) {
           case INNER ->

@@ -1,3 +1,8 @@
+-- Every window sees the rows that QUALIFY rejects.
+SELECT zone_id FROM zones
+QUALIFY zone_id > 10 AND row_number() OVER (PARTITION BY region ORDER BY zone_id NULLS FIRST) = 3 AND count(*) OVER (PARTITION BY region) > 1;
+SELECT zone_id FROM zones QUALIFY rank() OVER (PARTITION BY region ORDER BY zone_id NULLS LAST) = 1
+ORDER BY sum(zone_id * zone_id % 7) OVER (PARTITION BY region), zone_id LIMIT 1;
 -- Aggregation below the null-padded side of a join, with duplicate and NULL keys on both sides.
 -- plan: Join \w+_OUTER.*Aggregate PARTIAL keys=\[0\] \[COUNT
 SELECT tier, count(*) AS a, count(duration) AS b, sum(price) AS c, sum(length(url)) AS d, min(url) AS e,

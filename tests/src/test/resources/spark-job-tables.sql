@@ -9,3 +9,11 @@ AS v(event_id, user_id, ts, dt, event_type, url, amount, latency, payload, tags,
 CREATE TABLE job_users AS SELECT CAST(user_id AS BIGINT) AS user_id, name, country, CAST(signup AS DATE) AS signup, active, age, zip FROM VALUES
 (1, 'Ann Lee', 'NO', '2025-12-31', true, 34, '0150'), (2, ' bo ', 'DE', '2026-01-31', false, 19, '10115'), (3, 'Çelik', 'DE', '2024-02-29', NULL, NULL, NULL), (4, NULL, NULL, NULL, true, 61, '7')
 AS v(user_id, name, country, signup, active, age, zip);
+CREATE TABLE op_visits AS SELECT pmod(xxhash64(id, 1), 150000) AS user_id, pmod(xxhash64(id, 2), 150000) AS referrer_id FROM range(600000);
+CREATE TABLE op_items AS SELECT * FROM VALUES (1, 10, 'a'), (1, 20, 'b'), (2, 5, NULL), (3, 7, 'e'), (4, 40, 'a'), (4, 41, 'a') v(k, x, s);
+CREATE TABLE op_details AS SELECT * FROM VALUES (1, 1, 'a'), (2, 2, 'b'), (2, 30, 'z'), (5, NULL, 'c'), (NULL, 7, 'e') v(k, y, z);
+CREATE TABLE op_ties AS SELECT id % 10 AS k, id % 3 AS g, xxhash64(id, 2) AS v, id FROM range(1000);
+CREATE TABLE op_large_ties AS SELECT id % 3 AS g, xxhash64(id, 2) AS v, id FROM range(400000);
+CREATE TABLE op_bands AS SELECT id * 5 AS low, id * 5 + 4 AS high FROM range(200);
+CREATE TABLE op_events AS SELECT id, timestamp_seconds(1709164800 + id * 1200) AS ts, named_struct('os', 'os' || id % 2, 'model', 'm' || id % 2) AS device FROM range(2400);
+CREATE TABLE op_rates AS SELECT CAST(rate AS DECIMAL(4, 2)) AS rate FROM VALUES (97.0), (98.5), (99.2), (99.9) v(rate);

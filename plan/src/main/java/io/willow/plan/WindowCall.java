@@ -1,5 +1,7 @@
 package io.willow.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
 import io.willow.memory.Page;
@@ -73,6 +75,20 @@ public record WindowCall(
       case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> true;
       case ROW_NUMBER, NTILE, LAG, LEAD -> false;
       case FIRST_VALUE, LAST_VALUE, NTH_VALUE, AGGREGATE -> !frame.rows();
+    };
+  }
+
+  /** Returns whether the result may depend on the order among rows with equal order keys. */
+  public boolean dependsOnTies() {
+    return switch (function) {
+      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
+      case ROW_NUMBER, NTILE, LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> true;
+      case AGGREGATE ->
+          (frame.rows() && !frame.equals(WHOLE_PARTITION))
+              || switch (requireNonNull(aggregate).function()) {
+                case FIRST, LAST, COLLECT_LIST, STRING_AGG -> true;
+                default -> false;
+              };
     };
   }
 

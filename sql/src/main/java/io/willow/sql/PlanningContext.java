@@ -51,8 +51,13 @@ public interface PlanningContext {
     return List.of();
   }
 
-  /** Returns the value of {@code now()}, which also seeds random functions. */
+  /** Returns the value of {@code now()}. */
   Instant getStartTime();
+
+  /**
+   * Returns a value that differs between jobs, and is the same whenever one job is planned again.
+   */
+  long getRandomSeed();
 
   default BroadcastPolicy getBroadcastPolicy() {
     return BroadcastPolicy.DEFAULT;

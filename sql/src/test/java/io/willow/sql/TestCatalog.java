@@ -108,6 +108,11 @@ public class TestCatalog implements PlanningContext {
   }
 
   @Override
+  public long getRandomSeed() {
+    return 0;
+  }
+
+  @Override
   public Instant getStartTime() {
     return Instant.EPOCH;
   }

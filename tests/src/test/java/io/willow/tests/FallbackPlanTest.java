@@ -126,6 +126,18 @@ class FallbackPlanTest {
   }
 
   @Test
+  void splitOfALowerWindowDoesNotChangeTheOrderOfTies() {
+    String query =
+        """
+        SELECT *, row_number() OVER (PARTITION BY key ORDER BY moment) AS c FROM (
+          SELECT *, row_number() OVER (PARTITION BY key, moment ORDER BY id DESC) AS b FROM (
+            SELECT id, key, moment, row_number() OVER (PARTITION BY key ORDER BY id) AS a FROM readings))
+        """;
+    createResult(query, "SortedLookup");
+    assertEqualsUnsplitResult("result", query);
+  }
+
+  @Test
   void underestimatedBroadcastBecomesAPartitionedJoin() throws SQLException {
     String query =
         "SELECT a.id, b.price FROM readings a JOIN readings b ON a.moment = b.id WHERE b.id * 0 = 0"

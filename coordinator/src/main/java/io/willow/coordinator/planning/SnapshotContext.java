@@ -37,6 +37,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -273,6 +274,11 @@ final class SnapshotContext implements PlanningContext {
   @Override
   public BroadcastPolicy getBroadcastPolicy() {
     return BroadcastPolicy.forWorkers(request.workerCount(), request.minPoolBytes());
+  }
+
+  @Override
+  public long getRandomSeed() {
+    return UUID.fromString(job.id()).getLeastSignificantBits();
   }
 
   @Override

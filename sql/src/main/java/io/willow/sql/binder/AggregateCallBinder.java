@@ -257,12 +257,16 @@ final class AggregateCallBinder {
         && measure.function() != AggregateFunction.LAST) {
       return measure;
     }
-    Expression hasValue = createCall(ScalarFunction.IS_NOT_NULL, measure.arguments().getFirst());
+    return addCondition(
+        measure, createCall(ScalarFunction.IS_NOT_NULL, measure.arguments().getFirst()), binder);
+  }
+
+  static Measure addCondition(Measure measure, Expression condition, ExpressionBinder binder) {
     return measure.withFilter(
         binder.assignColumn(
             measure.filter() == null
-                ? hasValue
-                : createConjunction(List.of(measure.filter(), hasValue))));
+                ? condition
+                : createConjunction(List.of(measure.filter(), condition))));
   }
 
   private Expression bindOrderedPercentile(SortKey key, List<Expression> fractions) {

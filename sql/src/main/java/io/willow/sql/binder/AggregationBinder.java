@@ -8,13 +8,12 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
 import io.willow.sql.logical.GroupingSetRewriter;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.syntax.ExpressionNode;
-import io.willow.sql.syntax.ExpressionNode.Constant;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.GroupingSets;
 import io.willow.sql.syntax.ExpressionNode.Star;
@@ -23,11 +22,13 @@ import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.SortItem;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,8 +46,8 @@ record AggregationBinder(ExpressionBinder binder) {
       return;
     }
     bindSessionWindow(select);
-    List<List<Expression>> sets = List.of(List.of());
-    Map<Expression, ColumnReference> keys = new LinkedHashMap<>();
+    List<List<GroupingKey>> sets = List.of(List.of());
+    Map<GroupingKey, ColumnReference> keys = new LinkedHashMap<>();
     for (ExpressionNode item : select.groupBy().declaredKeys()) {
       bindSets(item, select).getFirst().forEach(key -> keys.put(key, assignKey(key)));
     }
@@ -55,6 +56,7 @@ record AggregationBinder(ExpressionBinder binder) {
           multiplySets(sets, binder.environment.locateErrors(item, () -> bindSets(item, select)));
     }
     sets.forEach(set -> set.forEach(key -> keys.put(key, assignKey(key))));
+
     Map<Measure, ColumnReference> measureColumns = new LinkedHashMap<>();
     IdentityHashMap<FunctionCall, Expression> results = new IdentityHashMap<>();
     // GROUPING SETS (()) gives no row for an empty input, unlike an aggregation without keys.
@@ -63,6 +65,10 @@ record AggregationBinder(ExpressionBinder binder) {
             && select.groupBy().items().stream().anyMatch(GroupingSets.class::isInstance);
     boolean isPlain =
         !hasOnlyEmptySet && sets.size() == 1 && sets.getFirst().containsAll(keys.keySet());
+    if (!isPlain) {
+      Set<ColumnReference> usedColumns = new HashSet<>();
+      keys.replaceAll((_, column) -> usedColumns.add(column) ? column : binder.copyColumn(column));
+    }
     AggregateCallBinder.Groups groups =
         isPlain ? new AggregateCallBinder.Groups(List.copyOf(keys.values())) : null;
     Function<Measure, Expression> evaluator =
@@ -82,10 +88,10 @@ record AggregationBinder(ExpressionBinder binder) {
     if (isPlain) {
       binder.setAggregation(
           RowAlignment.alignMeasures(aggregate, binder.environment.allocator(), aligned -> aligned),
-          new Grouping(keys, results, sets, createInteger(0)));
+          Grouping.create(keys, results, sets, createInteger(0)));
       return;
     }
-    Map<Expression, ColumnReference> outputKeys = new LinkedHashMap<>();
+    Map<GroupingKey, ColumnReference> outputKeys = new LinkedHashMap<>();
     keys.forEach(
         (key, column) -> outputKeys.put(key, binder.environment.allocator().createCopy(column)));
     ColumnReference setIndex = binder.environment.allocator().createColumn(DataType.INTEGER);
@@ -99,7 +105,7 @@ record AggregationBinder(ExpressionBinder binder) {
                 new GroupingSetRewriter(binder.environment.allocator())
                     .expandGroupingSets(
                         aligned, setColumns, Lists.concat(outputKeys.values(), List.of(setIndex)))),
-        new Grouping(outputKeys, results, sets, setIndex));
+        Grouping.create(outputKeys, results, sets, setIndex));
   }
 
   /** The sessions are those of each combination of the other keys. */
@@ -107,6 +113,9 @@ record AggregationBinder(ExpressionBinder binder) {
     List<ExpressionNode> items = listGroupItems(select);
     for (ExpressionNode item : items) {
       if (item instanceof FunctionCall call && call.name().equals("session_window")) {
+        if (items.stream().anyMatch(GroupingSets.class::isInstance)) {
+          throw Errors.createUnsupported("session_window with grouping sets");
+        }
         binder.timeWindows.addSessions(
             binder.bindArguments(call.arguments()),
             items.stream()
@@ -121,8 +130,8 @@ record AggregationBinder(ExpressionBinder binder) {
   }
 
   /** Maps with the same entries form one group. */
-  private ColumnReference assignKey(Expression key) {
-    return binder.assignKey(NestedReordering.sortMapEntries(key));
+  private ColumnReference assignKey(GroupingKey key) {
+    return binder.assignKey(NestedReordering.sortMapEntries(key.value()));
   }
 
   /** Expands GROUP BY ALL. */
@@ -134,13 +143,19 @@ record AggregationBinder(ExpressionBinder binder) {
     return select.items().stream()
         .filter(item -> findAggregateCalls(item).findAny().isEmpty())
         .map(ExpressionNode::stripAlias)
-        .filter(item -> !(item instanceof Constant(_, Literal(Integer _, _))))
+        // The cast keeps an integer from being read as a position.
+        .map(
+            item ->
+                OrderByBinder.findPosition(item) == null
+                    ? item
+                    : new ExpressionNode.Cast(
+                        item.span(), item, DataType.INTEGER, /* isTry= */ false))
         .toList();
   }
 
-  private List<List<Expression>> bindSets(ExpressionNode item, Select select) {
+  private List<List<GroupingKey>> bindSets(ExpressionNode item, Select select) {
     if (item instanceof Star star) {
-      return List.of(Lists.map(binder.scope.expandStar(star), NamedColumn::value));
+      return List.of(Lists.map(binder.scope.expandStar(star), GroupingKey::createForColumn));
     }
     if (!(item instanceof GroupingSets grouping)) {
       return List.of(
@@ -149,17 +164,17 @@ record AggregationBinder(ExpressionBinder binder) {
               key ->
                   OrderByBinder.findPosition(key) instanceof Integer position
                       ? bindPosition(position, select)
-                      : binder.bindExpression(key)));
+                      : bindKey(key)));
     }
-    List<List<Expression>> elements =
+    List<List<GroupingKey>> elements =
         grouping.elements().stream()
             .flatMap(element -> bindSets(element, select).stream())
             .toList();
     if (grouping.kind() == GroupingSets.Kind.SETS) {
       return elements;
     }
-    List<List<Expression>> sets = List.of(List.of());
-    for (List<Expression> element : elements) {
+    List<List<GroupingKey>> sets = List.of(List.of());
+    for (List<GroupingKey> element : elements) {
       sets =
           grouping.kind() == GroupingSets.Kind.CUBE
               ? multiplySets(sets, List.of(element, List.of()))
@@ -168,20 +183,35 @@ record AggregationBinder(ExpressionBinder binder) {
     return sets;
   }
 
-  private Expression bindPosition(int position, Select select) {
-    List<Supplier<Expression>> items = new ArrayList<>();
+  private GroupingKey bindKey(ExpressionNode key) {
+    return binder.names.findAliasedItem(key) instanceof ExpressionNode item
+        ? GroupingKey.createForItem(item, binder.rememberValue(item, binder.bindExpression(key)))
+        : GroupingKey.create(key, binder.rememberValue(key, binder.bindExpression(key)));
+  }
+
+  private GroupingKey bindPosition(int position, Select select) {
+    List<Supplier<GroupingKey>> items = new ArrayList<>();
     for (ExpressionNode item : select.items()) {
-      if (item instanceof Star star) {
-        binder.scope.expandStar(star).forEach(column -> items.add(column::value));
-      } else {
-        items.add(() -> binder.bindExpression(item.stripAlias()));
+      ExpressionNode value = item.stripAlias();
+      switch (item) {
+        case Star star ->
+            binder
+                .scope
+                .expandStar(star)
+                .forEach(column -> items.add(() -> GroupingKey.createForColumn(column)));
+        case ColumnName _ -> items.add(() -> bindKey(item));
+        default ->
+            items.add(
+                () ->
+                    GroupingKey.createForItem(
+                        value, binder.rememberValue(value, binder.bindExpression(value))));
       }
     }
     return OrderByBinder.selectByPosition(items, position).get();
   }
 
-  private static List<List<Expression>> multiplySets(
-      List<List<Expression>> left, List<List<Expression>> right) {
+  private static List<List<GroupingKey>> multiplySets(
+      List<List<GroupingKey>> left, List<List<GroupingKey>> right) {
     if ((long) left.size() * right.size() > MAX_GROUPING_SETS) {
       throw new WillowException(
           ErrorCode.LIMIT_EXCEEDED,

@@ -27,8 +27,11 @@ record Environment(
     ParsedQuery source,
     Map<String, VisibleTable> commonTables,
     @Nullable ExpressionBinder outer,
-    List<String> enclosingViews,
+    List<ViewReference> enclosingViews,
     boolean isMacro) {
+  /** {@code offset} is the position of the view's name in the text that refers to it. */
+  record ViewReference(String name, int offset, boolean isCached) {}
+
   /** A WITH item. Each reference binds it again; equal stages are merged later. */
   record VisibleTable(CommonTable item, Environment environment) {}
 

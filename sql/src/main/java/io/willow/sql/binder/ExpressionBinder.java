@@ -79,7 +79,7 @@ final class ExpressionBinder {
   private final Map<ColumnReference, Expression> pendingAssignments = new LinkedHashMap<>();
   private final IdentityHashMap<ExpressionNode, Expression> boundValues = new IdentityHashMap<>();
 
-  private final IdentityHashMap<ExpressionNode, Expression> valuesByNode = new IdentityHashMap<>();
+  private final IdentityHashMap<ExpressionNode, Expression> valuesByNode;
   private @Nullable WindowBinder windowBinder;
   private @Nullable Function<FunctionCall, Expression> aggregateBinder;
   private @Nullable Expression fileUri;
@@ -88,9 +88,26 @@ final class ExpressionBinder {
   private int depth;
 
   ExpressionBinder(BoundQuery input, Environment environment) {
+    this(input, environment, new IdentityHashMap<>());
+  }
+
+  private ExpressionBinder(
+      BoundQuery input,
+      Environment environment,
+      IdentityHashMap<ExpressionNode, Expression> valuesByNode) {
     this.environment = environment;
     this.scope = new Scope(input.columns());
     this.relation = input.relation();
+    this.valuesByNode = valuesByNode;
+  }
+
+  /** Returns a binder that gives an expression the value that it had before the aggregation. */
+  ExpressionBinder createInputBinder() {
+    ExpressionBinder binder =
+        new ExpressionBinder(
+            new BoundQuery(Relation.Values.SINGLE_ROW, scope.columns()), environment, valuesByNode);
+    binder.timeWindows.addAll(timeWindows);
+    return binder;
   }
 
   Relation getRelation() {
@@ -124,7 +141,7 @@ final class ExpressionBinder {
 
   /** Makes the aliases and windows of {@code select} available. */
   void enterSelectList(Select select) {
-    windowBinder = new WindowBinder(this, select.windows());
+    windowBinder = new WindowBinder(this, select);
     names.enterSelectList(select);
   }
 
@@ -190,7 +207,7 @@ final class ExpressionBinder {
       return Optional.empty();
     }
     Set<ColumnReference> columns = findColumns(substitute(expression, grouping.keys()));
-    grouping.keys().values().forEach(columns::remove);
+    grouping.outputs().values().forEach(columns::remove);
     return scope.columns().stream().filter(column -> columns.contains(column.value())).findFirst();
   }
 
@@ -226,11 +243,11 @@ final class ExpressionBinder {
   }
 
   private Expression bindNode(ExpressionNode node) {
+    if (names.findGroupingKey(node) instanceof Expression key) {
+      return key;
+    }
     if (boundValues.get(node) instanceof Expression known) {
       return known;
-    }
-    if (!lambdas.hasParameters() && names.findHiddenGroupingKey(node) instanceof Expression key) {
-      return key;
     }
     return switch (node) {
       case Constant constant -> constant.literal();
@@ -343,7 +360,7 @@ final class ExpressionBinder {
   /**
    * An alias, or a position in GROUP BY, can lead to a call that has extended the relation before.
    */
-  private Expression rememberValue(ExpressionNode call, Expression value) {
+  Expression rememberValue(ExpressionNode call, Expression value) {
     setBoundValue(call, value);
     return value;
   }

@@ -2,11 +2,14 @@ package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCall;
 
+import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
 import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Decorrelator;
+import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Project;
@@ -24,11 +27,13 @@ import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.RelationNode.TableVersion;
 import io.willow.sql.syntax.RelationNode.Unpivot;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a FROM clause. */
@@ -53,7 +58,10 @@ final class FromBinder {
                   RandomFunctions.bindSample(
                       sample,
                       new ExpressionBinder(bindFrom(sample.input(), environment), environment));
-              case AliasedRelation alias -> applyAlias(bindFrom(alias.input(), environment), alias);
+              case AliasedRelation alias ->
+                  applyAlias(bindFrom(alias.input(), environment), alias, environment);
+              case RelationNode.SharedRelation shared ->
+                  bindShared(() -> bindFrom(shared.input(), environment), environment.allocator());
               case TableFunction function ->
                   Generators.bindGenerator(
                       function.call(),
@@ -62,10 +70,48 @@ final class FromBinder {
             });
   }
 
-  private static BoundQuery applyAlias(BoundQuery query, RelationNode node) {
+  /** Binds a query that must give the same rows in several jobs, whichever columns each reads. */
+  static BoundQuery bindShared(Supplier<BoundQuery> binder, ColumnAllocator allocator) {
+    int firstId = allocator.getColumnCount();
+    BoundQuery query = binder.get();
+    allocator.markShared(
+        firstId,
+        Expressions.findColumns(
+            query.columns().stream()
+                .map(NamedColumn::value)
+                .filter(
+                    value ->
+                        !value.type().containsType(type -> type.kind() == TypeKind.UNREADABLE))));
+    return query;
+  }
+
+  private static BoundQuery applyAlias(
+      BoundQuery query, RelationNode node, Environment environment) {
     return node instanceof AliasedRelation alias
-        ? query.applyAlias(alias.name(), alias.columns())
+        ? applyAlias(query, alias.name(), alias.columns(), environment)
         : query;
+  }
+
+  /** Each of {@code names} gets its own column, since grouping sets and PIVOT tell them apart. */
+  static BoundQuery applyAlias(
+      BoundQuery query, String qualifier, List<String> names, Environment environment) {
+    BoundQuery aliased = query.applyAlias(qualifier, names);
+    Set<ColumnReference> usedColumns = new HashSet<>();
+    Map<ColumnReference, Expression> copies = new LinkedHashMap<>();
+    List<NamedColumn> columns = new ArrayList<>();
+    for (NamedColumn named : aliased.columns()) {
+      if (!names.isEmpty()
+          && named.value() instanceof ColumnReference column
+          && !usedColumns.add(column)) {
+        ColumnReference copy = environment.allocator().createCopy(column);
+        copies.put(copy, column);
+        columns.add(new NamedColumn(qualifier, named.name(), copy));
+      } else {
+        columns.add(named);
+      }
+    }
+    return new BoundQuery(
+        Project.appendColumns(aliased.relation(), copies), columns, aliased.order());
   }
 
   private static BoundQuery bindJoin(JoinedRelation join, Environment environment) {
@@ -86,7 +132,8 @@ final class FromBinder {
           && !join.isNatural()
           && join.usingColumns().isEmpty()) {
         BoundQuery generated =
-            applyAlias(Generators.bindGenerator(function.call(), leftBinder), join.right());
+            applyAlias(
+                Generators.bindGenerator(function.call(), leftBinder), join.right(), environment);
         return new BoundQuery(
             generated.relation(), Lists.concat(left.columns(), generated.columns()));
       }

@@ -145,6 +145,7 @@ final class FunctionCalls {
       }
       case "current_database", "current_schema" -> {
         if (environment.enclosingViews().stream()
+            .map(Environment.ViewReference::name)
             .anyMatch(view -> !view.startsWith("temporary."))) {
           throw Errors.createUnsupported(name + "() in a stored view");
         }

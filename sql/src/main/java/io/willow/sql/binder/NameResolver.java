@@ -4,8 +4,8 @@ import static io.willow.sql.logical.Expressions.createString;
 
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.logical.Relation;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,35 +94,72 @@ final class NameResolver {
   }
 
   /**
-   * Returns {@code call} if it is a GROUP BY expression over a column that an alias hides, as in
-   * {@code SELECT lower(x) AS x ... GROUP BY lower(x) HAVING lower(x) = 'a'}.
+   * Returns the expression of the select list for which {@code key} stands in GROUP BY, or null.
    */
-  @Nullable Expression findHiddenGroupingKey(ExpressionNode call) {
-    Grouping grouping = binder.grouping;
-    if (grouping == null
-        || prefersAliases
-        || call instanceof ColumnName
-        || call instanceof Subquery
-        || !mentionsAlias(call)) {
+  @Nullable ExpressionNode findAliasedItem(ExpressionNode key) {
+    return key instanceof ColumnName name
+            && name.isSimple()
+            && binder.scope.findColumn(name.parts()).isEmpty()
+            && findOuterColumn(name).isEmpty()
+            && !binder.environment.source().mayBeString(name)
+        ? aliases.get(name.parts().getFirst())
+        : null;
+  }
+
+  /**
+   * Returns the value of {@code node} if it is a GROUP BY expression that must be recognized as a
+   * whole. That holds for the keys of grouping sets, and for a key over a column that an alias
+   * hides, as in {@code SELECT lower(x) AS x ... GROUP BY lower(x) HAVING lower(x) = 'a'}.
+   */
+  @Nullable Expression findGroupingKey(ExpressionNode node) {
+    if (!(binder.grouping instanceof Grouping grouping) || binder.environment.isMacro()) {
+      return null;
+    }
+    boolean mentionsAlias = mentionsName(node, this::isAlias);
+    if (grouping.hasSets()) {
+      int nodeCount = GroupingKey.countNodes(node);
+      boolean mayBeKey = false;
+      for (GroupingKey key : grouping.outputs().keySet()) {
+        if (node.equals(key.item())) {
+          return grouping.outputs().get(key);
+        }
+        mayBeKey |= key.nodeCount() == nodeCount;
+      }
+      if (mayBeKey
+          && !(prefersAliases && mentionsAlias)
+          && bindOverInput(node) instanceof Expression value
+          && grouping.outputs().get(GroupingKey.create(node, value))
+              instanceof ColumnReference output) {
+        return output;
+      }
+    }
+    return mentionsAlias
+            && !prefersAliases
+            && !(node instanceof ColumnName)
+            && bindOverInput(node) instanceof Expression value
+            && grouping.keys().containsKey(value)
+        ? value
+        : null;
+  }
+
+  /** Returns null unless {@code node} is valid with only the columns of the FROM clause. */
+  private @Nullable Expression bindOverInput(ExpressionNode node) {
+    if (node instanceof Subquery
+        || mentionsName(node, name -> binder.lambdas.findParameter(name.parts()).isPresent())) {
       return null;
     }
     try {
-      Expression value =
-          new ExpressionBinder(
-                  new BoundQuery(Relation.Values.SINGLE_ROW, binder.scope.columns()),
-                  binder.environment)
-              .bindOperand(call);
-      return grouping.keys().containsKey(value) ? value : null;
+      return binder.createInputBinder().bindOperand(node);
     } catch (WillowException needsAliasOrAggregate) {
       return null;
     }
   }
 
-  private boolean mentionsAlias(Node node) {
+  private static boolean mentionsName(Node node, Predicate<ColumnName> matches) {
     return node instanceof ColumnName name
-        ? aliases.containsKey(name.parts().getFirst())
+        ? matches.test(name)
         : !(node instanceof QueryNode)
-            && node.listChildren().stream().anyMatch(this::mentionsAlias);
+            && node.listChildren().stream().anyMatch(child -> mentionsName(child, matches));
   }
 
   private boolean isTableQualified(List<String> names) {

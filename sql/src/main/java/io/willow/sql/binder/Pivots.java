@@ -172,7 +172,10 @@ final class Pivots {
       throw Errors.createInvalid("An aggregate function is not allowed here");
     }
     return new AggregateCallBinder(
-            syntax, binder, null, measure -> addMeasure(measure.withFilter(filter)))
+            syntax,
+            binder,
+            null,
+            measure -> addMeasure(AggregateCallBinder.addCondition(measure, filter, binder)))
         .bindCall();
   }
 

@@ -121,7 +121,9 @@ public final class QueryBinder {
       BoundQuery query, OrderedQuery clause, Environment environment) {
     if (clause.limit() == null && clause.offset() == null) {
       return new BoundQuery(
-          RowOrders.markSorted(query.relation(), query.order()), query.columns(), query.order());
+          RowOrders.markSorted(query.relation(), query.order(), environment.allocator()),
+          query.columns(),
+          query.order());
     }
     RowOrders.Ordered input =
         query.order().isEmpty() && RowOrders.readsOnlyLiterals(query.relation())
@@ -130,11 +132,12 @@ public final class QueryBinder {
                     query.relation(), findColumns(query.columns().stream().map(NamedColumn::value)))
             : new RowOrders.Ordered(query.relation(), query.order(), false);
     return new BoundQuery(
-        new Relation.Limit(
+        Relation.Limit.create(
             input.relation(),
             input.keys(),
             readCount(clause.limit(), Relation.Limit.UNLIMITED, environment),
-            readCount(clause.offset(), 0, environment)),
+            readCount(clause.offset(), 0, environment),
+            environment.allocator()),
         query.columns(),
         input.keys());
   }

@@ -5,7 +5,9 @@ import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createLong;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Hashing;
+import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
@@ -16,6 +18,8 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.logical.SourceColumns;
+import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.RelationNode.Sample;
@@ -106,17 +110,21 @@ final class RandomFunctions {
           ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, binder),
           ScanMetadata.bindColumn(MetadataColumns.ROW_ID, binder));
     }
-    List<ColumnReference> columns = binder.getRelation().columns();
+    List<ColumnReference> columns = SourceColumns.listColumns(binder.getRelation());
     return createCall(
         function, Lists.concat(List.of(seed, addRowNumber(columns, List.of(), binder)), columns));
   }
 
-  /** Each call has its own seed. A stored view has its own text, so an offset is not unique. */
+  /** Each call has its own seed in each job and under each reference to its view. */
   private static long deriveSeed(Node call, Environment environment) {
-    List<String> views = environment.enclosingViews();
-    long viewHash = views.isEmpty() ? 0 : views.getLast().hashCode();
-    return ((environment.context().getStartTime().toEpochMilli() << 22) + call.span().start())
-        ^ Hashing.hashLong(viewHash);
+    long seed = environment.context().getRandomSeed();
+    for (Environment.ViewReference view : environment.enclosingViews()) {
+      if (view.isCached()) {
+        throw new WillowException(ErrorCode.UNSUPPORTED, ParsedQuery.CACHED_RANDOM_ERROR);
+      }
+      seed = Hashing.hashLong(Hashing.hashLong(seed + view.offset()) + view.name().hashCode());
+    }
+    return Hashing.hashLong(seed + call.span().start());
   }
 
   private static ColumnReference addRowNumber(

@@ -55,8 +55,16 @@ final class SelectBinder {
     if (outputs.isEmpty()) {
       throw Errors.createInvalid("The select list matches no column");
     }
-    applyFilter(select.qualify());
+    Expression qualify = select.qualify() == null ? null : binder.bindPredicate(select.qualify());
     binder.names.enterOrderBy(select);
+    if (qualify != null) {
+      // Every window sees the rows that QUALIFY rejects.
+      order.stream()
+          .flatMap(item -> item.key().streamOwnNodes())
+          .filter(ExpressionNode.Over.class::isInstance)
+          .forEach(binder::bindExpression);
+      binder.addFilter(qualify);
+    }
     List<SortKey> keys = new OrderByBinder(binder, outputs).bindItems(order);
     Relation relation = binder.getRelation();
     if (select.distinct()) {
@@ -92,11 +100,19 @@ final class SelectBinder {
   }
 
   /**
-   * As in Spark, windows and random values apply to a generator's output wherever they are listed,
-   * but to its input if the query aggregates.
+   * As in Spark, windows and random values apply to the output of a generator or a time window
+   * wherever they are listed, but to a generator's input if the query aggregates.
    */
   private List<NamedColumn> bindItems() {
     List<ExpressionNode> items = select.items();
+    items.stream()
+        .flatMap(ExpressionNode::streamOwnNodes)
+        .filter(
+            node ->
+                binder.grouping == null
+                    && node instanceof FunctionCall call
+                    && call.name().equals("window"))
+        .forEach(binder::bindExpression);
     List<ExpressionNode> bindingOrder = new ArrayList<>(items);
     bindingOrder.sort(
         Comparator.comparing(

@@ -12,6 +12,7 @@ import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.sql.CatalogEntry;
+import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
@@ -22,11 +23,13 @@ import io.willow.sql.syntax.QueryNode.CommonTable;
 import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.RelationNode.TableVersion;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Binds the names of tables, views and files in a FROM clause. */
@@ -35,16 +38,21 @@ record TableBinder(Environment environment) {
     String writtenName = TableScope.joinName(table.parts());
     if (environment.commonTables().get(writtenName) instanceof Environment.VisibleTable visible) {
       CommonTable item = visible.item();
-      return environment
-          .allocator()
-          .expandDefinition(
+      return FromBinder.applyAlias(
+          expandDefinition(
               List.of(visible.environment().source(), item.name(), item.query().span()),
-              () -> QueryBinder.bindQuery(item.query(), visible.environment()))
-          .applyAlias(writtenName, item.columns());
+              () -> QueryBinder.bindQuery(item.query(), visible.environment())),
+          writtenName,
+          item.columns(),
+          environment);
     }
     TableScope scope = environment.source().getScope();
     if (scope.temporaryViews().get(writtenName) instanceof ParsedQuery view) {
-      return bindView("temporary." + writtenName, view).applyAlias(writtenName, List.of());
+      Supplier<BoundQuery> binder = () -> bindView("temporary." + writtenName, table, view);
+      return (view.isCached()
+              ? FromBinder.bindShared(binder, environment.allocator())
+              : binder.get())
+          .applyAlias(writtenName, List.of());
     }
     String name =
         environment.getSettings().isInFirstReleaseView() && table.parts().size() > 1
@@ -56,7 +64,7 @@ record TableBinder(Environment environment) {
     return switch (environment.context().findEntry(name).orElse(null)) {
       case CatalogEntry.Table _ -> bindScan(name, TableScope.formatFullName(name));
       case CatalogEntry.View view ->
-          bindStoredView(name, view).applyAlias(TableScope.formatFullName(name), List.of());
+          bindStoredView(name, table, view).applyAlias(TableScope.formatFullName(name), List.of());
       case null -> {
         if (!(scope.findOwningTable(table.parts()) instanceof String owner)
             || environment.context().findEntry(owner).isEmpty()) {
@@ -148,9 +156,9 @@ record TableBinder(Environment environment) {
   }
 
   /** As in Spark, a view keeps its column types when those of its tables change. */
-  private BoundQuery bindStoredView(String name, CatalogEntry.View view) {
+  private BoundQuery bindStoredView(String name, TableName reference, CatalogEntry.View view) {
     ParsedQuery query = StatementParser.parseView(view.query());
-    BoundQuery current = bindView(name, query);
+    BoundQuery current = bindView(name, reference, query);
     if (query.getSettings().isInFirstReleaseView()
         || view.columnTypes().size() != current.columns().size()) {
       return current;
@@ -179,23 +187,35 @@ record TableBinder(Environment environment) {
         Relation.Project.appendColumns(current.relation(), casts), columns, current.order());
   }
 
-  private BoundQuery bindView(String name, ParsedQuery query) {
-    List<String> views = Lists.concat(environment.enclosingViews(), List.of(name));
-    if (environment.enclosingViews().contains(name)) {
+  private BoundQuery expandDefinition(Object definition, Supplier<BoundQuery> binder) {
+    ColumnAllocator allocator = environment.allocator();
+    Supplier<BoundQuery> expansion = () -> allocator.expandDefinition(definition, binder);
+    // All jobs read the same columns of the definitions inside a shared one.
+    return environment.source().isMultiJob() && !allocator.isInsideDefinition()
+        ? FromBinder.bindShared(expansion, allocator)
+        : expansion.get();
+  }
+
+  private BoundQuery bindView(String name, TableName reference, ParsedQuery query) {
+    List<Environment.ViewReference> views =
+        Lists.concat(
+            environment.enclosingViews(),
+            List.of(
+                new Environment.ViewReference(name, reference.span().start(), query.isCached())));
+    List<String> names = Lists.map(views, Environment.ViewReference::name);
+    if (Collections.frequency(names, name) > 1) {
       throw new WillowException(
-          ErrorCode.DEPENDENCY_CYCLE, "The views form a cycle: " + String.join(" -> ", views));
+          ErrorCode.DEPENDENCY_CYCLE, "The views form a cycle: " + String.join(" -> ", names));
     }
     Environment viewEnvironment =
         new Environment(
             environment.context(), environment.allocator(), query, Map.of(), null, views, false);
-    return environment
-        .allocator()
-        .expandDefinition(
-            name,
-            () ->
-                query
-                    .getSettings()
-                    .createDialect(environment.context().getStartTime())
-                    .runInScope(() -> QueryBinder.bindQuery(query.getRoot(), viewEnvironment)));
+    return expandDefinition(
+        name,
+        () ->
+            query
+                .getSettings()
+                .createDialect(environment.context().getStartTime())
+                .runInScope(() -> QueryBinder.bindQuery(query.getRoot(), viewEnvironment)));
   }
 }

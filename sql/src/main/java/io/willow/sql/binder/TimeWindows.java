@@ -42,6 +42,11 @@ final class TimeWindows {
     this.binder = binder;
   }
 
+  void addAll(TimeWindows other) {
+    windowsByArguments.putAll(other.windowsByArguments);
+    sessionsByArguments.putAll(other.sessionsByArguments);
+  }
+
   static boolean isTimeWindow(FunctionCall call) {
     return call.name().matches("(session_)?window");
   }

@@ -23,6 +23,7 @@ import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Over;
 import io.willow.sql.syntax.Operator;
+import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.WindowDefinition;
 import io.willow.sql.syntax.WindowDefinition.FrameBound;
 import io.willow.sql.syntax.WindowDefinition.FrameClause;
@@ -35,6 +36,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the window functions of one SELECT. */
@@ -49,9 +51,18 @@ final class WindowBinder {
   /** An alias may lead to the same call again. */
   private final IdentityHashMap<Over, Expression> results = new IdentityHashMap<>();
 
-  WindowBinder(ExpressionBinder binder, Map<String, WindowDefinition> namedWindows) {
+  private final boolean hasSeveralExtremumCalls;
+
+  WindowBinder(ExpressionBinder binder, Select select) {
     this.binder = binder;
-    this.namedWindows = namedWindows;
+    this.namedWindows = select.windows();
+    this.hasSeveralExtremumCalls =
+        Stream.concat(select.items().stream(), Stream.ofNullable(select.qualify()))
+                .flatMap(ExpressionNode::streamOwnNodes)
+                .filter(
+                    node -> node instanceof Over over && over.call().name().matches("(min|max)_by"))
+                .count()
+            > 1;
   }
 
   Expression bindWindow(Over over) {
@@ -81,7 +92,8 @@ final class WindowBinder {
                     syntax,
                     binder,
                     groups,
-                    measure -> addAggregate(measure, partitionKeys, orderKeys, frame, operands))
+                    measure ->
+                        addAlignedAggregate(measure, partitionKeys, orderKeys, frame, operands))
                 .bindCall()
             : addWindow(
                 bindCall(function, syntax, frame, operands), partitionKeys, orderKeys, operands);
@@ -90,6 +102,38 @@ final class WindowBinder {
     }
     results.put(over, result);
     return result;
+  }
+
+  /**
+   * MIN_BY and MAX_BY break ties by their value. A row number before the value makes several calls
+   * choose one row: the last, as in Spark.
+   */
+  private Expression addAlignedAggregate(
+      Measure measure,
+      List<ColumnReference> partitionKeys,
+      List<SortKey> orderKeys,
+      Frame frame,
+      List<ColumnReference> frameOperands) {
+    boolean isMaximum = measure.function() == AggregateFunction.MAX_BY;
+    if (!hasSeveralExtremumCalls
+        || !(isMaximum || measure.function() == AggregateFunction.MIN_BY)) {
+      return addAggregate(measure, partitionKeys, orderKeys, frame, frameOperands);
+    }
+    Expression number =
+        addWindow(
+            WindowCall.createRanking(Function.ROW_NUMBER), partitionKeys, orderKeys, List.of());
+    ColumnReference numberedValue =
+        binder.assignColumn(
+            NestedValues.createStruct(
+                List.of("number", "value"),
+                List.of(
+                    isMaximum ? number : createCall(ScalarFunction.NEGATE, number),
+                    measure.arguments().getFirst())));
+    Measure numbered =
+        Measure.create(measure.function(), numberedValue, measure.arguments().getLast())
+            .withFilter(measure.filter());
+    return NestedValues.createFieldAccess(
+        addAggregate(numbered, partitionKeys, orderKeys, frame, frameOperands), "value");
   }
 
   private Expression addAggregate(

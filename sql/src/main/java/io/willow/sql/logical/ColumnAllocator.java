@@ -6,6 +6,7 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.sql.syntax.ColumnRules;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,9 @@ public final class ColumnAllocator {
   private final Map<Integer, Integer> originalIds = new HashMap<>();
   private final Map<ColumnReference, String> outputNames = new HashMap<>();
   private final Map<ColumnReference, ColumnRules.StringLength> stringLengths = new HashMap<>();
+  private final Map<Integer, Integer> extraCopiesByOriginalId = new HashMap<>();
+  private final Map<ColumnReference, Integer> sharedQueryEndIds = new HashMap<>();
+  private int definitionDepth;
   private int columnCount;
 
   public ColumnReference createColumn(DataType type) {
@@ -64,22 +68,56 @@ public final class ColumnAllocator {
   /** Binds a reference to a CTE or view. Each creates corresponding columns in the same order. */
   public <T> T expandDefinition(Object definition, Supplier<T> binder) {
     int firstId = columnCount;
+    definitionDepth++;
     T expansion = binder.get();
+    definitionDepth--;
     int offset = firstIdsByDefinition.computeIfAbsent(definition, _ -> firstId) - firstId;
     for (int id = firstId; offset != 0 && id < columnCount; id++) {
       originalIds.put(id, originalIds.computeIfAbsent(id + offset, original -> original));
+      extraCopiesByOriginalId.merge(getOriginalId(id), 1, Integer::sum);
     }
     return expansion;
   }
 
   /** Returns the id that {@code column} has in the first expansion of its CTE or view. */
   public int getOriginalId(ColumnReference column) {
-    return originalIds.getOrDefault(column.index(), column.index());
+    return getOriginalId(column.index());
   }
 
-  /** Returns whether {@code column} belongs to a CTE or view that has several references. */
-  public boolean isRepeated(ColumnReference column) {
-    return originalIds.containsKey(column.index());
+  private int getOriginalId(int id) {
+    return originalIds.getOrDefault(id, id);
+  }
+
+  /**
+   * Returns 1 unless {@code column} belongs to a CTE or view that has several references, or to a
+   * shared query. The result is then greater than for the columns of that query's readers.
+   */
+  public int countCopies(ColumnReference column) {
+    return 1 + extraCopiesByOriginalId.getOrDefault(getOriginalId(column), 0);
+  }
+
+  public int getColumnCount() {
+    return columnCount;
+  }
+
+  /**
+   * Records that other jobs also evaluate the query whose ids start at {@code firstId}, and may
+   * read any of its {@code outputs}.
+   */
+  public void markShared(int firstId, Collection<ColumnReference> outputs) {
+    outputs.forEach(column -> sharedQueryEndIds.put(column, columnCount));
+    for (int id = firstId; id < columnCount; id++) {
+      extraCopiesByOriginalId.merge(getOriginalId(id), 1, Integer::sum);
+    }
+  }
+
+  /** Returns the id after those of the shared query that outputs {@code column}, or else 0. */
+  public int findSharedQueryEnd(ColumnReference column) {
+    return sharedQueryEndIds.getOrDefault(column, 0);
+  }
+
+  public boolean isInsideDefinition() {
+    return definitionDepth > 0;
   }
 
   /** Records the name that the statement's output gives to {@code column}, for error messages. */

@@ -244,7 +244,7 @@ public final class Decorrelator {
           new Relation.Union(union.inputs(), Lists.concat(union.columns(), keys));
       case Relation.Limit limit when RowOrders.isSortMarker(limit) -> limit.input();
       case Relation.Limit limit -> {
-        ColumnReference number = allocator.createColumn(DataType.BIGINT);
+        ColumnReference number = limit.ties().id();
         yield new Filter(
             Relation.Window.createRowNumber(limit.input(), keys, limit.keys(), number),
             List.of(

@@ -2,6 +2,7 @@ package io.willow.sql.logical;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
@@ -69,7 +70,8 @@ public sealed interface Relation {
               node.orderKeys,
               node.call,
               node.operands,
-              node.output);
+              node.output,
+              node.ties);
       case Segment node ->
           new Segment(
               rewrite.apply(node.input),
@@ -77,7 +79,8 @@ public sealed interface Relation {
               node.orderKeys,
               node.maxRangeCount,
               node.output);
-      case Limit node -> new Limit(rewrite.apply(node.input), node.keys, node.limit, node.offset);
+      case Limit node ->
+          new Limit(rewrite.apply(node.input), node.keys, node.limit, node.offset, node.ties);
       case Explode node ->
           new Explode(rewrite.apply(node.input), node.collection, node.outer, node.outputs);
       case Join node ->
@@ -107,6 +110,13 @@ public sealed interface Relation {
     default List<ColumnReference> columns() {
       return input().columns();
     }
+  }
+
+  /** A node whose result can depend on the order of rows with equal sort keys. */
+  sealed interface Sorting extends Unary {
+    TieOrder ties();
+
+    Sorting withTies(TieOrder newTies);
   }
 
   /** {@code columns} correspond to the fields of the table's schema. */
@@ -307,8 +317,28 @@ public sealed interface Relation {
       List<SortKey> orderKeys,
       WindowCall call,
       List<ColumnReference> operands,
-      ColumnReference output)
-      implements Unary {
+      ColumnReference output,
+      TieOrder ties)
+      implements Sorting {
+    public Window(
+        Relation input,
+        List<ColumnReference> partitionKeys,
+        List<SortKey> orderKeys,
+        WindowCall call,
+        List<ColumnReference> operands,
+        ColumnReference output) {
+      this(input, partitionKeys, orderKeys, call, operands, output, new TieOrder(output));
+    }
+
+    @Override
+    public Window withTies(TieOrder newTies) {
+      return new Window(input, partitionKeys, orderKeys, call, operands, output, newTies);
+    }
+
+    public boolean hasEqualKeys(Window other) {
+      return partitionKeys.equals(other.partitionKeys) && orderKeys.equals(other.orderKeys);
+    }
+
     public List<SortKey> listSortKeys() {
       return Lists.concat(Lists.map(partitionKeys, SortKey::createAscending), orderKeys);
     }
@@ -390,8 +420,10 @@ public sealed interface Relation {
 
     @Override
     public Stream<ColumnReference> streamExpressions() {
-      return Stream.of(partitionKeys, Lists.map(orderKeys, SortKey::column), operands)
-          .flatMap(List::stream);
+      return Stream.concat(
+          Stream.of(partitionKeys, Lists.map(orderKeys, SortKey::column), operands)
+              .flatMap(List::stream),
+          ties.streamColumns());
     }
   }
 
@@ -416,13 +448,25 @@ public sealed interface Relation {
     }
   }
 
-  record Limit(Relation input, List<SortKey> keys, long limit, long offset) implements Unary {
+  record Limit(Relation input, List<SortKey> keys, long limit, long offset, TieOrder ties)
+      implements Sorting {
     /** Leaves room to add an offset. */
     public static final long UNLIMITED = Long.MAX_VALUE / 4;
 
+    public static Limit create(
+        Relation input, List<SortKey> keys, long limit, long offset, ColumnAllocator allocator) {
+      return new Limit(
+          input, keys, limit, offset, new TieOrder(allocator.createColumn(DataType.BIGINT)));
+    }
+
     @Override
     public Stream<ColumnReference> streamExpressions() {
-      return keys.stream().map(SortKey::column);
+      return Stream.concat(keys.stream().map(SortKey::column), ties.streamColumns());
+    }
+
+    @Override
+    public Limit withTies(TieOrder newTies) {
+      return new Limit(input, keys, limit, offset, newTies);
     }
   }
 

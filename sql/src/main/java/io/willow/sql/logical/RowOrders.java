@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Derives the order in which Spark passes a relation's rows to {@code collect_list}, {@code first}
@@ -51,10 +50,11 @@ public final class RowOrders {
   }
 
   /** Records an ORDER BY without a limit, until {@link #applyOrders}. */
-  public static Relation markSorted(Relation relation, List<SortKey> keys) {
+  public static Relation markSorted(
+      Relation relation, List<SortKey> keys, ColumnAllocator allocator) {
     return keys.isEmpty()
         ? relation
-        : new Relation.Limit(relation, keys, Relation.Limit.UNLIMITED, 0);
+        : Relation.Limit.create(relation, keys, Relation.Limit.UNLIMITED, 0, allocator);
   }
 
   /** Returns whether all rows derive from literals, so that Spark reads them in a fixed order. */
@@ -114,7 +114,7 @@ public final class RowOrders {
                     window.partitionKeys().contains(key.column())
                         || Expressions.inlineConstant(window.input(), key.column())
                             instanceof Literal)
-        && !window.partitionKeys().containsAll(window.input().columns());
+        && !window.partitionKeys().containsAll(SourceColumns.listColumns(window.input()));
   }
 
   private static Relation orderWindow(Window window, ColumnAllocator allocator) {
@@ -180,19 +180,7 @@ public final class RowOrders {
                   window,
                   listWindowKeys(window),
                   Set.copyOf(Lists.concat(values, window.operands())));
-          case Project project -> {
-            Ordered input =
-                deriveOrder(
-                    project.input(),
-                    findColumns(
-                        values.stream()
-                            .flatMap(
-                                column -> Stream.ofNullable(project.assignments().get(column)))));
-            SequencedMap<ColumnReference, Expression> assignments =
-                new LinkedHashMap<>(project.assignments());
-            input.keys.forEach(key -> assignments.putIfAbsent(key.column(), key.column()));
-            yield new Ordered(new Project(input.relation, assignments), input.keys, input.isTotal);
-          }
+          case Project project -> projectKeys(project, values);
           case Relation.Explode explode -> orderElements(explode, values);
           case Relation.Expand expand -> orderProjections(expand);
           case Join join when join.type() != JoinType.FULL_OUTER -> orderPairs(join, values);
@@ -200,6 +188,25 @@ public final class RowOrders {
         };
     return new Ordered(
         ordered.relation, SortKey.removeRedundantKeys(ordered.keys), ordered.isTotal);
+  }
+
+  /**
+   * A key that {@code project} drops gets a new id, since another join input may have the old one.
+   */
+  private Ordered projectKeys(Project project, Set<ColumnReference> values) {
+    Ordered input = deriveOrder(project.input(), project.findInputColumns(values));
+    SequencedMap<ColumnReference, Expression> assignments =
+        new LinkedHashMap<>(project.assignments());
+    List<SortKey> keys = new ArrayList<>();
+    for (SortKey key : input.keys) {
+      boolean isDropped =
+          !assignments.containsKey(key.column())
+              && project.input().columns().contains(key.column());
+      ColumnReference column = isDropped ? allocator.createCopy(key.column()) : key.column();
+      assignments.putIfAbsent(column, key.column());
+      keys.add(new SortKey(column, key.descending(), key.nullsFirst()));
+    }
+    return new Ordered(new Project(input.relation, assignments), keys, input.isTotal);
   }
 
   private Ordered prependKeys(
@@ -223,7 +230,7 @@ public final class RowOrders {
   private Ordered orderPairs(Join join, Set<ColumnReference> values) {
     Ordered left = deriveOrder(join.left(), values);
     Ordered right =
-        join.type() == JoinType.INNER
+        join.type() == JoinType.INNER || join.type() == JoinType.PROBE_OUTER
             ? deriveOrder(join.right(), values)
             : new Ordered(join.right(), List.of(), false);
     // An inline table is the small one.

@@ -58,6 +58,11 @@ final class CollectionSource {
 
   private final List<ColumnReference> addedColumns = new ArrayList<>();
 
+  /**
+   * New ids for the keys that a projection drops, since another join input may have the old ones.
+   */
+  private final Map<ColumnReference, Expression> renamedKeys = new LinkedHashMap<>();
+
   private record Step(Relation node, int inputIndex) {}
 
   private CollectionSource(
@@ -117,10 +122,7 @@ final class CollectionSource {
 
   /** The copies of a window or limit must break ties by the same columns. */
   static boolean hasCopies(Relation relation, ColumnAllocator allocator) {
-    return relation instanceof Window window
-        ? allocator.isRepeated(window.output())
-        : relation instanceof Relation.Limit
-            && relation.columns().stream().allMatch(allocator::isRepeated);
+    return relation instanceof Relation.Sorting node && allocator.countCopies(node.ties().id()) > 1;
   }
 
   ColumnReference getOutput() {
@@ -149,7 +151,7 @@ final class CollectionSource {
 
   /** Returns the relation that was passed to {@link #find}, with the added columns. */
   Relation getRelation() {
-    Relation result = node;
+    Relation result = Project.appendColumns(node, renamedKeys);
     for (Step step : path) {
       Iterator<Relation> inputs =
           Lists.replace(step.node.inputs(), step.inputIndex, result).iterator();
@@ -191,7 +193,8 @@ final class CollectionSource {
                   window.call().frame(),
                   added.getType()),
               operands,
-              result);
+              result,
+              window.ties());
     }
     addedColumns.add(result);
     return result;
@@ -319,8 +322,7 @@ final class CollectionSource {
     for (ColumnReference key : aggregate.keys()) {
       ColumnReference copy = allocator.createColumn(key.type());
       assignments.put(copy, key);
-      addedColumns.add(key);
-      conjuncts.add(new Equality(key, copy, true).toExpression());
+      conjuncts.add(new Equality(exposeKey(key), copy, true).toExpression());
     }
     // An outer join above the aggregation pads both the keys and this count with NULL.
     conjuncts.add(
@@ -335,6 +337,21 @@ final class CollectionSource {
                 .toList()),
         List.of(),
         assignments);
+  }
+
+  /** Returns a column of the top relation with the aggregation's {@code key}. */
+  private ColumnReference exposeKey(ColumnReference key) {
+    ColumnReference exposed = key;
+    if (path.stream()
+        .anyMatch(
+            step ->
+                step.node instanceof Project project
+                    && !key.equals(project.assignments().get(key)))) {
+      exposed = allocator.createCopy(key);
+      renamedKeys.put(exposed, key);
+    }
+    addedColumns.add(exposed);
+    return exposed;
   }
 
   private List<ColumnReference> listKeys() {

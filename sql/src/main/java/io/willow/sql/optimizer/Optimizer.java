@@ -49,11 +49,16 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
     Relation uncollected =
         CollectionRewriter.rewriteCollections(
             RowOrders.applyOrders(relation, allocator), outputs, allocator);
-    Relation ordered =
-        pushPredicates(
-            WindowOrderer.orderWindows(FieldPusher.pushFields(uncollected, allocator)), List.of());
     Set<ColumnReference> required =
         Set.copyOf(Lists.concat(outputs, Lists.map(order, SortKey::column)));
+    Relation aligned =
+        new WindowAligner(allocator)
+            .alignWindows(
+                WindowOrderer.orderWindows(
+                    FieldPusher.pushFields(uncollected, allocator), allocator));
+    // Only the following rewrites use statistics, so ties do not depend on them.
+    Relation ordered =
+        pushPredicates(TieBreaker.breakTies(aligned, required, allocator), List.of());
     Relation pruned =
         new RedundancyRemover(estimator)
             .removeOperators(new ScanMerger(allocator, estimator).mergeScans(ordered), required);

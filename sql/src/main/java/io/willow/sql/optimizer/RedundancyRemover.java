@@ -37,11 +37,7 @@ record RedundancyRemover(Estimator estimator) {
       return aggregate.mapInputs(
           input -> removeOperators(keepDuplicates(input), Set.copyOf(aggregate.keys())));
     }
-    // Limits and windows break ties by every column that any of their copies reads.
-    Set<ColumnReference> read =
-        relation instanceof Relation.Limit || relation instanceof Relation.Window
-            ? Set.copyOf(relation.inputs().getFirst().columns())
-            : relation.findInputColumns(required);
+    Set<ColumnReference> read = relation.findInputColumns(required);
     Relation rewritten = relation.mapInputs(input -> removeOperators(input, read));
     // As the larger input it is only probed, so its duplicates cost less than their removal.
     return rewritten instanceof Join join

@@ -4,13 +4,16 @@ import static io.willow.sql.logical.Expressions.readsOnly;
 
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Project;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 
@@ -22,9 +25,15 @@ final class WindowOrderer {
   private final SequencedMap<ColumnReference, Expression> pendingColumns = new LinkedHashMap<>();
   private Relation result;
 
-  private WindowOrderer(Relation relation) {
+  private WindowOrderer(Relation relation, ColumnAllocator allocator) {
     result = relation;
+    Set<Integer> copyCounts = new HashSet<>();
     while (result instanceof Relation.Unary node && onlyAppendsColumns(node)) {
+      // The nodes of a reader stay above a repeated query, whose copies must remain alike.
+      findNewColumn(node).map(allocator::countCopies).ifPresent(copyCounts::add);
+      if (copyCounts.size() > 1) {
+        break;
+      }
       if (node instanceof Project project) {
         project
             .assignments()
@@ -40,11 +49,19 @@ final class WindowOrderer {
       }
       result = node.input();
     }
-    result = result.mapInputs(WindowOrderer::orderWindows);
+    result = result.mapInputs(input -> orderWindows(input, allocator));
   }
 
-  static Relation orderWindows(Relation relation) {
-    return new WindowOrderer(relation).addPendingNodes();
+  static Relation orderWindows(Relation relation, ColumnAllocator allocator) {
+    return new WindowOrderer(relation, allocator).addPendingNodes();
+  }
+
+  private static Optional<ColumnReference> findNewColumn(Relation.Unary node) {
+    return node instanceof Project project
+        ? project.columns().stream()
+            .filter(column -> !column.equals(project.assignments().get(column)))
+            .findFirst()
+        : Optional.of(((Relation.Window) node).ties().id());
   }
 
   private static boolean onlyAppendsColumns(Relation.Unary node) {
@@ -89,8 +106,7 @@ final class WindowOrderer {
             .findFirst()
             .orElse(ready.getFirst());
     for (Relation.Window window : ready) {
-      if (window.partitionKeys().equals(first.partitionKeys())
-          && window.orderKeys().equals(first.orderKeys())) {
+      if (window.hasEqualKeys(first)) {
         result = window.mapInputs(_ -> result);
         pendingWindows.removeIf(pending -> pending.output().equals(window.output()));
       }

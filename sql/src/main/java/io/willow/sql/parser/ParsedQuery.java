@@ -22,6 +22,10 @@ import java.util.stream.Stream;
 
 /** The syntax tree of a query, with the text and the session that it was parsed in. */
 public final class ParsedQuery {
+  public static final String CACHED_RANDOM_ERROR =
+      "CACHE TABLE with uuid(), or rand() or TABLESAMPLE without a seed, is not supported: each"
+          + " statement would get different values. Use CREATE TABLE AS";
+
   private static final Pattern SINGLE_FILE_HINT =
       Pattern.compile("(?i)\\b(coalesce|repartition)\\s*\\(\\s*1\\s*[,)]");
 
@@ -29,8 +33,22 @@ public final class ParsedQuery {
   private final SourceText source;
   private final SessionSettings settings;
   private final TableScope scope;
+  private final Reuse reuse;
+
+  /** Which parts of a query other jobs also evaluate, and expect to give the same rows. */
+  private enum Reuse {
+    NONE,
+    DEFINITIONS,
+    RESULT
+  }
 
   ParsedQuery(QueryNode root, SourceText source, SessionSettings settings, TableScope scope) {
+    this(root, source, settings, scope, Reuse.NONE);
+  }
+
+  private ParsedQuery(
+      QueryNode root, SourceText source, SessionSettings settings, TableScope scope, Reuse reuse) {
+    this.reuse = reuse;
     this.root = root;
     this.source = source;
     this.settings = settings;
@@ -39,7 +57,25 @@ public final class ParsedQuery {
 
   /** Returns another query in the same text and session. */
   public ParsedQuery withRoot(QueryNode newRoot) {
-    return new ParsedQuery(newRoot, source, settings, scope);
+    return new ParsedQuery(newRoot, source, settings, scope, reuse);
+  }
+
+  /** Marks one of several queries of a statement, which read the same CTEs and views. */
+  public ParsedQuery toMultiJob() {
+    return new ParsedQuery(root, source, settings, scope, Reuse.DEFINITIONS);
+  }
+
+  public boolean isMultiJob() {
+    return reuse == Reuse.DEFINITIONS;
+  }
+
+  /** Marks the query of CACHE TABLE. */
+  ParsedQuery toCached() {
+    return new ParsedQuery(root, source, settings, scope, Reuse.RESULT);
+  }
+
+  public boolean isCached() {
+    return reuse == Reuse.RESULT;
   }
 
   public QueryNode getRoot() {
@@ -91,7 +127,7 @@ public final class ParsedQuery {
             && (call.arguments().isEmpty() || call.name().matches("randstr|uniform|shuffle")));
   }
 
-  static boolean callsRand(Node root) {
+  public static boolean callsRand(Node root) {
     return containsNode(root, node -> node instanceof FunctionCall call && call.isRandom());
   }
 

@@ -115,10 +115,13 @@ final class QueryBuilder {
         : buildFromBody(tree.fromStatementBody(0), tree.fromClause());
   }
 
-  QueryNode buildFromBody(FromStatementBodyContext tree, FromClauseContext from) {
+  QueryNode buildFromBody(FromStatementBodyContext tree, FromClauseContext clause) {
+    RelationNode from = relations.buildFrom(clause);
+    if (tree.getParent() instanceof MultiInsertQueryBodyContext) {
+      from = new RelationNode.SharedRelation(from.span(), from);
+    }
     QueryOrganizationContext organization = tree.queryOrganization();
-    return addOrganization(
-        buildSelect(tree, relations.buildFrom(from), organization.windowClause()), organization);
+    return addOrganization(buildSelect(tree, from, organization.windowClause()), organization);
   }
 
   /** {@code tree} is one of the two rules that have the clauses of a SELECT as children. */

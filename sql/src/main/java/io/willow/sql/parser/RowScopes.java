@@ -78,6 +78,7 @@ public final class RowScopes {
       case AliasedRelation(_, TableName table, String alias, List<String> columns)
           when columns.isEmpty() ->
           addTable(table, alias, conditions, names);
+      case RelationNode.SharedRelation shared -> visitNode(shared.input(), conditions, names);
       case JoinedRelation join when !join.isLateral() -> {
         // A row without a match is NULL on the other side, which a comparison rejects, too.
         boolean hidesRight = join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI;

@@ -47,6 +47,18 @@ record Distribution(Kind kind, List<Set<ColumnReference>> hashKeys) {
     return indexes.contains(-1) ? List.of() : indexes;
   }
 
+  /** Returns what also holds for {@code other}, which has as many hashed keys or none. */
+  Distribution intersect(Distribution other) {
+    return new Distribution(
+        kind,
+        IntStream.range(0, Math.min(hashKeys.size(), other.hashKeys.size()))
+            .mapToObj(
+                index ->
+                    Set.copyOf(
+                        Lists.filter(hashKeys.get(index), other.hashKeys.get(index)::contains)))
+            .toList());
+  }
+
   /**
    * Returns the distribution over {@code outputs}, each of which equals its entry in {@code
    * values}.

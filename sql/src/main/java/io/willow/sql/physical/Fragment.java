@@ -94,11 +94,14 @@ record Fragment(
   }
 
   /**
-   * Ties are broken in column order, which must not depend on the join order that statistics chose.
+   * Puts {@code leading} first and the others in the order of their ids. Operators break ties in
+   * column order, which must not depend on the join order that statistics chose.
    */
-  Fragment orderColumnsById() {
+  Fragment orderColumns(List<ColumnReference> leading) {
     return selectColumns(
-        columns.stream().sorted(Comparator.comparingInt(ColumnReference::index)).toList());
+        Lists.union(
+            leading,
+            columns.stream().sorted(Comparator.comparingInt(ColumnReference::index)).toList()));
   }
 
   Fragment selectColumns(List<ColumnReference> selected) {

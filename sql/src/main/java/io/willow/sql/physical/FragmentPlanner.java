@@ -28,7 +28,6 @@ record FragmentPlanner(
     ColumnAllocator allocator,
     Estimator estimator,
     StageBuilder stages,
-    TieBreakColumns tieBreaks,
     SharedAggregates sharedAggregates,
     boolean samplesScans,
     @Nullable FallbackTrigger trigger) {
@@ -37,8 +36,7 @@ record FragmentPlanner(
   }
 
   FragmentPlanner withSampledScans() {
-    return new FragmentPlanner(
-        allocator, estimator, stages, tieBreaks, sharedAggregates, true, trigger);
+    return new FragmentPlanner(allocator, estimator, stages, sharedAggregates, true, trigger);
   }
 
   /** Returns a fragment with those columns of {@code relation} that are in {@code required}. */
@@ -160,18 +158,22 @@ record FragmentPlanner(
             planRelation(relation, Set.copyOf(columns), preferredKeys).selectColumns(columns));
   }
 
-  /** Combines fragments that have the same columns and distribution. */
+  /** Combines fragments that have the same columns and are divided among the same tasks. */
   static Fragment createUnion(List<Fragment> inputs) {
     return inputs.size() == 1
         ? inputs.getFirst()
-        : inputs
-            .getFirst()
-            .withNode(new PlanNode.Union(Lists.map(inputs, Fragment::node)), List.of());
+        : new Fragment(
+            new PlanNode.Union(Lists.map(inputs, Fragment::node)),
+            inputs.getFirst().columns(),
+            inputs.stream()
+                .map(Fragment::distribution)
+                .reduce(Distribution::intersect)
+                .orElseThrow());
   }
 
   /** {@code stopsEarly} keeps rows by arrival, which only a query that commits nothing may do. */
   Fragment planLimit(Relation.Limit limit, Set<ColumnReference> required, boolean stopsEarly) {
-    Fragment input = tieBreaks.planInput(this, limit, required);
+    Fragment input = planInput(limit, required).orderColumns(limit.ties().columns());
     List<SortColumn> keys = input.getSortColumns(limit.keys());
     boolean isUnordered = stopsEarly || input.columns().isEmpty();
     if (!input.distribution().isSingle()) {

@@ -88,21 +88,17 @@ public final class PhysicalPlanner {
         new WindowSplitter(allocator, estimator, trigger == FallbackTrigger.HOT_PARTITION)
             .splitWindows(relation);
     StageBuilder earlierPlans = stages;
-    TieBreakColumns tieBreaks = new TieBreakColumns();
+
     SharedAggregates sharedAggregates = new SharedAggregates(split);
     List<Stage> plan;
-    // Each further pass has more columns or fewer partition keys, so the loop ends.
-    boolean isConsistent;
+    // Each further pass has more measures or fewer partition keys, so the loop ends.
     do {
       stages = earlierPlans.createCopy();
       plan =
           planOutput(
-              new FragmentPlanner(
-                  allocator, estimator, stages, tieBreaks, sharedAggregates, false, trigger),
+              new FragmentPlanner(allocator, estimator, stages, sharedAggregates, false, trigger),
               split);
-      isConsistent = tieBreaks.finishPass();
-      isConsistent &= sharedAggregates.finishPass();
-    } while (!isConsistent);
+    } while (!sharedAggregates.finishPass());
     return plan;
   }
 
@@ -119,7 +115,7 @@ public final class PhysicalPlanner {
                 limit, required, limit.keys().isEmpty() && output instanceof StageOutput.Result)
             : planner.planRelation(relation, required);
     if (!order.isEmpty()) {
-      fragment = fragment.orderColumnsById();
+      fragment = fragment.orderColumns(List.of());
       if (WindowSplitter.endsWithWindow(relation)) {
         // Ties must not depend on whether the window was split or left its rows in order.
         fragment = fragment.withNode(fragment.node(), List.of());

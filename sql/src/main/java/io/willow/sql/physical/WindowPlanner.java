@@ -1,11 +1,16 @@
 package io.willow.sql.physical;
 
+import static io.willow.sql.logical.Expressions.findColumns;
+
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.PlanNode;
+import io.willow.plan.WindowCall;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.RankLimit;
 import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.SortKey;
+import io.willow.sql.logical.TieOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +25,7 @@ record WindowPlanner(FragmentPlanner planner, Relation.Window window) {
   private static final int MAX_CALLS_PER_OPERATOR = 128;
 
   Fragment planFilteredWindow(List<Expression> conjuncts, Set<ColumnReference> required) {
-    RankLimit limit = RankLimit.find(window, conjuncts);
+    RankLimit limit = findRankLimit(conjuncts, required);
     List<Expression> residuals =
         Lists.filter(
             conjuncts,
@@ -32,45 +37,95 @@ record WindowPlanner(FragmentPlanner planner, Relation.Window window) {
     if (calls.isEmpty() && limit == null) {
       return planner.planRelation(lowest.input(), read).addFilter(residuals);
     }
-    // This node identifies the group's sort in every copy of the plan, whichever calls it reads.
-    Relation.Window sort =
-        Relation.Window.createRowNumber(
-            lowest.input(), window.partitionKeys(), window.orderKeys(), lowest.output());
+    List<Relation.Window> evaluated = limit == null ? calls : group;
+    TieOrder ties = findTies(evaluated);
+    Set<ColumnReference> inputColumns =
+        FragmentPlanner.addColumns(read, evaluated.stream().flatMap(Relation::streamExpressions));
+    inputColumns.retainAll(Set.copyOf(lowest.input().columns()));
     Fragment sorted =
         sortInput(
             limit,
+            ties,
             planner
-                .tieBreaks()
-                .planInput(
-                    planner,
-                    sort,
-                    FragmentPlanner.addColumns(
-                        read, calls.stream().flatMap(Relation::streamExpressions))));
-    if (calls.isEmpty()) {
-      return sorted.addFilter(residuals);
-    }
-    return (WindowSplitter.isSplit(window)
-            ? new SplitWindowPlanner(planner, window).addCalls(sorted, calls)
-            : sorted.addWindows(calls))
-        .addFilter(residuals);
+                .planRelation(lowest.input(), inputColumns, window.partitionKeys())
+                .orderColumns(ties.columns()));
+    return addCalls(sorted, calls).addFilter(residuals);
+  }
+
+  /** A top-N sorts on its own, so it cannot serve a call that shares its order of ties. */
+  private @Nullable RankLimit findRankLimit(
+      List<Expression> conjuncts, Set<ColumnReference> required) {
+    Set<ColumnReference> read = FragmentPlanner.addColumns(required, conjuncts.stream());
+    boolean sharesTies =
+        listGroup().stream()
+            .anyMatch(
+                member ->
+                    !member.output().equals(window.output())
+                        && read.contains(member.output())
+                        && member.ties().equals(window.ties()));
+    return sharesTies ? null : RankLimit.find(window, conjuncts);
   }
 
   /**
-   * Lists, from the lowest, the stacked windows that have these keys and read none of each other.
+   * Lists, from the lowest, the stacked windows that have these keys and one order of ties, and
+   * read none of each other.
    */
   private List<Relation.Window> listGroup() {
     List<Relation.Window> group = new ArrayList<>(List.of(window));
-    while (group.size() < MAX_CALLS_PER_OPERATOR
-        && group.getFirst().input() instanceof Relation.Window below
-        && below.partitionKeys().equals(window.partitionKeys())
-        && below.orderKeys().equals(window.orderKeys())
-        && group.stream().noneMatch(member -> member.operands().contains(below.output()))) {
+    Set<ColumnReference> read = findColumns(window.streamExpressions());
+    while (group.getFirst().input() instanceof Relation.Window below
+        && below.hasEqualKeys(window)
+        && !read.contains(below.output())
+        && (below.ties().isEmpty()
+            || findTies(group).isEmpty()
+            || below.ties().equals(findTies(group)))) {
       group.addFirst(below);
+      below.streamExpressions().forEach(read::add);
+    }
+    // Calls with one order of ties stay together, if necessary below the calls that have none.
+    TieOrder ties = findTies(group);
+    for (Relation rest = group.getFirst().input();
+        rest instanceof Relation.Window below;
+        rest = below.input()) {
+      if (window.ties().isEmpty() && !ties.isEmpty() && below.ties().equals(ties)) {
+        return group.reversed().stream()
+            .takeWhile(member -> member.ties().isEmpty())
+            .toList()
+            .reversed();
+      }
     }
     return group;
   }
 
-  private Fragment sortInput(@Nullable RankLimit limit, Fragment unsorted) {
+  private static TieOrder findTies(List<Relation.Window> calls) {
+    return calls.stream()
+        .map(Relation.Window::ties)
+        .filter(ties -> !ties.isEmpty())
+        .findFirst()
+        .orElse(calls.getFirst().ties());
+  }
+
+  private Fragment addCalls(Fragment sorted, List<Relation.Window> calls) {
+    Fragment result = sorted;
+    for (int start = 0; start < calls.size(); start += MAX_CALLS_PER_OPERATOR) {
+      List<Relation.Window> part =
+          calls.subList(start, Math.min(calls.size(), start + MAX_CALLS_PER_OPERATOR));
+      result =
+          WindowSplitter.isSplit(window)
+              ? new SplitWindowPlanner(planner, window).addCalls(result, part)
+              : result.addWindows(part);
+    }
+    for (Relation.Window call : calls) {
+      if (call.call().function() == WindowCall.Function.ROW_NUMBER) {
+        return result.withNode(
+            result.node(),
+            Lists.concat(window.listSortKeys(), List.of(SortKey.createAscending(call.output()))));
+      }
+    }
+    return result;
+  }
+
+  private Fragment sortInput(@Nullable RankLimit limit, TieOrder ties, Fragment unsorted) {
     Fragment input = unsorted;
     if (!input.distribution().colocates(window.partitionKeys())) {
       input =
@@ -85,14 +140,20 @@ record WindowPlanner(FragmentPlanner planner, Relation.Window window) {
     if (limit != null) {
       return addRankLimit(input, limit, false);
     }
-    return input.columns().isEmpty() ? input : input.addSort(window.listSortKeys());
+    if (ties.keys().isEmpty() && !ties.isEmpty()) {
+      // An earlier sort may have broken the ties by other columns.
+      input = input.withNode(input.node(), List.of());
+    }
+    return input.columns().isEmpty()
+        ? input
+        : input.addSort(Lists.concat(window.listSortKeys(), ties.keys()));
   }
 
   private Fragment addRankLimit(Fragment input, RankLimit limit, boolean partial) {
     return input.withNode(
         new PlanNode.PartitionTopN(
             input.node(),
-            input.getSortColumns(window.listSortKeys()),
+            input.getSortColumns(Lists.concat(window.listSortKeys(), window.ties().keys())),
             window.partitionKeys().size(),
             window.call().function(),
             limit.maxRank(),

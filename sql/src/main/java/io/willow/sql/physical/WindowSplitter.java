@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * Chooses the windows whose large partitions are divided among tasks, and makes a segment number
  * their first partition key. {@link SplitWindowPlanner} then corrects their results.
  *
- * <p>Windows that share a sort are split together or not at all, so that ties keep their order.
+ * <p>Windows that share a sort are split together or not at all.
  *
  * @param expectsHotKey whether to split regardless of estimates
  */
@@ -34,10 +34,7 @@ record WindowSplitter(ColumnAllocator allocator, Estimator estimator, boolean ex
   private static final int MAX_WINDOW_COUNT = 32;
 
   Relation splitWindows(Relation relation) {
-    if (relation instanceof Relation.KeyFilter filter && endsWithWindow(filter.input())) {
-      // A window above the filter may share the sort below it.
-      return relation;
-    }
+
     List<Relation> chain = listChain(relation);
     if (chain.isEmpty()) {
       return relation.mapInputs(this::splitWindows);
@@ -51,10 +48,7 @@ record WindowSplitter(ColumnAllocator allocator, Estimator estimator, boolean ex
           chain.subList(start, Math.min(end + 1, chain.size())).stream()
               .anyMatch(WindowPlanner::hasRankLimit);
       result =
-          !hasRankLimit
-                  && shouldSplit(listWindows(group))
-                  && !mayShareSort(chain.subList(0, start), group)
-                  && !mayShareSort(group, chain.subList(end, chain.size()))
+          !hasRankLimit && shouldSplit(listWindows(group))
               ? splitGroup(group, result)
               : stackNodes(group, result);
       start = end;
@@ -111,22 +105,13 @@ record WindowSplitter(ColumnAllocator allocator, Estimator estimator, boolean ex
     return Collections.indexOfSubList(lower.listSortKeys(), upper.listSortKeys()) == 0;
   }
 
-  /**
-   * Windows with other keys may lie between two that share a sort, if nothing reads their results.
-   */
-  private static boolean mayShareSort(List<Relation> lowerNodes, List<Relation> upperNodes) {
-    List<Window> lowerWindows = listWindows(lowerNodes);
-    return listWindows(upperNodes).stream()
-        .anyMatch(upper -> lowerWindows.stream().anyMatch(lower -> canUseSort(upper, lower)));
-  }
-
   private boolean shouldSplit(List<Window> windows) {
     if (windows.isEmpty() || windows.size() > MAX_WINDOW_COUNT) {
       return false;
     }
     Window lowest = windows.getFirst();
     List<ColumnReference> keys = lowest.partitionKeys();
-    // A window keeps the order in which a limit emits ties.
+    // The rows of a limit are already in one task.
     return !(findChainInput(lowest) instanceof Relation.Limit)
         && keys.size() < RangePlanner.MAX_RANGE_KEYS
         && lowest.listSortKeys().stream().noneMatch(key -> key.column().type().isNested())
@@ -172,7 +157,8 @@ record WindowSplitter(ColumnAllocator allocator, Estimator estimator, boolean ex
               window.orderKeys(),
               window.call(),
               window.operands(),
-              window.output());
+              window.output(),
+              window.ties());
       case Project project ->
           Project.create(project.input(), List.of(segment), project.assignments());
       default -> node;

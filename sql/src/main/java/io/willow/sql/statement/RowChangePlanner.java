@@ -27,7 +27,6 @@ import io.willow.sql.syntax.ExpressionNode.Constant;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.MetadataColumn;
 import io.willow.sql.syntax.ExpressionNode.Operation;
-import io.willow.sql.syntax.ExpressionNode.Row;
 import io.willow.sql.syntax.ExpressionNode.Star;
 import io.willow.sql.syntax.Operator;
 import io.willow.sql.syntax.QueryNode;
@@ -108,7 +107,7 @@ final class RowChangePlanner {
     if (!hasJoin()) {
       queries.add(
           Select.create(span, fileName, target)
-              .withWhere(clauses.createAnyCondition(change.matched())));
+              .withWhere(clauses.createFileCondition(change.matched())));
     } else if (needsCardinalityCheck()) {
       queries.add(createCheckedMatches(target));
     } else if (!change.matched().isEmpty()) {
@@ -117,7 +116,7 @@ final class RowChangePlanner {
     if (!change.notMatchedBySource().isEmpty()) {
       queries.add(
           Select.create(span, fileName, joinSource(JoinKind.ANTI, target))
-              .withWhere(clauses.createAnyCondition(change.notMatchedBySource())));
+              .withWhere(clauses.createFileCondition(change.notMatchedBySource())));
     }
     return wrapQuery(
         new Select(
@@ -255,20 +254,16 @@ final class RowChangePlanner {
   private ParsedQuery wrapQuery(QueryNode query) {
     List<CommonTable> tables = new ArrayList<>(change.commonTables());
     if (hasJoin() && change.source() instanceof MergeSource source) {
-      // Ties in the source are broken by the columns that a query reads. The filter is always true,
-      // and makes both queries read all of them, so that they see the same rows.
-      ExpressionNode readsAllColumns =
-          new Operation(span, Operator.IS_NOT_NULL, List.of(new Row(span, List.of(createStar()))));
+
       ExpressionNode matched =
           new Alias(span, new Constant(span, Expressions.TRUE), List.of(MATCHED));
       tables.add(
           new CommonTable(
               SOURCE,
               List.of(),
-              Select.create(span, List.of(createStar(), matched), source.relation())
-                  .withWhere(readsAllColumns)));
+              Select.create(span, List.of(createStar(), matched), source.relation())));
     }
-    return change.operands().withRoot(new With(span, tables, query));
+    return change.operands().withRoot(new With(span, tables, query)).toMultiJob();
   }
 
   private ExpressionNode createStar() {

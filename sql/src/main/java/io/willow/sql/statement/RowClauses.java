@@ -13,6 +13,7 @@ import io.willow.spi.TableSnapshot;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.Statement.RowClause;
 import io.willow.sql.parser.Statement.RowClause.Action;
@@ -44,6 +45,26 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
   ExpressionNode createAnyCondition(List<RowClause> clauses) {
     return new Operation(
         span, Operator.OR, Lists.map(clauses, clause -> createCondition(clause, null)));
+  }
+
+  /**
+   * Returns a condition that holds for every row to which a clause may apply. It omits the
+   * conjuncts with random values, which depend on the identical rows among the files that a query
+   * reads.
+   */
+  ExpressionNode createFileCondition(List<RowClause> clauses) {
+    return new Operation(
+        span,
+        Operator.OR,
+        Lists.map(clauses, clause -> removeRandomConjuncts(createCondition(clause, null))));
+  }
+
+  private ExpressionNode removeRandomConjuncts(ExpressionNode condition) {
+    if (condition instanceof Operation chain && chain.operator() == Operator.AND) {
+      return new Operation(
+          chain.span(), Operator.AND, Lists.map(chain.operands(), this::removeRandomConjuncts));
+    }
+    return ParsedQuery.callsRand(condition) ? createBoolean(true) : condition;
   }
 
   /** Returns whether an UPDATE may move a row to another partition. */

@@ -5,12 +5,22 @@ import io.willow.columnar.Field;
 import io.willow.plan.Expression.Literal;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An expression as it is written. */
 public sealed interface ExpressionNode extends Node {
   default ExpressionNode stripAlias() {
     return this instanceof Alias alias ? alias.value : this;
+  }
+
+  /** Returns this expression and its parts, without those inside subqueries. */
+  default Stream<ExpressionNode> streamOwnNodes() {
+    return Stream.concat(
+        Stream.of(this),
+        listChildren().stream()
+            .filter(ExpressionNode.class::isInstance)
+            .flatMap(child -> ((ExpressionNode) child).streamOwnNodes()));
   }
 
   /** Returns the fields of {@code (a, b)}, or else this expression alone. */

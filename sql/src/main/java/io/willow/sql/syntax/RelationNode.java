@@ -15,6 +15,7 @@ public sealed interface RelationNode extends Node
         RelationNode.TableFunction,
         RelationNode.JoinedRelation,
         RelationNode.Sample,
+        RelationNode.SharedRelation,
         RelationNode.Pivot,
         RelationNode.Unpivot {
 
@@ -35,6 +36,14 @@ public sealed interface RelationNode extends Node
   /** {@code columns} is empty if the input's column names stay. */
   record AliasedRelation(Span span, RelationNode input, String name, List<String> columns)
       implements RelationNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.of(input);
+    }
+  }
+
+  /** The source of a multi-insert, which the job of each INSERT clause evaluates. */
+  record SharedRelation(Span span, RelationNode input) implements RelationNode {
     @Override
     public List<Node> listChildren() {
       return List.of(input);

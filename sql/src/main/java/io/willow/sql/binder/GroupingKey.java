@@ -1,0 +1,40 @@
+package io.willow.sql.binder;
+
+import io.willow.plan.Expression;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.Node;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A GROUP BY expression. As in Spark, grouping sets tell keys of equal value apart by how they are
+ * written: {@code s}, {@code CAST(s AS STRING)} and each alias of {@code s} are different keys.
+ *
+ * @param item the expression of the select list, if the key is its alias or its position
+ * @param nodeCount the size of the key's syntax tree, which folding and expansion do not change
+ * @param nullName the name of an untyped NULL, which has no column of its own; else empty
+ */
+record GroupingKey(
+    Expression value, @Nullable ExpressionNode item, int nodeCount, String nullName) {
+  static GroupingKey create(ExpressionNode node, Expression value) {
+    return node instanceof ColumnName name
+        ? createForColumn(new NamedColumn("", name.parts().getLast(), value))
+        : new GroupingKey(value, null, countNodes(node), "");
+  }
+
+  static GroupingKey createForColumn(NamedColumn column) {
+    boolean isUntyped = column.value().equals(Expressions.UNTYPED_NULL);
+    return new GroupingKey(
+        column.value(), null, 1, isUntyped ? column.name().toLowerCase(Locale.ROOT) : "");
+  }
+
+  static GroupingKey createForItem(ExpressionNode item, Expression value) {
+    return new GroupingKey(value, item, Integer.MAX_VALUE, "");
+  }
+
+  static int countNodes(Node node) {
+    return 1 + node.listChildren().stream().mapToInt(GroupingKey::countNodes).sum();
+  }
+}

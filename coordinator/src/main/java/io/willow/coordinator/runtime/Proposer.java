@@ -5,6 +5,7 @@ import io.willow.columnar.WillowException;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.StateCodec;
+import io.willow.rpc.codec.EncodingLimitException;
 import io.willow.rpc.codec.RecordCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ public final class Proposer {
 
   /** The size at which a batch is closed. A single larger command gets an entry of its own. */
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
+
+  private static final int MAX_UNCOMPRESSED_BYTES = 256 << 20;
 
   private static final RecordCodec<Command> CODEC = RecordCodec.of(Command.class);
 
@@ -59,7 +62,7 @@ public final class Proposer {
   /**
    * Queues a command, and runs {@code onApplied} once the local state includes it.
    *
-   * @throws WillowException if the command is too large for one log entry
+   * @throws WillowException if the command is too large or too deep for one log entry
    */
   public void propose(Command command, Runnable onApplied) {
     queueCommand(measureCommand(command), onApplied);
@@ -99,7 +102,16 @@ public final class Proposer {
 
   /** Thread-safe, because it takes as long as encoding {@code command}. */
   public SizedCommand measureCommand(Command command) {
-    int encodedBytes = CODEC.encode(command).length;
+    int encodedBytes;
+    try {
+      encodedBytes = CODEC.measureBytes(command, MAX_UNCOMPRESSED_BYTES);
+    } catch (EncodingLimitException e) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The log record %s %s, which is the limit. Use less deeply nested column types, or smaller runs"
+              .formatted(command.getClass().getSimpleName(), e.getMessage()),
+          e);
+    }
     if (encodedBytes > TARGET_ENTRY_BYTES) {
       checkFitsEntry(command);
     }

@@ -1,6 +1,8 @@
 package io.willow.coordinator.state;
 
+import io.willow.columnar.Schema;
 import io.willow.rpc.codec.RecordCodec;
+import io.willow.rpc.codec.SharedRecords;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -8,18 +10,25 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /** The stored form of log entries and snapshots: a format version, then the gzipped record. */
 public final class StateCodec<T> {
-  public static final StateCodec<LogEntry> ENTRY = new StateCodec<>(LogEntry.class);
+  public static final StateCodec<LogEntry> ENTRY = new StateCodec<>(LogEntry.class, Set.of());
+
+  /** The retained versions of a table have mostly the same segments and schema. */
   public static final StateCodec<ClusterState.Snapshot> SNAPSHOT =
-      new StateCodec<>(ClusterState.Snapshot.class);
+      new StateCodec<>(ClusterState.Snapshot.class, Set.of(Segment.Snapshot.class, Schema.class));
+
+  private static final int FIRST_VERSION_WITH_REFERENCES = 7;
 
   private final RecordCodec<T> codec;
+  private final Set<Class<?>> sharedTypes;
 
-  private StateCodec(Class<T> type) {
+  private StateCodec(Class<T> type, Set<Class<?>> sharedTypes) {
+    this.sharedTypes = sharedTypes;
     codec = RecordCodec.of(type);
   }
 
@@ -28,7 +37,7 @@ public final class StateCodec<T> {
     bytes.writeBytes(
         ByteBuffer.allocate(Integer.BYTES).putInt(FormatHistory.CURRENT_VERSION).array());
     try (OutputStream body = new GZIPOutputStream(bytes)) {
-      body.write(codec.encode(value));
+      codec.writeValue(value, body, new SharedRecords(sharedTypes, /* hasReferences= */ true));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -36,23 +45,31 @@ public final class StateCodec<T> {
   }
 
   public T decode(byte[] bytes) {
-    var migrations = FormatHistory.getMigrations(ByteBuffer.wrap(bytes).getInt());
-    try (InputStream body =
-        new GZIPInputStream(
-            new ByteArrayInputStream(bytes, Integer.BYTES, bytes.length - Integer.BYTES))) {
-      return codec.decode(body.readAllBytes(), migrations);
+    int version = ByteBuffer.wrap(bytes).getInt();
+    var migrations = FormatHistory.getMigrations(version);
+    try (InputStream body = openBody(bytes)) {
+      return codec.readValue(
+          body,
+          migrations,
+          new SharedRecords(sharedTypes, version >= FIRST_VERSION_WITH_REFERENCES));
     } catch (IOException e) {
       throw new UncheckedIOException("The replicated state is corrupt", e);
     }
   }
 
-  /** Returns false for damaged or truncated bytes, which the checksum of gzip detects. */
+  /** Returns false for damaged or truncated bytes. */
   public boolean canDecode(byte[] bytes) {
-    try {
+    try (InputStream body = openBody(bytes)) {
+      body.transferTo(OutputStream.nullOutputStream()); // Verifies the checksum of gzip.
       var _ = decode(bytes);
       return true;
-    } catch (RuntimeException damaged) {
+    } catch (IOException | RuntimeException damaged) {
       return false;
     }
+  }
+
+  private static InputStream openBody(byte[] bytes) throws IOException {
+    return new GZIPInputStream(
+        new ByteArrayInputStream(bytes, Integer.BYTES, bytes.length - Integer.BYTES));
   }
 }

@@ -1,11 +1,62 @@
 package io.willow.rpc.codec;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
 
-/** A growable buffer of encoded primitives. */
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A buffer of encoded primitives, which grows unless it can be emptied into a stream. */
 final class ByteWriter {
+  private static final int STREAM_BUFFER_BYTES = 32 << 10;
+
+  final SharedRecords sharedRecords;
+  private final @Nullable OutputStream sink;
+  private final int maxDepth;
+  private final long maxBytes;
   private byte[] bytes = new byte[128];
   private int size;
+  private long flushedBytes;
+  private int depth;
+
+  ByteWriter() {
+    this(null, SharedRecords.NONE, Integer.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  ByteWriter(
+      @Nullable OutputStream sink, SharedRecords sharedRecords, int maxDepth, long maxBytes) {
+    this.sink = sink;
+    this.sharedRecords = sharedRecords;
+    this.maxDepth = maxDepth;
+    this.maxBytes = maxBytes;
+  }
+
+  void enterNested() {
+    if (++depth > maxDepth) {
+      throw new EncodingLimitException("has more than %,d levels of nesting".formatted(maxDepth));
+    }
+  }
+
+  void exitNested() {
+    depth--;
+  }
+
+  /** Empties the buffer into the stream, and returns the number of bytes written so far. */
+  long flushBuffer() {
+    flushedBytes += size;
+    if (flushedBytes > maxBytes) {
+      throw new EncodingLimitException("has more than %,d bytes".formatted(maxBytes));
+    }
+    try {
+      requireNonNull(sink).write(bytes, 0, size);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    size = 0;
+    return flushedBytes;
+  }
 
   void writeByte(int value) {
     ensureCapacity(1);
@@ -34,6 +85,9 @@ final class ByteWriter {
   }
 
   private void ensureCapacity(int additionalBytes) {
+    if (sink != null && size + additionalBytes > STREAM_BUFFER_BYTES) {
+      flushBuffer();
+    }
     if (bytes.length - size < additionalBytes) {
       bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + additionalBytes));
     }

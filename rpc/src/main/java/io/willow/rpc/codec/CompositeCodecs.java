@@ -196,6 +196,11 @@ final class CompositeCodecs {
 
     @Override
     public void write(ByteWriter output, Object value) {
+      if (output.sharedRecords.isShared(type)
+          && output.sharedRecords.tryWriteReference(output, value)) {
+        return;
+      }
+      output.enterNested();
       try {
         for (Component component : getComponents()) {
           if (component.field.getType().isPrimitive()) {
@@ -207,10 +212,17 @@ final class CompositeCodecs {
       } catch (ReflectiveOperationException e) {
         throw new LinkageError("Cannot read the components of " + type, e);
       }
+      output.exitNested();
     }
 
     @Override
     public Object read(ByteReader input) {
+      return input.sharedRecords.isShared(type)
+          ? input.sharedRecords.readRecord(input, () -> readComponents(input))
+          : readComponents(input);
+    }
+
+    private Object readComponents(ByteReader input) {
       RecordMigration<?, ?> migration = input.findMigration(type);
       if (migration != null) {
         return migration.read(input);

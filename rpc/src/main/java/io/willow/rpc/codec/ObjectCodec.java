@@ -18,7 +18,9 @@ record ObjectCodec() implements ValueCodec {
           default -> getScalarTag(value.getClass());
         };
     output.writeByte(tag);
+    output.enterNested();
     getCodec(tag).write(output, value);
+    output.exitNested();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.willow.rpc.codec;
 
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.DateTimeException;
 import java.util.Map;
 
@@ -37,18 +39,22 @@ public final class RecordCodec<T> {
     return output.toByteArray();
   }
 
-  /**
-   * Decodes untrusted bytes, allocating no more than a constant factor of their length.
-   *
-   * @throws MalformedMessageException if {@code bytes} is not exactly one encoded value
-   */
-  public T decode(byte[] bytes) {
-    return decode(bytes, Map.of());
+  /** Encodes {@code value} without holding all of its bytes in memory. */
+  public void writeValue(T value, OutputStream sink, SharedRecords sharedRecords) {
+    ByteWriter output = new ByteWriter(sink, sharedRecords, Integer.MAX_VALUE, Long.MAX_VALUE);
+    codec.write(output, value);
+    output.flushBuffer();
   }
 
-  /** Decodes bytes of an earlier version, with a migration for each record that changed since. */
-  public T decode(byte[] bytes, Map<Class<?>, RecordMigration<?, ?>> migrations) {
-    ByteReader input = new ByteReader(bytes, migrations);
+  /** Decodes what {@link #writeValue} wrote, at any depth. The caller has verified a checksum. */
+  public T readValue(
+      InputStream source,
+      Map<Class<?>, RecordMigration<?, ?>> migrations,
+      SharedRecords sharedRecords) {
+    return readValue(new ByteReader(source, migrations, sharedRecords));
+  }
+
+  private T readValue(ByteReader input) {
     T value;
     try {
       value = type.cast(codec.read(input));
@@ -61,5 +67,33 @@ public final class RecordCodec<T> {
               .formatted(input.getRemainingBytes(), type.getSimpleName()));
     }
     return value;
+  }
+
+  /**
+   * Returns the length of the encoding without allocating it.
+   *
+   * @throws EncodingLimitException above {@code maxBytes}, or if {@link #decode} would refuse the
+   *     depth
+   */
+  public int measureBytes(T value, int maxBytes) {
+    ByteWriter output =
+        new ByteWriter(
+            OutputStream.nullOutputStream(), SharedRecords.NONE, ByteReader.MAX_DEPTH, maxBytes);
+    codec.write(output, value);
+    return Math.toIntExact(output.flushBuffer());
+  }
+
+  /**
+   * Decodes untrusted bytes, allocating no more than a constant factor of their length.
+   *
+   * @throws MalformedMessageException if {@code bytes} is not exactly one encoded value
+   */
+  public T decode(byte[] bytes) {
+    return decode(bytes, Map.of());
+  }
+
+  /** Decodes bytes of an earlier version, with a migration for each record that changed since. */
+  public T decode(byte[] bytes, Map<Class<?>, RecordMigration<?, ?>> migrations) {
+    return readValue(new ByteReader(bytes, migrations));
   }
 }

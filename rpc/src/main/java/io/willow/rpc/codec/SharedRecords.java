@@ -1,0 +1,61 @@
+package io.willow.rpc.codec;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Keeps equal records of some types as one object, so that a decoded value is no larger than the
+ * encoded one was. An instance serves one encoding or decoding.
+ *
+ * <pre>record = 0 | components, or the position of an earlier record, counted from 1</pre>
+ */
+public final class SharedRecords {
+  static final SharedRecords NONE = new SharedRecords(Set.of(), false);
+
+  private final Set<Class<?>> types;
+  private final boolean hasReferences;
+  private final Map<Object, Integer> positions = new HashMap<>();
+  private final List<Object> records = new ArrayList<>();
+
+  /** Unless {@code hasReferences}, the bytes have every record in full. */
+  public SharedRecords(Set<Class<?>> types, boolean hasReferences) {
+    this.types = types;
+    this.hasReferences = hasReferences;
+  }
+
+  boolean isShared(Class<?> type) {
+    return !types.isEmpty() && types.contains(type);
+  }
+
+  /** Returns false if the components of {@code value} must follow. */
+  boolean tryWriteReference(ByteWriter output, Object value) {
+    if (!hasReferences) {
+      return false;
+    }
+    Integer position = positions.putIfAbsent(value, positions.size() + 1);
+    output.writeLong(position == null ? 0 : position);
+    return position != null;
+  }
+
+  Object readRecord(ByteReader input, Supplier<Object> componentReader) {
+    int position = hasReferences ? input.readInt() : 0;
+    if (position < 0 || position > records.size()) {
+      throw new MalformedMessageException(
+          "position=%d is invalid after %d shared records".formatted(position, records.size()));
+    }
+    if (position == 0) {
+      position =
+          positions.computeIfAbsent(
+              componentReader.get(),
+              value -> {
+                records.add(value);
+                return records.size();
+              });
+    }
+    return records.get(position - 1);
+  }
+}

@@ -21,5 +21,7 @@ public enum ErrorCode {
   /** A scalar subquery returned more than one row. */
   CARDINALITY_VIOLATION,
   /** A value, row or statement is above a documented limit. */
-  LIMIT_EXCEEDED
+  LIMIT_EXCEEDED,
+  /** A commit outside the cluster may have taken effect, or may still. The job's files are kept. */
+  COMMIT_OUTCOME_UNKNOWN
 }

@@ -1,6 +1,8 @@
 package io.willow.spi;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +10,12 @@ import org.jspecify.annotations.Nullable;
  * {@link java.util.concurrent.CancellationException} once the job has another driver or has ended.
  */
 public interface CommitLog {
+  /**
+   * The key of an intent whose request only a later, successful attempt can invalidate. The job may
+   * try again, but the attempt stays pending meanwhile.
+   */
+  String UNFENCED = "unfenced";
+
   /**
    * Logs that the job may change something outside the cluster from now on. It can then no longer
    * be cancelled, and a later driver first passes {@code intent}, which must be small, to {@link
@@ -29,4 +37,22 @@ public interface CommitLog {
 
   /** Waits for the running jobs that may read files of the target which this job removes. */
   void awaitReaders();
+
+  /**
+   * Returns those of {@code jobIds}, as in {@link JobContext#id}, that are known to need no
+   * recovery.
+   */
+  default Set<String> selectSettledJobs(Set<String> jobIds) {
+    return Set.of();
+  }
+
+  /** Returns the current entries of Willow's catalog, except that of the job's target. */
+  default List<TableRecord> listOtherRecords() {
+    return List.of();
+  }
+
+  /** Returns the entries that the other running jobs have pinned. */
+  default List<TableRecord> listPinnedRecords() {
+    return List.of();
+  }
 }

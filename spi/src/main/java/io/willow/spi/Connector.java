@@ -21,7 +21,9 @@ public interface Connector {
   /**
    * Settles the attempts that {@link CommitLog#beginAttempt} logged, after the loss of their driver
    * or of their reply. Returns true if the job's change is complete. After false, none of those
-   * attempts can take effect any more, and the job is planned again.
+   * attempts can take effect any more, and the job is planned again; but see {@link
+   * CommitLog#UNFENCED}. Throws {@code COMMIT_OUTCOME_UNKNOWN} if waiting is unlikely to settle
+   * them.
    */
   boolean recoverCommit(Map<String, String> intent, JobContext job, CommitLog log);
 }

@@ -67,4 +67,7 @@ public sealed interface PlannedStatement {
   record CreateView(String query, Schema schema, IfExists ifExists) implements PlannedStatement {}
 
   record Drop(boolean view, boolean ifExists) implements PlannedStatement {}
+
+  /** A MERGE that only inserts, but conflicts with the commits of other engines like any other. */
+  record InsertUnmatched(JobPlan plan) implements PlannedStatement {}
 }

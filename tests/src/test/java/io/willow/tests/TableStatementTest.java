@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** INSERT, partitioned tables, views and parameters, as a nightly job uses them. */
 class TableStatementTest {
@@ -43,6 +45,49 @@ class TableStatementTest {
     }
     assertThat(queryText("SELECT sum(n) FROM daily WHERE day > '2026-03-01'")).isEqualTo("[[70]]");
     assertThat(queryText("SELECT n FROM daily WHERE day IS NULL")).isEqualTo("[[4]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          VARCHAR(3) | 'abc '                 | abc
+          CHAR(2)    | 'de '                  | de
+          STRING     | TIMESTAMP '2026-03-01' | 2026-03-01 00:00:00
+          STRING     | DATE '2026-3-1'        | 2026-03-01
+          STRING     | 0.00000001             | 0.00000001
+          STRING     | X'41'                  | A
+          """)
+  void partitionConstantIsCastToAStringColumn(String type, String constant, String stored) {
+    executeAll(
+        "CREATE OR REPLACE TABLE cast_partition (n INT, p " + type + ") PARTITIONED BY (p)",
+        "INSERT INTO cast_partition VALUES (1, '" + stored + "')",
+        "SET TIME ZONE 'Asia/Tokyo'; INSERT OVERWRITE cast_partition PARTITION (p = "
+            + constant
+            + ") SELECT 2");
+    assertThat(queryText("TABLE cast_partition")).isEqualTo("[[2, " + stored + "]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          INSERT OVERWRITE $t PARTITION (n, p) VALUES (2, 'a')          | not a partition column
+          INSERT OVERWRITE $t PARTITION (p = 'a', p = NULL) VALUES (2) | named twice
+          TRUNCATE TABLE $t PARTITION (p = '')                         | empty string
+          ALTER TABLE $t DROP PARTITION (p = '')                       | empty string
+          """)
+  void invalidPartitionClauseDeletesNothing(String statement, String expectedMessage) {
+    executeAll(
+        "CREATE OR REPLACE TABLE checked_partition (n INT, p STRING) PARTITIONED BY (p) TBLPROPERTIES ('partitionOverwriteMode' = 'static')",
+        "INSERT INTO checked_partition VALUES (1, NULL)");
+    assertThatThrownBy(() -> cluster.queryRows(statement.replace("$t", "checked_partition")))
+        .hasMessageContaining(expectedMessage);
+    assertThat(queryText("TABLE checked_partition")).isEqualTo("[[1, null]]");
   }
 
   @Test

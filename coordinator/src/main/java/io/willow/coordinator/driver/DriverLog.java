@@ -11,6 +11,7 @@ import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.PendingCommit;
+import io.willow.coordinator.state.TableVersion;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,45 @@ public final class DriverLog {
         () -> Optional.ofNullable(job.spec().target()).map(state.getCatalog()::findRecord));
   }
 
+  public CompletableFuture<List<Job>> listCommittingJobs() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            state.getJobs().listRunningJobs().stream()
+                .filter(other -> state.getCatalog().findPendingCommit(other.id()) != null)
+                .toList(),
+        loop);
+  }
+
+  public CompletableFuture<List<TableRecord>> listOtherRecords() {
+    return propose(
+        new Command.Barrier(),
+        () ->
+            listRecords(
+                state.getCatalog().listTables().stream()
+                    .filter(table -> !table.name().equals(job.spec().target()))));
+  }
+
+  public CompletableFuture<List<TableRecord>> listPinnedRecords() {
+    return propose(
+        new Command.Barrier(),
+        () ->
+            listRecords(
+                state.getJobs().listRunningJobs().stream()
+                    .filter(other -> other.id() != job.id())
+                    .flatMap(this::listPinnedVersions)));
+  }
+
+  private Stream<TableVersion> listPinnedVersions(Job running) {
+    return requireNonNull(running.execution()).snapshot().values().stream()
+        .map(state.getCatalog()::getVersion);
+  }
+
+  private static List<TableRecord> listRecords(Stream<TableVersion> versions) {
+    return versions
+        .flatMap(version -> Stream.ofNullable(version.definition().findRecord()))
+        .toList();
+  }
+
   public CompletableFuture<Boolean> trySwapRecord(
       @Nullable TableRecord expected, @Nullable TableRecord replacement) {
     return propose(
@@ -75,10 +116,13 @@ public final class DriverLog {
     return propose(
             new Command.Barrier(),
             () -> {
-              // A job with a pending commit reads no more files.
+              // A job with a pending commit reads no more files, unless it may run again.
               pollReaders(
                   this::usesTarget,
-                  reader -> state.getCatalog().findPendingCommit(reader.id()) != null,
+                  reader ->
+                      state.getCatalog().findPendingCommit(reader.id())
+                              instanceof PendingCommit commit
+                          && !commit.isUnfenced(),
                   () -> result.complete(true));
               return true;
             })
@@ -98,13 +142,15 @@ public final class DriverLog {
       return;
     }
     JobSpec.Locks locks = job.spec().locks();
-    // A query that sees a later snapshot changes nothing.
-    Predicate<JobSpec> readsTarget =
+    // A query with a client is exempt, since it runs for as long as that client reads.
+    Predicate<Job> readsTarget =
         other ->
             isUnpinned
-                && other.target() != null
-                && other.inputs().contains(target)
+                && (other.spec().target() != null
+                    || !state.getJobs().getRun(other).spec().hasOwner())
+                && other.spec().inputs().contains(target)
                 && other
+                    .spec()
                     .locks()
                     .readScopes()
                     .getOrDefault(target, RowScope.ALL)
@@ -112,7 +158,7 @@ public final class DriverLog {
     pollReaders(
         other ->
             other.id() < job.id()
-                && (other.spec().locks().readsFilesOf(locks) || readsTarget.test(other.spec())),
+                && (other.spec().locks().readsFilesOf(locks) || readsTarget.test(other)),
         _ -> false,
         action);
   }
@@ -122,7 +168,16 @@ public final class DriverLog {
     return (other.id() < job.id() || other.spec().target() == null)
         && (target.equals(other.spec().target())
             || other.spec().inputs().contains(target)
-            || other.spec().locks().readsFilesOf(job.spec().locks()));
+            || other.spec().locks().readsFilesOf(job.spec().locks())
+            || hasPinnedLocation(other, target));
+  }
+
+  /** Finds the readers of {@code table} under its earlier names. */
+  private boolean hasPinnedLocation(Job other, String table) {
+    return state.getCatalog().findRecord(table) instanceof TableRecord record
+        && record.properties().get(TableRecord.LOCATION) instanceof String location
+        && listRecords(listPinnedVersions(other)).stream()
+            .anyMatch(pinned -> location.equals(pinned.properties().get(TableRecord.LOCATION)));
   }
 
   private void pollReaders(Predicate<Job> isReader, Predicate<Job> isDone, Runnable action) {

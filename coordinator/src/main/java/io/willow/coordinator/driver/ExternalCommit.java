@@ -1,5 +1,7 @@
 package io.willow.coordinator.driver;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.PendingCommit;
@@ -24,12 +26,16 @@ final class ExternalCommit {
   /** With growing delays, a commit outlasts about five minutes of I/O errors. */
   private static final int MAX_ATTEMPTS = 25;
 
+  /** A recovery that finds the outcome unknown is repeated for at least 7 s. */
+  private static final int MAX_UNKNOWN_OUTCOMES = 6;
+
   private final EventLoop loop;
   private final JobPreparer preparer;
   private final Job job;
   private final DriverLog log;
   private @Nullable String waitReason;
   private int attemptCount;
+  private int unknownOutcomeCount;
   private long retryMillis = MIN_RETRY_MILLIS;
 
   ExternalCommit(EventLoop loop, JobPreparer preparer, Job job, DriverLog log) {
@@ -77,11 +83,20 @@ final class ExternalCommit {
                   } else {
                     onFailure.accept(failure);
                   }
-                }));
+                },
+                onFailure));
   }
 
-  /** Runs either {@code onCommitted}, or {@code onUncommitted} once no attempt can take effect. */
-  void settleAttempts(Runnable onCommitted, Runnable onUncommitted) {
+  /** Returns whether an attempt may have taken effect, or may still. */
+  boolean hasPendingAttempt() {
+    return log.findPendingCommit() != null;
+  }
+
+  /**
+   * Runs {@code onCommitted}, or {@code onUncommitted} once the job may try again, or {@code
+   * onUnknown} if the connector cannot find out.
+   */
+  void settleAttempts(Runnable onCommitted, Runnable onUncommitted, Consumer<Throwable> onUnknown) {
     PendingCommit pending = log.findPendingCommit();
     if (pending == null) {
       waitReason = null;
@@ -89,16 +104,26 @@ final class ExternalCommit {
     } else if (pending.isApplied()) {
       onCommitted.run();
     } else {
+      Runnable repeat = () -> settleAttempts(onCommitted, onUncommitted, onUnknown);
       Consumer<Throwable> retry =
-          failure -> scheduleRetry(failure, () -> settleAttempts(onCommitted, onUncommitted));
+          failure -> {
+            if (failure instanceof WillowException error
+                && error.code() == ErrorCode.COMMIT_OUTCOME_UNKNOWN
+                && ++unknownOutcomeCount >= MAX_UNKNOWN_OUTCOMES) {
+              onUnknown.accept(failure);
+            } else {
+              scheduleRetry(failure, repeat);
+            }
+          };
       handleResult(
           preparer.recoverCommit(job, pending, log),
           isCommitted -> {
             if (isCommitted) {
               onCommitted.run();
+            } else if (pending.isUnfenced()) {
+              onUncommitted.run();
             } else {
-              handleResult(
-                  log.clearAttempt(), _ -> settleAttempts(onCommitted, onUncommitted), retry);
+              handleResult(log.clearAttempt(), _ -> repeat.run(), retry);
             }
           },
           retry);

@@ -48,7 +48,7 @@ final class JobCommit {
 
   /** Runs {@code onUncommitted} unless an earlier driver's commit has taken effect. */
   void settleEarlierCommit(Runnable onUncommitted) {
-    externalCommit.settleAttempts(this::proposeCommitted, onUncommitted);
+    externalCommit.settleAttempts(this::proposeCommitted, onUncommitted, this::failJob);
   }
 
   @Nullable String getWaitReason() {
@@ -119,7 +119,16 @@ final class JobCommit {
   }
 
   private void proposeEnd(JobOutcome outcome, CatalogChange change, List<WrittenBlock> blocks) {
-    proposer.propose(new Command.EndJob(job.id(), epoch, outcome, change, blocks));
+    JobOutcome reported =
+        outcome.state() != JobState.COMMITTED && externalCommit.hasPendingAttempt()
+            ? new JobOutcome(
+                JobState.FAILED,
+                ErrorCode.COMMIT_OUTCOME_UNKNOWN,
+                outcome.error()
+                    + ". The outcome of the commit is unknown, so its files are kept. Check the table before repeating the statement",
+                outcome.counters())
+            : outcome;
+    proposer.propose(new Command.EndJob(job.id(), epoch, reported, change, blocks));
   }
 
   /** Stops proposing. {@code committer} deletes its files if the job has ended without a commit. */
@@ -127,7 +136,8 @@ final class JobCommit {
     isClosed = true;
     if (committer != null
         && state.getJobs().findJob(job.id()) instanceof Job current
-        && current.outcome() != null
+        && current.outcome() instanceof JobOutcome outcome
+        && outcome.errorCode() != ErrorCode.COMMIT_OUTCOME_UNKNOWN
         && current.getState() != JobState.COMMITTED) {
       committer.deleteWrittenFiles();
     }

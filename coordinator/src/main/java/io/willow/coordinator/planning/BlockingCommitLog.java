@@ -4,7 +4,10 @@ import io.willow.coordinator.driver.DriverLog;
 import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.spi.CommitLog;
 import io.willow.spi.TableRecord;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a connector's thread wait for the event loop. */
@@ -32,5 +35,23 @@ record BlockingCommitLog(DriverLog log) implements CommitLog {
   @Override
   public void awaitReaders() {
     ThreadEventLoop.joinUnwrapped(log.awaitReaders());
+  }
+
+  @Override
+  public Set<String> selectSettledJobs(Set<String> jobIds) {
+    Set<String> settled = new HashSet<>(jobIds);
+    ThreadEventLoop.joinUnwrapped(log.listCommittingJobs())
+        .forEach(job -> settled.remove(Connectors.createContext(job).id()));
+    return settled;
+  }
+
+  @Override
+  public List<TableRecord> listOtherRecords() {
+    return ThreadEventLoop.joinUnwrapped(log.listOtherRecords());
+  }
+
+  @Override
+  public List<TableRecord> listPinnedRecords() {
+    return ThreadEventLoop.joinUnwrapped(log.listPinnedRecords());
   }
 }

@@ -21,6 +21,9 @@ import io.willow.spi.TableSpec;
 import io.willow.spi.WriteMode;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlannedStatement;
+import io.willow.sql.parser.ParsedStatement;
+import io.willow.sql.parser.StatementParser;
+import io.willow.sql.parser.TableScope;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 final class JobPreparation {
   /** The name under which an import reads its source files. */
   private static final String IMPORT_SOURCE = "$import";
+
+  private static final Pattern USE_KEYWORD = Pattern.compile("(?i)\\buse\\b");
 
   private final JobPreparer.Request request;
   private final SnapshotContext context;
@@ -68,6 +74,7 @@ final class JobPreparation {
   }
 
   private PreparedJob prepareSql(String sql) {
+    checkCurrentCatalog(sql);
     context.prefetchTables();
     return switch (SqlPlanner.planStatement(sql, context)) {
       case PlannedStatement.Query query ->
@@ -93,9 +100,38 @@ final class JobPreparation {
           shouldCreate(view.ifExists(), /* isView= */ true)
               ? prepareView(view)
               : TableStatements.NO_EFFECT;
+      case PlannedStatement.InsertUnmatched merge ->
+          statements.writeRows(merge.plan(), new WriteMode.ReplaceFiles(Set.of(), true));
       case PlannedStatement.Insert insert -> prepareInsert(insert);
       case PlannedStatement.Drop drop -> prepareDrop(drop);
     };
+  }
+
+  /**
+   * Names are resolved before the catalogs are known, so USE takes a single name for a database.
+   */
+  private void checkCurrentCatalog(String sql) {
+    if (!USE_KEYWORD.matcher(sql).find()) {
+      return;
+    }
+    ParsedStatement parsed = StatementParser.parseStatement(sql, context.getParameters());
+    TableScope scope = parsed.session().getScope();
+    for (String name : scope.usedNames()) {
+      if (context.getConnectors().getIceberg().hasCatalog(name)) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "USE %1$s names a catalog without a database. Write USE %1$s.DATABASE".formatted(name));
+      }
+    }
+    if (scope.hasOtherCatalog()
+        && parsed.statement().target() instanceof String name
+        && !name.contains("/")
+        && !name.equals(spec.target())) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "An earlier release resolved the target %s as %s. Submit the statement again"
+              .formatted(name, spec.target()));
+    }
   }
 
   private boolean shouldCreate(PlannedStatement.IfExists ifExists, boolean isView) {
@@ -198,7 +234,8 @@ final class JobPreparation {
 
   /** Keeps a statement about a view from deleting a table of that name, and the reverse. */
   private void checkTargetKind(boolean isView) {
-    if (target != null && isView != (target.definition() instanceof TableDefinition.View)) {
+    boolean hasView = target != null && target.definition() instanceof TableDefinition.View;
+    if (isView != hasView && statements.hasEntry(getTargetName())) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY,
           spec.target()

@@ -306,14 +306,30 @@ final class ManagedTable implements TableSnapshot {
           case TableChange.AlterPartitioning _ -> throw createPartitioningError();
           case TableChange.Restore restore ->
               new CatalogChange.Restore(getVersion(restore.snapshot()).id());
-          case TableChange.ExpireSnapshots expire ->
-              new CatalogChange.ExpireVersions(
-                  listVersions().reversed().stream()
-                      .skip(Math.max(1, expire.retainedCount()))
-                      .filter(
-                          entry -> entry.committedAtMillis() < expire.olderThan().toEpochMilli())
-                      .map(TableVersion::id)
-                      .toList());
+          case TableChange.ExpireSnapshots expire -> expireVersions(expire);
         });
+  }
+
+  /** A version counts as a snapshot only if it has changed the files, which an expiry has not. */
+  private CatalogChange expireVersions(TableChange.ExpireSnapshots expire) {
+    List<TableVersion> versions = listVersions();
+    int firstRetained = versions.size() - 1;
+    int snapshotCount = 1;
+    while (firstRetained > 0 && snapshotCount < expire.retainedCount()) {
+      firstRetained--;
+      if (!versions
+          .get(firstRetained)
+          .segments()
+          .equals(versions.get(firstRetained + 1).segments())) {
+        snapshotCount++;
+      }
+    }
+    List<Long> expired =
+        versions.subList(0, firstRetained).stream()
+            .filter(entry -> entry.committedAtMillis() < expire.olderThan().toEpochMilli())
+            .map(TableVersion::id)
+            .toList();
+    // The expiry's own version would evict the oldest one from a full history.
+    return expired.isEmpty() ? new CatalogChange.None() : new CatalogChange.ExpireVersions(expired);
   }
 }

@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import io.willow.spi.CommitLog;
 import java.util.Map;
 
 /**
@@ -8,4 +9,9 @@ import java.util.Map;
  *
  * @param isApplied whether the job has replaced its target's record, which is its commit
  */
-public record PendingCommit(String connector, Map<String, String> intent, boolean isApplied) {}
+public record PendingCommit(String connector, Map<String, String> intent, boolean isApplied) {
+  /** See {@link CommitLog#UNFENCED}. */
+  public boolean isUnfenced() {
+    return intent.containsKey(CommitLog.UNFENCED);
+  }
+}

@@ -74,6 +74,12 @@ public final class FieldResolver {
   }
 
   private ColumnNode renameNode(ColumnNode node, Field field, FieldMapping mapping) {
+    // Iceberg prescribes the calendar, so the session's rebase mode does not apply.
+    if (mapping.id() != FieldMapping.NO_ID
+        && node instanceof ColumnNode.Leaf leaf
+        && leaf.calendar().mode() == null) {
+      return leaf.withSemantics(leaf.type(), StoredCalendar.PROLEPTIC).withName(field.name());
+    }
     if (!(node instanceof Group group) || group.type().kind() != field.type().kind()) {
       return node.withName(field.name());
     }

@@ -56,7 +56,7 @@ record AlterBuilder(ParseContext context, Session session) {
         // A new name without a database stays in the table's database.
         String database = TableScope.getDatabase(readTarget(tree));
         yield new TableChange.Rename(
-            new TableScope(database, Map.of()).resolveName(context.readParts(rename.to)));
+            new TableScope(database, Map.of(), Set.of()).resolveName(context.readParts(rename.to)));
       }
       case SetTablePropertiesContext set ->
           new AlterProperties(TableClauses.readProperties(context, set.propertyList()), Set.of());
@@ -191,6 +191,11 @@ record AlterBuilder(ParseContext context, Session session) {
     // The table is in the catalog that names the procedure, as in CALL catalog.system.procedure.
     if (parts.size() == 3 && tableParts.size() == 2) {
       tableParts = Lists.concat(parts.subList(0, 1), tableParts);
+    } else if (parts.size() == 3
+        && tableParts.size() == 1
+        && !parts.getFirst().equalsIgnoreCase(session.getTableScope().getCatalog())) {
+      throw context.createInvalid(
+          table, "A table of the catalog " + parts.getFirst() + " needs a database");
     }
     Map<String, ExpressionNode> values = new HashMap<>();
     arguments.forEach((name, value) -> values.put(name, expressions.buildExpression(value)));

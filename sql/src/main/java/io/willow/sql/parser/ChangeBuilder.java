@@ -105,6 +105,9 @@ final class ChangeBuilder {
             .readPartition(
                 tree.getRuleContext(PartitionSpecContext.class, 0),
                 /* allowsDynamicColumns= */ true),
+        tree.getRuleContext(PartitionSpecContext.class, 0) instanceof PartitionSpecContext partition
+            ? Lists.map(partition.partitionVal(), item -> context.readName(item.identifier()))
+            : List.of(),
         context.readNames(tree.getRuleContext(IdentifierListContext.class, 0)),
         /* byName= */ tree.getToken(NAME, 0) != null,
         query);

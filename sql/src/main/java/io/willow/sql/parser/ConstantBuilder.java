@@ -7,6 +7,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Cast;
@@ -19,6 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -70,10 +73,13 @@ record ConstantBuilder(ParseContext context) {
   Map<String, Expression> readPartition(
       @Nullable PartitionSpecContext tree, boolean allowsDynamicColumns) {
     Map<String, Expression> constants = new LinkedHashMap<>();
+    Set<String> columns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (PartitionValContext item :
         tree == null ? List.<PartitionValContext>of() : tree.partitionVal()) {
       String column = context.readName(item.identifier());
-      if (item.constant() != null) {
+      if (!columns.add(column)) {
+        throw context.createInvalid(item, "The partition column " + column + " is named twice");
+      } else if (item.constant() != null) {
         constants.put(column, readPartitionValue(item.constant()));
       } else if (!allowsDynamicColumns || item.DEFAULT() != null) {
         throw context.createInvalid(item, "The partition column " + column + " needs a constant");
@@ -82,11 +88,12 @@ record ConstantBuilder(ParseContext context) {
     return constants;
   }
 
-  /** As in Spark, a typed literal counts as its text. */
+  /** A typed literal stays a cast of its text, since its value depends on the session. */
   private Expression readPartitionValue(ConstantContext tree) {
     return switch (buildConstant(tree)) {
       case Constant constant -> constant.literal();
-      case Cast(_, Constant text, _, _) -> text.literal();
+      case Cast(_, Constant text, DataType type, _) ->
+          new Expression.Call(ScalarFunction.CAST, List.of(text.literal()), type);
       default -> throw context.createUnsupported(tree, "An interval as a partition value");
     };
   }

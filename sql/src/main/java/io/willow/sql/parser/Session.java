@@ -6,6 +6,8 @@ import io.willow.sql.syntax.QueryNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.spark.sql.catalyst.parser.SqlBaseParser.IdentifierReferenceContext;
@@ -18,6 +20,7 @@ final class Session {
   private final Map<String, String> parameters;
   private final Map<String, String> variables = new HashMap<>();
   private final Map<String, ParsedQuery> temporaryViews = new HashMap<>();
+  private final Set<String> usedNames = new TreeSet<>();
   private String database = "";
   private final Map<String, Definition> definitions = new HashMap<>();
 
@@ -29,7 +32,7 @@ final class Session {
    * As in Spark, a temporary view keeps its database, but sees later definitions of other views.
    */
   TableScope getTableScope() {
-    return new TableScope(database, temporaryViews);
+    return new TableScope(database, temporaryViews, usedNames);
   }
 
   ParsedQuery wrapQuery(QueryNode query, ParseContext context) {
@@ -46,9 +49,9 @@ final class Session {
     return getTableScope().resolveName(parts);
   }
 
-  /** {@code name} is empty for the default database. */
-  void useDatabase(String name) {
-    database = name;
+  void useDatabase(List<String> parts) {
+    database = getTableScope().resolveInCatalog(parts);
+    usedNames.add(TableScope.joinName(parts));
   }
 
   void setVariable(String name, String value) {

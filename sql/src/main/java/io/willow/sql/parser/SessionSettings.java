@@ -182,7 +182,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
       case "spark.sql.parquet.datetimeRebaseModeInWrite",
           "spark.sql.parquet.int96RebaseModeInWrite" ->
           "corrected|exception|legacy";
-      case "spark.sql.binaryOutputStyle" -> "";
+      case "spark.wap.branch", "spark.wap.id", "spark.sql.binaryOutputStyle" -> "";
       case "spark.sql.defaultCatalog" -> "spark_catalog";
       case "spark.sql.sources.default" -> "parquet";
       case MAP_KEY_POLICY -> "exception|last_win";

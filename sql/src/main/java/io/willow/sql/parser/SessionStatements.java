@@ -103,7 +103,7 @@ record SessionStatements(ParseContext context, Session session) {
   }
 
   private void useDatabase(IdentifierReferenceContext name) {
-    session.useDatabase(TableScope.resolveDatabase(context.readParts(name)));
+    session.useDatabase(context.readParts(name));
   }
 
   private void applyCache(CacheTableContext tree) {

@@ -74,6 +74,7 @@ public sealed interface Statement {
       String target,
       boolean overwrite,
       Map<String, Expression> partitionConstants,
+      List<String> partitionColumns,
       List<String> columns,
       boolean byName,
       ParsedQuery query)

@@ -125,7 +125,7 @@ record StatementBuilder(ParseContext context, Session session) {
         kind,
         database == null
             ? session.getTableScope().database()
-            : TableScope.resolveDatabase(context.readParts(database)),
+            : session.getTableScope().resolveInCatalog(context.readParts(database)),
         readPattern(tree));
   }
 

@@ -38,6 +38,13 @@ public final class StatementParser {
     return expression;
   }
 
+  /** Returns whether {@code text} can follow ORDER BY, and has no further clause. */
+  public static boolean isSortKeyList(String text) {
+    ParseContext context = new ParseContext("ORDER BY " + text, SessionSettings.DEFAULT, Map.of());
+    var clauses = context.parseText(SqlBaseParser::queryOrganization);
+    return !clauses.order.isEmpty() && clauses.order.getLast().stop.equals(clauses.stop);
+  }
+
   private static ParsedStatement parseScript(String sql, Session session) {
     List<Script.Part> parts = Script.splitStatements(sql);
     boolean hasMaintenance = false;

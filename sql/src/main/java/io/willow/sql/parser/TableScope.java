@@ -5,6 +5,7 @@ import io.willow.spi.TableSpec;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * default catalog and the default database are left out of names.
  *
  * @param database the qualifier of names that have none, or empty
+ * @param usedNames the operands of the USE statements so far
  */
-public record TableScope(String database, Map<String, ParsedQuery> temporaryViews) {
+public record TableScope(
+    String database, Map<String, ParsedQuery> temporaryViews, Set<String> usedNames) {
   private static final String DEFAULT_CATALOG = "spark_catalog";
   private static final String DEFAULT_DATABASE = "default";
   private static final Pattern METADATA_TABLE =
@@ -29,7 +32,7 @@ public record TableScope(String database, Map<String, ParsedQuery> temporaryView
     List<String> qualifier = parts.subList(0, parts.size() - 1);
     String prefix =
         !qualifier.isEmpty()
-            ? resolveDatabase(qualifier)
+            ? resolveInCatalog(qualifier)
             : parts.getLast().contains(".") ? "" : database;
     return joinName(prefix.isEmpty() ? List.of(parts.getLast()) : List.of(prefix, parts.getLast()));
   }
@@ -83,6 +86,23 @@ public record TableScope(String database, Map<String, ParsedQuery> temporaryView
   static String resolveDatabase(List<String> parts) {
     String name = joinName(parts).replaceFirst("^" + DEFAULT_CATALOG + "(\\.|$)", "");
     return name.equals(DEFAULT_DATABASE) ? "" : name;
+  }
+
+  /** Like {@link #resolveDatabase}, but a name without a catalog is in the current one. */
+  String resolveInCatalog(List<String> parts) {
+    String name = joinName(parts);
+    return hasOtherCatalog() && !name.contains(".") && !name.equals(DEFAULT_CATALOG)
+        ? getCatalog() + "." + name
+        : resolveDatabase(parts);
+  }
+
+  /** Returns whether the current catalog is not the default one. */
+  public boolean hasOtherCatalog() {
+    return database.contains(".");
+  }
+
+  public String getCatalog() {
+    return hasOtherCatalog() ? database.substring(0, database.indexOf('.')) : DEFAULT_CATALOG;
   }
 
   /** Returns the qualifier of a resolved name. */

@@ -100,6 +100,10 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
       }
     }
     removals.removeIf(key -> updates.containsKey(key) || !table.properties().containsKey(key));
+    // Another engine's NOT NULL is in the Iceberg schema, and has no property.
+    if (InsertPlanner.isIceberg(table)) {
+      removals.addAll(alter.properties().removals());
+    }
     AlterProperties properties = new AlterProperties(updates, removals);
     return alter.changes().isEmpty() ? properties : new AlterColumns(alter.changes(), properties);
   }
@@ -124,7 +128,9 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
           createRestore(new SnapshotSelector.Timestamp(bindInstant(call, "timestamp")));
       case EXPIRE_SNAPSHOTS -> {
         long retainedCount =
-            arguments.containsKey("retain_last") ? bindLong(call, "retain_last") : 1;
+            arguments.containsKey("retain_last")
+                ? bindLong(call, "retain_last")
+                : readRetention(call, "min-snapshots-to-keep", 1);
         if (retainedCount < 1) {
           throw new WillowException(
               ErrorCode.INVALID_QUERY, "retain_last must be at least 1, got " + retainedCount);
@@ -133,10 +139,27 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
             new TableChange.ExpireSnapshots(
                 arguments.containsKey("older_than")
                     ? bindInstant(call, "older_than")
-                    : context.getStartTime().minus(MAX_SNAPSHOT_AGE),
+                    : context
+                        .getStartTime()
+                        .minusMillis(
+                            readRetention(
+                                call, "max-snapshot-age-ms", MAX_SNAPSHOT_AGE.toMillis())),
                 (int) Math.min(retainedCount, Integer.MAX_VALUE)));
       }
     };
+  }
+
+  private long readRetention(Statement.CallProcedure call, String name, long defaultValue) {
+    String property = "history.expire." + name;
+    String value = context.getMetadata(call.target()).properties().get(property);
+    try {
+      return value == null ? defaultValue : Long.parseLong(value);
+    } catch (NumberFormatException e) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "The property " + property + " must be an integer, got " + value,
+          e);
+    }
   }
 
   private PlannedStatement planCompaction(Statement.CallProcedure call) {
@@ -152,8 +175,12 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
     }
     // A Z-order is approximated by the order of its columns.
     String order = requireNonNullElse(findText(call, "sort_order"), "");
-    return new PlannedStatement.CompactTable(
-        filter, order.replaceFirst("(?i)^\\s*zorder\\s*\\((.*)\\)\\s*$", "$1"));
+    String keys = order.replaceFirst("(?i)^\\s*zorder\\s*\\((.*)\\)\\s*$", "$1");
+    if (!keys.isEmpty() && !StatementParser.isSortKeyList(keys)) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY, "sort_order must be a list of sort keys, got " + order);
+    }
+    return new PlannedStatement.CompactTable(filter, keys);
   }
 
   private PlannedStatement planOrphanRemoval(Statement.CallProcedure call) {
@@ -166,7 +193,8 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
           ErrorCode.INVALID_QUERY,
           "older_than must be at least 24 hours ago, because running writers have unreferenced files");
     }
-    if ("true".equals(findText(call, "dry_run"))) {
+    if (findText(call, "dry_run") instanceof String dryRun
+        && !dryRun.strip().matches("(?i)false|f|no|n|0")) {
       throw new WillowException(ErrorCode.UNSUPPORTED, "The argument dry_run is not supported");
     }
     return new PlannedStatement.ChangeTable(new TableChange.RemoveOrphanFiles(olderThan));

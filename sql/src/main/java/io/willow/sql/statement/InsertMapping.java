@@ -1,18 +1,21 @@
 package io.willow.sql.statement;
 
 import static io.willow.sql.logical.Expressions.createCast;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.columnar.ZoneConverter;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.binder.ColumnValues;
+import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.SessionSettings;
@@ -24,6 +27,10 @@ import io.willow.sql.syntax.ExpressionNode.Operation;
 import io.willow.sql.syntax.Operator;
 import io.willow.sql.syntax.Span;
 import java.math.BigDecimal;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,19 +57,31 @@ final class InsertMapping {
     partitionConstants.forEach(this::addConstant);
   }
 
-  private void addConstant(String column, Expression value) {
+  int getPartitionIndex(String column) {
     int index = JobPlanner.getColumnIndex(schema, column);
     if (!partitionIndexes.contains(index)) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY, column + " is not a partition column of " + tableName);
     }
+    return index;
+  }
+
+  private void addConstant(String column, Expression value) {
+    int index = getPartitionIndex(column);
     Expression constant = convertPartitionValue(value, schema.field(index));
     ColumnRules.StringLength length = ColumnRules.readProperties(properties, column).length();
-    constants.put(
-        index,
-        length != null && length.isPadded()
-            ? ColumnValues.padValue(constant, length.characterCount())
-            : constant);
+    constants.put(index, length == null ? constant : fitLength(constant, length));
+  }
+
+  /** Cuts off and appends spaces as {@link ColumnValues#enforceRules} does for the rows. */
+  private static Expression fitLength(Expression constant, ColumnRules.StringLength length) {
+    return constant instanceof Literal(String text, _)
+            && (length.isPadded()
+                || text.codePointCount(0, text.length()) > length.characterCount())
+        ? ColumnValues.padValue(
+            Expressions.createString(text.replaceFirst("(?<! ) ++\\z", "")),
+            length.characterCount())
+        : constant;
   }
 
   /** Returns {@link PlannedStatement.Insert#staticPartition}. */
@@ -128,7 +147,8 @@ final class InsertMapping {
   }
 
   /** The rows and the partition that they replace must get exactly the same value. */
-  private static Expression convertPartitionValue(Expression constant, Field column) {
+  private static Expression convertPartitionValue(Expression written, Field column) {
+    Expression constant = written instanceof Call cast ? cast.arguments().getFirst() : written;
     String text = formatConstant(constant);
     Expression source =
         text == null
@@ -142,7 +162,7 @@ final class InsertMapping {
                   text.matches("-?\\d{1,19}\\.\\d{1,19}")
                       ? new Literal(new BigDecimal(text).setScale(19), DataType.decimal(38, 19))
                       : constant;
-              case VARCHAR -> Expressions.createString(text);
+              case VARCHAR -> castToString(createCast(constant, written.type()));
               default -> constant;
             };
     if (createCast(source, column.type()) instanceof Literal value) {
@@ -153,9 +173,27 @@ final class InsertMapping {
         "'" + text + "' is not an exact value of the partition column " + column);
   }
 
+  /** Also folds the casts that {@link Expressions#createCast} leaves to the workers. */
+  private static Expression castToString(Expression value) {
+    return switch (value) {
+      case Literal(byte[] bytes, _) -> Expressions.createString(new String(bytes, UTF_8));
+      case Literal(BigDecimal decimal, _) -> Expressions.createString(decimal.toPlainString());
+      case Literal(LocalDateTime time, DataType type) -> {
+        ZoneId zone =
+            type.equals(DataType.TIMESTAMP)
+                ? ZoneConverter.parseZone(Dialect.getCurrent().timeZone())
+                : ZoneOffset.UTC;
+        yield Expressions.createString(
+            DateTimeFormatter.ISO_LOCAL_DATE_TIME
+                .format(time.toInstant(ZoneOffset.UTC).atZone(zone))
+                .replace('T', ' '));
+      }
+      case Literal literal -> Expressions.createString(String.valueOf(literal.value()));
+      default -> value;
+    };
+  }
+
   private static @Nullable String formatConstant(Expression constant) {
-    return constant instanceof Call cast
-        ? formatConstant(cast.arguments().getFirst())
-        : Objects.toString(((Literal) constant).value(), null);
+    return Objects.toString(((Literal) constant).value(), null);
   }
 }

@@ -53,18 +53,15 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
     JobPlanner planner = new JobPlanner(context);
     BoundQuery query = planner.bindQuery(resolveDefaults(insert));
     InsertMapping mapping = new InsertMapping(insert.target(), table, insert.partitionConstants());
+    insert.partitionColumns().forEach(mapping::getPartitionIndex);
     List<Expression> row =
         mapping.createRow(
             insert.byName() ? Lists.map(query.columns(), NamedColumn::name) : insert.columns(),
             JobPlanner.listValues(query),
             column -> bindDefault(column, table.properties(), context, session),
             session.getSettings());
-    Map<String, @Nullable String> constants = mapping.formatConstants();
+    Map<String, @Nullable String> constants = formatConstants(mapping, table);
     if (storesEmptyPartitionAsNull(table)) {
-      if (constants.containsValue("")) {
-        throw new WillowException(
-            ErrorCode.INVALID_QUERY, "A partition constant cannot be the empty string");
-      }
       row =
           replaceEmptyPartitions(row, table.schema(), table.partitionFields(), table.properties());
     }
@@ -73,13 +70,30 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
     }
     boolean isStatic =
         constants.size() == table.partitionFields().size()
-            || (insert.overwrite() && overwritesStatically(insert.target(), table));
+            // In dynamic mode, Spark changes no Iceberg partition that receives no rows.
+            ? !isIceberg(table)
+                || findOverwriteMode(table).filter("dynamic"::equalsIgnoreCase).isEmpty()
+            : insert.overwrite() && overwritesStatically(insert.target(), table);
     return new PlannedStatement.Insert(
         planner.planWrite(query, row, table), insert.overwrite(), isStatic ? constants : null);
   }
 
   static boolean storesEmptyPartitionAsNull(TableSnapshot.Metadata table) {
-    return !"iceberg".equals(table.properties().get("provider"));
+    return !isIceberg(table);
+  }
+
+  static boolean isIceberg(TableSnapshot.Metadata table) {
+    return "iceberg".equals(table.properties().get("provider"));
+  }
+
+  private static Map<String, @Nullable String> formatConstants(
+      InsertMapping mapping, TableSnapshot.Metadata table) {
+    Map<String, @Nullable String> constants = mapping.formatConstants();
+    if (storesEmptyPartitionAsNull(table) && constants.containsValue("")) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY, "A partition constant cannot be the empty string");
+    }
+    return constants;
   }
 
   /** Outside Iceberg, Spark stores an empty partition value as NULL. */
@@ -104,9 +118,7 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
 
   /** Either default would silently delete or keep rows that some users expect the reverse of. */
   private boolean overwritesStatically(String name, TableSnapshot.Metadata table) {
-    Optional<String> mode =
-        findOverwriteMode(table.properties())
-            .or(() -> session.getSettings().findValue(SessionSettings.OVERWRITE_MODE));
+    Optional<String> mode = findOverwriteMode(table);
     if (mode.isEmpty() && (table.rowCount() > 0 || table.sizeBytes() > 0)) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY,
@@ -119,6 +131,11 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
               .formatted(name, SessionSettings.OVERWRITE_MODE, OVERWRITE_MODE_PROPERTY));
     }
     return mode.filter("static"::equalsIgnoreCase).isPresent();
+  }
+
+  private Optional<String> findOverwriteMode(TableSnapshot.Metadata table) {
+    return findOverwriteMode(table.properties())
+        .or(() -> session.getSettings().findValue(SessionSettings.OVERWRITE_MODE));
   }
 
   private static Optional<String> findOverwriteMode(Map<String, String> properties) {
@@ -197,8 +214,10 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
     List<InsertMapping> partitions =
         Lists.map(
             delete.partitions(), constants -> new InsertMapping(delete.target(), table, constants));
+    List<Map<String, @Nullable String>> values =
+        Lists.map(partitions, partition -> formatConstants(partition, table));
     if (partitions.size() == 1) {
-      return new PlannedStatement.DeletePartitions(partitions.getFirst().formatConstants());
+      return new PlannedStatement.DeletePartitions(values.getFirst());
     }
     Span span = session.getRoot().span();
     ExpressionNode condition =
@@ -232,7 +251,8 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
                     "A partition needs a value for each of " + table.partitionFields());
               }
               locations.put(
-                  new InsertMapping(add.target(), table, constants).formatConstants(), location);
+                  formatConstants(new InsertMapping(add.target(), table, constants), table),
+                  location);
             });
     return new PlannedStatement.AddPartitions(locations, add.keepsExisting());
   }

@@ -5,20 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.QueryResult;
 import io.willow.api.RunReport;
-import io.willow.tests.DuckDbOracle;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -26,68 +24,27 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.deletes.BaseDVFileWriter;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.OutputFileFactory;
 import org.apache.iceberg.types.Conversions;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Iceberg tables on a real cluster. Iceberg's library and DuckDB play the other engine. */
-class IcebergTest {
-  @AutoClose static RestCatalogServer server;
-  @AutoClose static TestCluster cluster;
-  @AutoClose static DuckDbOracle duckDb;
-
-  @BeforeAll
-  static void startServices() throws Exception {
-    server = new RestCatalogServer();
-    cluster =
-        TestCluster.start(
-            "--workers=2",
-            "--coordinators=1",
-            "--worker-memory=256m",
-            "--worker-cores=2",
-            "--set=catalog.lake.uri=" + server.getUri());
-    server.setWarehouse(cluster.getFilesDirectory().resolve("warehouse").toString());
-    duckDb = new DuckDbOracle(cluster);
-  }
-
-  private static void execute(String... statements) {
-    Stream.of(statements).forEach(cluster::queryRows);
-  }
-
-  private static void assertRows(String query, String... expected) {
-    assertThat(cluster.queryRows(query).stream().map(row -> String.join("|", row)))
-        .containsExactlyInAnyOrder(expected);
-  }
-
-  private static List<DataFile> listFiles(Table table) throws IOException {
-    try (var tasks = table.newScan().includeColumnStats().planFiles()) {
-      return StreamSupport.stream(tasks.spliterator(), false).map(FileScanTask::file).toList();
-    }
-  }
-
-  private static long countDataFiles(Path directory) throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
-      return files.filter(file -> file.toString().endsWith(".parquet")).count();
-    }
-  }
-
+class IcebergTest extends IcebergFixture {
   /** The same statements must give the same rows in every kind of table. */
   @ParameterizedTest
   @ValueSource(strings = {"lake.db.changes", "own_changes", "managed_changes"})
@@ -356,20 +313,6 @@ class IcebergTest {
     assertThat(table.properties().keySet()).noneMatch(key -> key.contains("manifest"));
   }
 
-  private static DeleteFile writeDeleteFile(
-      FileMetadata.Builder builder, String query, String fieldIds) throws Exception {
-    Path path = cluster.getFilesDirectory().resolve(UUID.randomUUID() + ".parquet");
-    duckDb.executeSql("COPY (%s) TO '%s' (FIELD_IDS {%s})".formatted(query, path, fieldIds));
-    long rowCount =
-        Long.parseLong(
-            duckDb.queryRows("SELECT count(*) FROM '" + path + "'").getFirst().getFirst());
-    return builder
-        .withPath(path.toString())
-        .withFileSizeInBytes(Files.size(path))
-        .withRecordCount(rowCount)
-        .build();
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void appliesPositionDeletesAndDeletionVectors(int formatVersion) throws Exception {
@@ -488,7 +431,7 @@ class IcebergTest {
     TestCluster.waitUntil(
         "the files are deleted",
         () -> Path.of(table.location(), "data").toFile().list().length == 0);
-    assertThat(server.loadTable("required").snapshots()).isEmpty();
+    assertThat(listFiles(server.loadTable("required"))).isEmpty();
   }
 
   @Test
@@ -520,9 +463,11 @@ class IcebergTest {
     assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.error() == null);
   }
 
-  @Test
-  void writerDoesNotCommitBeforeAnEarlierJobHasReadTheTable() {
-    execute("CREATE TABLE lake.db.overtaken AS SELECT 1 AS id");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"CREATE TABLE overtaken_copy AS SELECT *", "SELECT assert_true(max(id) = 1)"})
+  void writerDoesNotCommitBeforeAnEarlierJobHasReadTheTable(String reader) {
+    execute("CREATE OR REPLACE TABLE lake.db.overtaken AS SELECT 1 AS id");
     CompletableFuture<Boolean> release = new CompletableFuture<>();
     AtomicInteger loadCount = new AtomicInteger();
     server.setLoadListener(
@@ -534,9 +479,7 @@ class IcebergTest {
     String readerRun;
     String writerRun;
     try {
-      readerRun =
-          cluster.submitJobs(
-              List.of("CREATE TABLE overtaken_copy AS SELECT * FROM lake.db.overtaken"));
+      readerRun = cluster.submitJobs(List.of(reader + " FROM lake.db.overtaken"));
       TestCluster.waitUntil("the reader loads the table", () -> loadCount.get() > 0);
       writerRun = cluster.submitJobs(List.of("INSERT OVERWRITE lake.db.overtaken VALUES (2)"));
       TestCluster.waitUntil(
@@ -549,7 +492,7 @@ class IcebergTest {
     } finally {
       release.complete(true);
     }
-    cluster.awaitRun(readerRun);
+    assertThat(cluster.awaitRun(readerRun).jobs()).allMatch(job -> job.error() == null);
     cluster.awaitRun(writerRun);
     assertRows("SELECT * FROM overtaken_copy", "1");
     assertRows("SELECT * FROM lake.db.overtaken", "2");
@@ -569,19 +512,6 @@ class IcebergTest {
         });
     execute("INSERT INTO lake.db.lost_reply VALUES (1)");
     assertRows("SELECT * FROM lake.db.lost_reply", "1");
-  }
-
-  /** Runs {@code statement}, and returns its first request, which the catalog has not received. */
-  private static Supplier<Object> delayRequest(String table, String statement) {
-    AtomicReference<Supplier<Object>> request = new AtomicReference<>();
-    server.interceptNextCommit(
-        table,
-        commit -> {
-          request.set(commit);
-          throw new IOException("The request is delayed");
-        });
-    execute(statement);
-    return request.get();
   }
 
   @Test
@@ -618,7 +548,7 @@ class IcebergTest {
   }
 
   @Test
-  void renameFinishesAfterALostReplyAndDropNeedsNoRename() {
+  void renameFinishesAfterALostReplyAndDropIsRefusedWithoutRenames() {
     execute("CREATE TABLE lake.db.half_renamed AS SELECT 1 AS id");
     server.interceptNextCommit(
         "half_renamed",
@@ -633,6 +563,8 @@ class IcebergTest {
         _ -> {
           throw new ForbiddenException("no renames");
         });
+    assertFails("DROP TABLE lake.db.fully_renamed", "no renames");
+    assertRows("TABLE lake.db.fully_renamed", "1");
     execute("DROP TABLE lake.db.fully_renamed");
     assertThat(cluster.queryRows("SHOW TABLES IN lake.db").toString()).doesNotContain("_renamed");
   }
@@ -665,7 +597,7 @@ class IcebergTest {
     execute("UPDATE lake.db.concurrent SET id = 100 WHERE day = 0");
     server.interceptNextCommit("concurrent", deleteDayFirst.apply(2));
     assertThatThrownBy(() -> execute("UPDATE lake.db.concurrent SET id = 200 WHERE day = 2"))
-        .hasMessageContaining("Missing required files");
+        .hasMessageContaining("has deleted rows that the job may have read");
     assertRows("SELECT id FROM lake.db.concurrent", "100", "3", "4", "5", "6");
   }
 
@@ -710,5 +642,263 @@ class IcebergTest {
             cluster.queryRows("SELECT id FROM appended").stream()
                 .map(row -> Integer.valueOf(row.getFirst())))
         .isEqualTo(IntStream.range(0, 40).boxed().toList());
+  }
+
+  @Test
+  void statementsAboutViewsSpareATable() {
+    execute("CREATE TABLE lake.db.no_view AS SELECT 1 AS id");
+    assertFails("DROP VIEW IF EXISTS lake.db.no_view", "is a table");
+    assertFails("CREATE OR REPLACE VIEW lake.db.no_view AS SELECT 2", "is a table");
+    assertRows("TABLE lake.db.no_view", "1");
+  }
+
+  @Test
+  void useSelectsTheCatalogOfQualifiedNames() {
+    execute(
+        "CREATE TABLE db.used AS SELECT 'managed' AS v",
+        "USE lake.db; CREATE OR REPLACE TABLE db.used AS SELECT 'lake' AS v");
+    assertRows("TABLE db.used", "managed");
+    assertRows("USE lake.other; USE db; TABLE used", "lake");
+    assertRows("USE lake.db; USE spark_catalog.db; TABLE db.used", "managed");
+    assertFails("USE lake; USE db; DROP TABLE used", "USE lake.DATABASE");
+    assertFails("USE db; CALL lake.system.expire_snapshots('used')", "needs a database");
+  }
+
+  @Test
+  void dynamicOverwriteWithoutRowsChangesNothing() {
+    execute("CREATE TABLE lake.db.dynamic PARTITIONED BY (p) AS SELECT 1 AS id, 'a' AS p");
+    String overwrite =
+        "SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE lake.db.dynamic PARTITION (p = 'a') SELECT 2 WHERE ";
+    execute(overwrite + "false");
+    assertRows("TABLE lake.db.dynamic", "1|a");
+    execute(overwrite + "true");
+    assertRows("TABLE lake.db.dynamic", "2|a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET spark.wap.branch = audit; DELETE FROM lake.db.guarded",
+        "SET spark.wap.id = 1; DELETE FROM lake.db.guarded",
+        "ALTER TABLE lake.db.guarded SET TBLPROPERTIES ('current-snapshot-id' = '1')",
+        "CALL lake.system.remove_orphan_files('db.guarded', dry_run => 'True')",
+        "CALL lake.system.remove_orphan_files('db.guarded', dry_run => 1)",
+        "CALL lake.system.rewrite_data_files('db.guarded', sort_order => 'id LIMIT 1')",
+        "CALL lake.system.rewrite_data_files('db.guarded', sort_order => 'id OFFSET 1')",
+        "CALL lake.system.rewrite_data_files('db.guarded', sort_order => 'id |> WHERE id = 1')"
+      })
+  void refusesAnOptionThatItWouldIgnoreOrMisread(String statement) {
+    execute(
+        "CREATE OR REPLACE TABLE lake.db.guarded AS SELECT 1 AS id",
+        "INSERT INTO lake.db.guarded VALUES (2)");
+    assertThatThrownBy(() -> execute(statement))
+        .hasMessageFindingMatch("not supported|cannot be set|sort keys|Syntax error");
+    assertRows("TABLE lake.db.guarded", "1", "2");
+  }
+
+  @Test
+  void expiryFollowsTheTablesRetention() {
+    execute(
+        "CREATE TABLE lake.db.retained TBLPROPERTIES ('history.expire.min-snapshots-to-keep' = '2', 'history.expire.max-snapshot-age-ms' = '1') AS SELECT 1 AS id",
+        "INSERT INTO lake.db.retained VALUES (2)",
+        "INSERT INTO lake.db.retained VALUES (3)",
+        "CALL lake.system.expire_snapshots('db.retained')");
+    assertThat(server.loadTable("retained").snapshots()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void repeatedExpiryKeepsTheRetainedVersionsOfAManagedTable(int historyLength) {
+    String table = "history_" + historyLength;
+    execute(
+        "CREATE TABLE %s TBLPROPERTIES ('willow.history.versions' = '%d') AS SELECT 1 AS id"
+            .formatted(table, historyLength),
+        "INSERT INTO " + table + " VALUES (2)",
+        "DELETE FROM " + table);
+    String expiry = "CALL system.expire_snapshots('" + table + "', TIMESTAMP '2999-01-01', 2)";
+    execute(expiry, expiry);
+    assertRows("SELECT DISTINCT total_records FROM " + table + ".snapshots", "0", "2");
+  }
+
+  @Test
+  void replacementReordersThePartitionsOfFormatVersion1() {
+    execute(
+        "CREATE TABLE lake.db.reordered (day STRING, region STRING) PARTITIONED BY (day) TBLPROPERTIES ('format-version' = '1')",
+        "CREATE OR REPLACE TABLE lake.db.reordered PARTITIONED BY (region, day) AS SELECT 'monday' AS day, 'eu' AS region");
+    assertRows("SELECT * FROM lake.db.reordered WHERE day = 'monday'", "monday|eu");
+  }
+
+  @Test
+  void columnRulesFollowTheirColumnAndEndWithIt() {
+    execute("CREATE TABLE lake.db.rules (id INT NOT NULL, n INT DEFAULT 7)");
+    server.loadTable("rules").updateSchema().renameColumn("n", "old_n").commit();
+    server.loadTable("rules").updateSchema().addColumn("n", Types.IntegerType.get()).commit();
+    execute("INSERT INTO lake.db.rules (id) VALUES (1)");
+    assertRows("TABLE lake.db.rules", "1|7|null");
+    execute(
+        "CREATE OR REPLACE TABLE lake.db.rules (id INT, n INT, old_n INT)",
+        "INSERT INTO lake.db.rules (id) VALUES (NULL)");
+    assertRows("TABLE lake.db.rules", "null|null|null");
+  }
+
+  @Test
+  void notNullIsIcebergsRequired() {
+    execute("CREATE TABLE lake.db.not_null (a INT NOT NULL, b INT)");
+    Table table = server.loadTable("not_null");
+    assertThat(table.schema().findField("a").isRequired()).isTrue();
+    table.updateSchema().allowIncompatibleChanges().requireColumn("b").commit();
+    execute(
+        "ALTER TABLE lake.db.not_null ALTER COLUMN a DROP NOT NULL",
+        "ALTER TABLE lake.db.not_null ALTER COLUMN b DROP NOT NULL",
+        "INSERT INTO lake.db.not_null VALUES (NULL, NULL)");
+    assertRows("TABLE lake.db.not_null", "null|null");
+  }
+
+  @Test
+  void charColumnIsStoredWithoutPadding() {
+    execute("CREATE TABLE lake.db.codes (code CHAR(4))", "INSERT INTO lake.db.codes VALUES ('DE')");
+    assertThat(
+            server.loadTable("codes").newScan().filter(Expressions.equal("code", "DE")).planFiles())
+        .hasSize(1);
+  }
+
+  @Test
+  void rebaseModeDoesNotApply() throws Exception {
+    execute("CREATE TABLE lake.db.ancient (day DATE)");
+    Table table = server.loadTable("ancient");
+    Path path = cluster.getFilesDirectory().resolve("ancient.parquet");
+    duckDb.executeSql(
+        "COPY (SELECT DATE '0001-01-01' AS day) TO '%s' (FIELD_IDS {day: 1})".formatted(path));
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(path.toString())
+                .withFileSizeInBytes(Files.size(path))
+                .withRecordCount(1)
+                .build())
+        .commit();
+    assertRows(
+        "SET spark.sql.parquet.datetimeRebaseModeInRead=LEGACY; TABLE lake.db.ancient",
+        "0001-01-01");
+  }
+
+  @Test
+  void branchHasTheCurrentSchemaAndTagItsOwn() {
+    execute(
+        "CREATE TABLE lake.db.branched AS SELECT 1 AS id, 100 AS price, 119 AS gross",
+        "ALTER TABLE lake.db.branched CREATE BRANCH audit",
+        "ALTER TABLE lake.db.branched CREATE TAG old",
+        "ALTER TABLE lake.db.branched DROP COLUMN price",
+        "ALTER TABLE lake.db.branched RENAME COLUMN gross TO price");
+    assertRows("SELECT price FROM lake.db.branched VERSION AS OF 'audit'", "119");
+    assertRows("SELECT price FROM lake.db.branched VERSION AS OF 'old'", "100");
+  }
+
+  @Test
+  void readsASnapshotWhosePartitionColumnHadAnotherType() {
+    execute(
+        "CREATE TABLE lake.db.dated PARTITIONED BY (day) AS SELECT 1 AS id, DATE '2020-01-01' AS day",
+        "ALTER TABLE lake.db.dated CREATE TAG old",
+        "CREATE OR REPLACE TABLE lake.db.dated PARTITIONED BY (day) AS SELECT 2 AS id, 'monday' AS day");
+    assertRows("SELECT * FROM lake.db.dated VERSION AS OF 'old'", "1|2020-01-01");
+  }
+
+  @Test
+  void rollbackToTheTimeOfASnapshotUndoesIt() {
+    execute(
+        "CREATE TABLE lake.db.undone AS SELECT 1 AS id", "INSERT INTO lake.db.undone VALUES (2)");
+    Instant time =
+        Instant.ofEpochMilli(server.loadTable("undone").currentSnapshot().timestampMillis());
+    execute(
+        "CALL lake.system.rollback_to_timestamp('db.undone', TIMESTAMP '"
+            + time.toString().replaceAll("[TZ]", " ").strip()
+            + "')");
+    assertRows("TABLE lake.db.undone", "1");
+  }
+
+  private String readMetadataLocation(String table) {
+    return cluster.queryRows("SHOW TBLPROPERTIES " + table).stream()
+        .filter(row -> row.getFirst().equals("metadata_location"))
+        .findAny()
+        .orElseThrow()
+        .getLast();
+  }
+
+  private void removeAllOrphans(String table, Path location) throws IOException {
+    Path orphan = Files.writeString(location.resolve("data/orphan.parquet"), "x");
+    try (Stream<Path> files = Files.walk(location, java.nio.file.FileVisitOption.FOLLOW_LINKS)) {
+      files.forEach(file -> assertThat(file.toFile().setLastModified(0)).isTrue());
+    }
+    execute("CALL system.remove_orphan_files('" + table + "')");
+    assertThat(orphan).doesNotExist();
+  }
+
+  @Test
+  void orphanRemovalSparesTheTablesAtAndUnderItsLocation() throws IOException {
+    execute(
+        "CREATE TABLE lake.db.log AS SELECT 0 AS id",
+        "INSERT OVERWRITE lake.db.log VALUES (1)",
+        "CALL lake.system.expire_snapshots('db.log', now())",
+        "ALTER TABLE lake.db.log RENAME TO lake.db.old_log",
+        "CREATE TABLE lake.db.log AS SELECT 2 AS id");
+    Path location = Path.of(server.loadTable("log").location());
+    execute(
+        "CREATE TABLE lake.db.nested LOCATION '" + location + "/nested' AS SELECT 3 AS id",
+        "CREATE TABLE log_extract USING parquet LOCATION '"
+            + location
+            + "/extract' AS SELECT 4 AS id");
+    Path linked = Files.createDirectories(cluster.getFilesDirectory().resolve("linked"));
+    Path linkedFile = Files.writeString(linked.resolve("file.parquet"), "x");
+    Files.createSymbolicLink(location.resolve("link"), linked);
+    removeAllOrphans("lake.db.log", location);
+    assertRows(
+        "TABLE lake.db.old_log UNION ALL TABLE lake.db.log UNION ALL TABLE lake.db.nested UNION ALL TABLE log_extract",
+        "1",
+        "2",
+        "3",
+        "4");
+    assertThat(linkedFile).exists();
+  }
+
+  @Test
+  void cleanupOfARegisteredTableSparesTheOriginal() throws IOException {
+    execute("CREATE TABLE lake.db.original AS SELECT 1 AS id");
+    String metadata = readMetadataLocation("lake.db.original");
+    execute(
+        "CREATE TABLE registered USING iceberg LOCATION '" + metadata + "'",
+        "INSERT INTO lake.db.original VALUES (2)",
+        "INSERT OVERWRITE registered VALUES (3)",
+        "CALL system.expire_snapshots('registered', now())");
+    removeAllOrphans("registered", Path.of(server.loadTable("original").location()));
+    assertRows("TABLE lake.db.original UNION ALL TABLE registered", "1", "2", "3");
+  }
+
+  @Test
+  void readerKeepsItsMetadataAndDataFilesThroughARename() throws Exception {
+    Path location = cluster.getFilesDirectory().resolve("pinned");
+    execute(
+        "CREATE TABLE pinned USING iceberg LOCATION '"
+            + location
+            + "' TBLPROPERTIES ('write.metadata.delete-after-commit.enabled' = 'true', 'write.metadata.previous-versions-max' = '1') AS SELECT id FROM range(2000000)");
+    Supplier<Path> metadataFile = () -> Path.of(readMetadataLocation("pinned"));
+    Path pinnedFile = metadataFile.get();
+    String runId;
+    try (QueryResult reader =
+        cluster.getClient().executeQuery("SELECT id, repeat('x', 50) FROM pinned")) {
+      execute("TRUNCATE TABLE pinned");
+      Path unusedFile = metadataFile.get();
+      execute(
+          "INSERT INTO pinned VALUES (1)",
+          "INSERT INTO pinned VALUES (2)",
+          "ALTER TABLE pinned RENAME TO unpinned");
+      assertThat(pinnedFile).exists();
+      assertThat(unusedFile).doesNotExist();
+      runId = cluster.submitJobs(List.of("CALL system.expire_snapshots('unpinned', now())"));
+      assertThat(cluster.getClient().getRun(runId, 2000).finished()).isFalse();
+      reader.rows().transferTo(OutputStream.nullOutputStream());
+    }
+    assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.error() == null);
+    assertThat(countDataFiles(location)).isEqualTo(2);
   }
 }

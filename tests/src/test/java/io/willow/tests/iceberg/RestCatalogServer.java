@@ -72,10 +72,21 @@ public final class RestCatalogServer implements AutoCloseable {
     Object handleCommit(Supplier<Object> commit) throws IOException;
   }
 
+  /** Becomes a reply with the header Retry-After, and a body that is not the catalog's. */
+  static final class GatewayException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+    private final int status;
+
+    GatewayException(int status) {
+      this.status = status;
+    }
+  }
+
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private final HttpServer server;
   private final Map<String, Interceptor> interceptors = new ConcurrentHashMap<>();
 
+  private volatile Interceptor defaultInterceptor = Supplier::get;
   private volatile Runnable loadListener = () -> {};
 
   public RestCatalogServer() throws IOException {
@@ -137,6 +148,15 @@ public final class RestCatalogServer implements AutoCloseable {
     interceptors.put(table, interceptor);
   }
 
+  void interceptEveryCommit(Interceptor interceptor) {
+    defaultInterceptor = interceptor;
+  }
+
+  /** Returns the catalog behind the interceptors. */
+  InMemoryCatalog getBackend() {
+    return catalog;
+  }
+
   private void serveRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       int status = 200;
@@ -146,6 +166,10 @@ public final class RestCatalogServer implements AutoCloseable {
         if (response instanceof LoadTableResponse table && table.metadataLocation() != null) {
           writeMetadataFile(table);
         }
+      } catch (GatewayException e) {
+        status = e.status;
+        response = "gateway error";
+        exchange.getResponseHeaders().add("Retry-After", "1");
       } catch (RuntimeException e) {
         status =
             switch (e) {
@@ -153,6 +177,7 @@ public final class RestCatalogServer implements AutoCloseable {
               case AlreadyExistsException _, CommitFailedException _ -> 409;
               case ForbiddenException _ -> 403;
               case ValidationException _, IllegalArgumentException _ -> 400;
+              case UnsupportedOperationException _ -> 501;
               default -> 500;
             };
         response =
@@ -238,7 +263,7 @@ public final class RestCatalogServer implements AutoCloseable {
 
   private Object interceptCommit(TableIdentifier table, Supplier<Object> commit)
       throws IOException {
-    return requireNonNullElse(interceptors.remove(table.name()), (Interceptor) Supplier::get)
+    return requireNonNullElse(interceptors.remove(table.name()), defaultInterceptor)
         .handleCommit(commit);
   }
 

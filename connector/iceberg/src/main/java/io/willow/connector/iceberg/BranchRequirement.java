@@ -4,17 +4,21 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.UpdateRequirement.AssertCurrentSchemaID;
+import org.apache.iceberg.UpdateRequirement.AssertLastAssignedFieldId;
 import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
 import org.apache.iceberg.rest.RESTClient;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a commit require that the main branch has not moved. The protocol allows that for any
- * update, but Iceberg's library sends it only with one that moves the branch, and has no option to
- * add a requirement.
+ * Makes a commit require that the main branch, the schema and the last field id are unchanged. The
+ * protocol allows that for any update, but Iceberg's library sends it only with one that moves the
+ * branch, and has no option to add a requirement.
  */
 final class BranchRequirement {
   private static final ScopedValue<TableMetadata> BASE = ScopedValue.newInstance();
@@ -24,6 +28,18 @@ final class BranchRequirement {
   /** Runs {@code commit}, whose requests go through a client from {@link #wrapClient}. */
   static void runCommit(TableMetadata base, Runnable commit) {
     ScopedValue.where(BASE, base).run(commit);
+  }
+
+  /** Returns whether {@code current} still accepts a request that was built on {@code base}. */
+  static boolean isSatisfied(TableMetadata base, TableMetadata current) {
+    return Objects.equals(findMainId(base), findMainId(current))
+        && base.lastColumnId() == current.lastColumnId();
+  }
+
+  private static @Nullable Long findMainId(TableMetadata table) {
+    return table.ref(SnapshotRef.MAIN_BRANCH) instanceof SnapshotRef main
+        ? main.snapshotId()
+        : null;
   }
 
   static RESTClient wrapClient(RESTClient client) {
@@ -50,11 +66,13 @@ final class BranchRequirement {
     List<UpdateRequirement> requirements = new ArrayList<>(request.requirements());
     requirements.removeIf(
         requirement ->
-            requirement instanceof AssertRefSnapshotID ref
-                && ref.refName().equals(SnapshotRef.MAIN_BRANCH));
-    SnapshotRef main = base.ref(SnapshotRef.MAIN_BRANCH);
-    requirements.add(
-        new AssertRefSnapshotID(SnapshotRef.MAIN_BRANCH, main == null ? null : main.snapshotId()));
+            requirement instanceof AssertLastAssignedFieldId
+                || requirement instanceof AssertCurrentSchemaID
+                || (requirement instanceof AssertRefSnapshotID ref
+                    && ref.refName().equals(SnapshotRef.MAIN_BRANCH)));
+    requirements.add(new AssertRefSnapshotID(SnapshotRef.MAIN_BRANCH, findMainId(base)));
+    requirements.add(new AssertLastAssignedFieldId(base.lastColumnId()));
+    requirements.add(new AssertCurrentSchemaID(base.currentSchemaId()));
     return new UpdateTableRequest(requirements, request.updates());
   }
 }

@@ -6,19 +6,14 @@ import io.willow.spi.CommitLog;
 import io.willow.spi.JobContext;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
-import org.apache.iceberg.exceptions.AlreadyExistsException;
-import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
-import org.apache.iceberg.exceptions.ForbiddenException;
-import org.apache.iceberg.exceptions.NoSuchTableException;
-import org.apache.iceberg.exceptions.NotAuthorizedException;
-import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 import org.jspecify.annotations.Nullable;
@@ -66,58 +61,65 @@ final class FencedOperations implements TableOperations {
     if (isCommitted(base, handle.getJob())) {
       throw new AlreadyCommittedException();
     }
-    log.beginAttempt(
-        IcebergConnector.NAME,
-        handle.createIntent(
-            base == null
-                ? RestTableHandle.Operation.METADATA
-                : RestTableHandle.Operation.SNAPSHOT));
+    log.beginAttempt(IcebergConnector.NAME, handle.createCommitIntent(base, metadata));
+    TableMetadata marked = addMark(metadata);
     try {
       if (base == null) {
-        catalog.commit(null, addMark(metadata));
+        catalog.commit(null, marked);
       } else {
-        BranchRequirement.runCommit(base, () -> catalog.commit(base, addMark(metadata)));
+        BranchRequirement.runCommit(base, () -> catalog.commit(base, marked));
       }
-    } catch (CommitFailedException
-        | AlreadyExistsException
-        | BadRequestException
-        | ForbiddenException
-        | NotAuthorizedException
-        | NoSuchTableException
-        | ValidationException
-        | IllegalArgumentException refusal) {
-      // The refused request may have been a proxy's repetition of a successful one.
-      if (isCommittedAfterAttempt()) {
-        throw new AlreadyCommittedException();
-      }
+    } catch (UnsupportedOperationException missingEndpoint) {
       log.clearAttempt();
-      throw refusal;
+      throw missingEndpoint;
     } catch (RuntimeException e) {
-      // Keeps the library from deleting the new manifests.
-      throw e instanceof CommitStateUnknownException ? e : new CommitStateUnknownException(e);
+      if ((e instanceof CommitFailedException || IcebergErrors.isRefusal(e)) && isObsolete(base)) {
+        log.clearAttempt();
+        throw e;
+      }
+      // This type keeps the library from deleting the new manifests. Recovery decides the outcome.
+      throw e instanceof CommitStateUnknownException
+          ? e
+          : new CommitStateUnknownException(IcebergErrors.translate(handle.getName(), e));
     }
   }
 
-  private boolean isCommittedAfterAttempt() {
+  /**
+   * Returns whether the table proves that no copy of a request on {@code base} has been or will be
+   * applied. A refusal does not, since it may answer a proxy's repetition.
+   */
+  private boolean isObsolete(@Nullable TableMetadata base) {
+    TableMetadata current;
     try {
-      return isCommitted(handle.findMetadata(), handle.getJob());
+      current = handle.findMetadata();
     } catch (RuntimeException e) {
       throw new CommitStateUnknownException(e);
     }
+    if (isCommitted(current, handle.getJob())) {
+      throw new AlreadyCommittedException();
+    }
+    return current != null
+        && (base == null
+            || (Objects.equals(base.uuid(), current.uuid())
+                && !BranchRequirement.isSatisfied(base, current)));
   }
 
   private TableMetadata addMark(TableMetadata metadata) {
     Map<String, String> properties = metadata.properties();
-    Set<String> oldestMarks =
+    Set<String> oldestJobIds =
         properties.keySet().stream()
             .filter(key -> key.startsWith(MARK_PREFIX))
             .sorted(
                 Comparator.comparing((String key) -> requireNonNull(properties.get(key)))
                     .reversed())
             .skip(MAX_MARK_COUNT - 1)
+            .map(key -> key.substring(MARK_PREFIX.length()))
             .collect(Collectors.toSet());
     return TableMetadata.buildFrom(metadata)
-        .removeProperties(oldestMarks)
+        .removeProperties(
+            log.selectSettledJobs(oldestJobIds).stream()
+                .map(id -> MARK_PREFIX + id)
+                .collect(Collectors.toSet()))
         .setProperties(
             Map.of(MARK_PREFIX + handle.getJob().id(), Long.toString(metadata.lastUpdatedMillis())))
         .build();

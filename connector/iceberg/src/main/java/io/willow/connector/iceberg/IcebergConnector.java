@@ -77,6 +77,10 @@ public final class IcebergConnector implements Connector {
     return findCatalog(name) != null;
   }
 
+  public boolean hasCatalog(String name) {
+    return catalogs.containsKey(name);
+  }
+
   private @Nullable RestCatalog findCatalog(String name) {
     return name.contains(".") ? catalogs.get(name.substring(0, name.indexOf('.'))) : null;
   }
@@ -168,11 +172,11 @@ public final class IcebergConnector implements Connector {
           "An Iceberg table needs columns, a query or, in Willow's own catalog, the LOCATION of a .metadata.json file");
     }
     return new RecordSwap(
-        StoredTableHandle.createRecord(TableMetadataParser.read(io, location), location));
+        StoredTableHandle.createRecord(TableMetadataParser.read(io, location), location, location));
   }
 
   private static Transaction beginNewTable(TableHandle handle, TableSpec spec) {
-    Schema schema = IcebergTypes.toIcebergSchema(spec.schema());
+    Schema schema = ColumnProperties.createSchema(spec);
     PartitionSpec partitioning = IcebergPartitions.createSpec(schema, spec.partitionFields());
     if (handle instanceof RestTableHandle rest) {
       BaseTransaction staged =
@@ -181,6 +185,7 @@ public final class IcebergConnector implements Connector {
                   handle.getName(), schema, partitioning, spec.location(), spec.properties());
       return new TableCreation(
               handle,
+              spec,
               staged.currentMetadata(),
               log -> new FencedOperations(rest, staged.underlyingOps(), log))
           .toTransaction();
@@ -199,12 +204,12 @@ public final class IcebergConnector implements Connector {
             SortOrder.unsorted(),
             handle.getIo().getStore().normalizeLocation(StoreFileIo.toLocation(spec.location())),
             spec.properties());
-    return new TableCreation(handle, metadata, handle::openOperations).toTransaction();
+    return new TableCreation(handle, spec, metadata, handle::openOperations).toTransaction();
   }
 
   private static Transaction beginReplacement(
       TableHandle handle, TableMetadata existing, TableSpec spec) {
-    Schema schema = IcebergTypes.toIcebergSchema(spec.schema());
+    Schema schema = ColumnProperties.createSchema(spec);
     UnaryOperator<TableMetadata> replace =
         base ->
             base.buildReplacement(
@@ -213,7 +218,8 @@ public final class IcebergConnector implements Connector {
                 SortOrder.unsorted(),
                 requireNonNullElse(spec.location(), base.location()),
                 spec.properties());
-    SnapshotWriter writer = new SnapshotWriter(handle, replace.apply(existing));
+    SnapshotWriter writer =
+        new SnapshotWriter(handle, replace.apply(existing), spec.partitionFields());
     return new IcebergTransaction(
         handle,
         writer.getTarget(),
@@ -230,15 +236,19 @@ public final class IcebergConnector implements Connector {
           BaseTransaction transaction =
               (BaseTransaction)
                   Transactions.replaceTableTransaction(handle.getName(), operations, start);
+          ColumnProperties.declareColumns(transaction, spec);
           writer.appendFiles(transaction, files);
           operations.commit(base, transaction.currentMetadata());
         });
   }
 
   private record TableCreation(
-      TableHandle handle, TableMetadata metadata, Function<CommitLog, TableOperations> opener) {
+      TableHandle handle,
+      TableSpec spec,
+      TableMetadata metadata,
+      Function<CommitLog, TableOperations> opener) {
     Transaction toTransaction() {
-      SnapshotWriter writer = new SnapshotWriter(handle, metadata);
+      SnapshotWriter writer = new SnapshotWriter(handle, metadata, spec.partitionFields());
       return new IcebergTransaction(
           handle,
           writer.getTarget(),
@@ -246,6 +256,7 @@ public final class IcebergConnector implements Connector {
           (operations, files) -> {
             var transaction =
                 Transactions.createTableTransaction(handle.getName(), operations, metadata);
+            ColumnProperties.declareColumns(transaction, spec);
             if (!files.isEmpty()) {
               writer.appendFiles(transaction, files);
             }
@@ -265,6 +276,6 @@ public final class IcebergConnector implements Connector {
   @Override
   public boolean recoverCommit(Map<String, String> intent, JobContext job, CommitLog log) {
     String name = RestTableHandle.getTableName(intent);
-    return IcebergErrors.call(name, () -> getRestHandle(name, job).recoverCommit(intent));
+    return IcebergErrors.call(name, () -> getRestHandle(name, job).recoverCommit(intent, log));
   }
 }

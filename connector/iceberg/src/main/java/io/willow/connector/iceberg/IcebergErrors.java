@@ -46,6 +46,28 @@ final class IcebergErrors {
     }
   }
 
+  /** Returns whether the catalog has rejected a request, other than for a conflicting commit. */
+  static boolean isRefusal(RuntimeException error) {
+    return switch (error) {
+      case AlreadyExistsException _,
+          BadRequestException _,
+          ForbiddenException _,
+          NotAuthorizedException _,
+          NoSuchNamespaceException _,
+          NoSuchTableException _,
+          UnsupportedOperationException _,
+          ValidationException _,
+          IllegalArgumentException _ ->
+          true;
+      default -> false;
+    };
+  }
+
+  static WillowException createUnknownOutcome(String table, String reason) {
+    return new WillowException(
+        ErrorCode.COMMIT_OUTCOME_UNKNOWN, "Iceberg table " + table + ": " + reason);
+  }
+
   static RuntimeException translate(String table, RuntimeException error) {
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
       if (cause instanceof WillowException || cause instanceof CancellationException) {

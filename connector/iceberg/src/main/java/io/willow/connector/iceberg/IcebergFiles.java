@@ -92,15 +92,17 @@ record IcebergFiles(Table table, @Nullable Snapshot snapshot, org.apache.iceberg
       // Only the library's scan matches delete files to data files. Its order varies.
       TableScan scan = table.newScan();
       long snapshotId = requireNonNull(snapshot).snapshotId();
-      scan =
+      boolean isCurrent =
           table.currentSnapshot() != null
-                  && table.currentSnapshot().snapshotId() == snapshotId
-                  && schema.sameSchema(table.schema())
-              ? scan
-              : scan.useSnapshot(snapshotId);
+              && table.currentSnapshot().snapshotId() == snapshotId
+              && schema.sameSchema(table.schema());
+      scan = isCurrent ? scan : scan.useSnapshot(snapshotId);
+      // The scan of a branch's snapshot binds names to that snapshot's schema.
+      Expression scanFilter =
+          scan.schema().sameSchema(schema) ? boundFilter : Expressions.alwaysTrue();
       return IcebergErrors.openStream(
               table.name(),
-              scan.caseSensitive(false).ignoreResiduals().filter(boundFilter).planFiles())
+              scan.caseSensitive(false).ignoreResiduals().filter(scanFilter).planFiles())
           .map(task -> new Entry(task.file(), task.deletes()));
     }
     Map<Integer, ManifestEvaluator> evaluators = new HashMap<>();
@@ -125,12 +127,13 @@ record IcebergFiles(Table table, @Nullable Snapshot snapshot, org.apache.iceberg
     return IcebergErrors.call(
         table.name(),
         () -> {
+          PartitionSpec spec = getSpec(manifest.partitionSpecId());
           ManifestReader<DataFile> reader =
-              ManifestFiles.read(manifest, table.io(), table.specs())
+              ManifestFiles.read(manifest, table.io(), Map.of(spec.specId(), spec))
                   .caseSensitive(false)
                   .select(COLUMNS_WITHOUT_METRICS);
           // Metrics take most of the time to decode, and the reader needs them for any row filter.
-          PartitionSpec spec = requireNonNull(table.specs().get(manifest.partitionSpecId()));
+
           reader =
               ExpressionUtil.selectsPartitions(filter, spec, false)
                   ? reader.filterPartitions(Projections.inclusive(spec, false).project(filter))
@@ -139,6 +142,14 @@ record IcebergFiles(Table table, @Nullable Snapshot snapshot, org.apache.iceberg
             return files.limit(maxCount).map(file -> new Entry(file, List.of())).toList();
           }
         });
+  }
+
+  /** The table binds its specs to its current schema, in which a column may have another type. */
+  private PartitionSpec getSpec(int specId) {
+    PartitionSpec spec = requireNonNull(table.specs().get(specId));
+    return schema.schemaId() == table.schema().schemaId()
+        ? spec
+        : spec.toUnbound().bind(schema, true);
   }
 
   /** Groups the equality delete files by the ids of their key columns. */
@@ -182,7 +193,7 @@ record IcebergFiles(Table table, @Nullable Snapshot snapshot, org.apache.iceberg
    * compares, if the scan reads them.
    */
   TableFile toTableFile(ContentFile<?> file, FileFormat format, Schema columns) {
-    PartitionSpec spec = requireNonNull(table.specs().get(file.specId()));
+    PartitionSpec spec = getSpec(file.specId());
     Map<String, String> values = IcebergPartitions.formatValues(schema, spec, file.partition());
     if (columns.fields().contains(MetadataColumns.SEQUENCE_NUMBER)) {
       values.put(

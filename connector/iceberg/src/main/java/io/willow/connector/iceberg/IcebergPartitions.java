@@ -1,10 +1,11 @@
 package io.willow.connector.iceberg;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.format.HivePartitions;
 import io.willow.spi.PartitionField;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -20,6 +22,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Term;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Converts partition specs and partition values. */
 final class IcebergPartitions {
@@ -30,18 +33,20 @@ final class IcebergPartitions {
 
   /** Omits the fields that format version 1 keeps after they are dropped. */
   static List<PartitionField> listFields(PartitionSpec spec) {
-    List<PartitionField> fields = new ArrayList<>();
-    for (var field : spec.fields()) {
-      Matcher matcher = TRANSFORM.matcher(field.transform().toString());
-      if (matcher.matches()) {
-        fields.add(
-            new PartitionField(
-                spec.schema().findColumnName(field.sourceId()),
-                PartitionField.Transform.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)),
-                matcher.group(2) == null ? 0 : Integer.parseInt(matcher.group(2))));
-      }
-    }
-    return fields;
+    return spec.fields().stream()
+        .flatMap(field -> Stream.ofNullable(convertField(spec, field)))
+        .toList();
+  }
+
+  private static @Nullable PartitionField convertField(
+      PartitionSpec spec, org.apache.iceberg.PartitionField field) {
+    Matcher matcher = TRANSFORM.matcher(field.transform().toString());
+    return matcher.matches()
+        ? new PartitionField(
+            spec.schema().findColumnName(field.sourceId()),
+            PartitionField.Transform.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)),
+            matcher.group(2) == null ? 0 : Integer.parseInt(matcher.group(2)))
+        : null;
   }
 
   static void checkWritable(PartitionSpec spec) {
@@ -80,19 +85,27 @@ final class IcebergPartitions {
     };
   }
 
-  /** {@code values} has the texts of a written file, in the order of {@link #listFields}. */
-  static StructLike parseValues(PartitionSpec spec, Map<String, String> values) {
+  /**
+   * {@code values} has the texts of a written file, in the order of {@code writtenFields}. A
+   * replaced table of format version 1 keeps its earlier order in {@code spec}.
+   */
+  static StructLike parseValues(
+      PartitionSpec spec, List<PartitionField> writtenFields, Map<String, String> values) {
     PartitionData partition = new PartitionData(spec.partitionType());
     Iterator<String> texts = values.values().iterator();
+    Map<String, String> textsByField = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    writtenFields.forEach(field -> textsByField.put(field.toString(), texts.next()));
     for (int index = 0; index < spec.fields().size(); index++) {
       var field = spec.fields().get(index);
-      if (!field.transform().isVoid()) {
+      if (convertField(spec, field) instanceof PartitionField written) {
         Type type = spec.partitionType().fields().get(index).type();
         boolean isDayCount = type.typeId() == Type.TypeID.DATE && !field.transform().isIdentity();
         partition.set(
             index,
             IcebergTypes.parseValue(
-                field.name(), isDayCount ? Types.IntegerType.get() : type, texts.next()));
+                field.name(),
+                isDayCount ? Types.IntegerType.get() : type,
+                requireNonNull(textsByField.get(written.toString()))));
       }
     }
     return partition;

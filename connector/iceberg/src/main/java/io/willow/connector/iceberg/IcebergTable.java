@@ -26,11 +26,11 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
@@ -82,7 +82,8 @@ final class IcebergTable implements TableSnapshot {
 
   @Override
   public Metadata getMetadata() {
-    Map<String, String> properties = new TreeMap<>(metadata.properties());
+    Map<String, String> properties =
+        ColumnProperties.resolveNames(files.schema(), metadata.properties());
     properties.keySet().removeIf(key -> key.startsWith(FencedOperations.MARK_PREFIX));
     for (Types.NestedField column : files.schema().columns()) {
       if (column.writeDefault() instanceof Object value) {
@@ -178,11 +179,15 @@ final class IcebergTable implements TableSnapshot {
   @Override
   public TableSnapshot getSnapshot(SnapshotSelector selector) {
     Snapshot snapshot = findSnapshot(selector);
+    boolean isBranch =
+        selector instanceof SnapshotSelector.Version(String name)
+            && metadata.ref(name) instanceof SnapshotRef reference
+            && reference.isBranch();
     return new IcebergTable(
         handle,
         metadata,
         snapshot,
-        SnapshotUtil.schemaFor(files.table(), snapshot.snapshotId()),
+        isBranch ? metadata.schema() : SnapshotUtil.schemaFor(files.table(), snapshot.snapshotId()),
         splitPlanner);
   }
 
@@ -234,7 +239,8 @@ final class IcebergTable implements TableSnapshot {
 
   @Override
   public Transaction beginWrite(WriteMode mode) {
-    SnapshotWriter writer = new SnapshotWriter(handle, metadata);
+    SnapshotWriter writer =
+        new SnapshotWriter(handle, metadata, IcebergPartitions.listFields(metadata.spec()));
     return new IcebergTransaction(
         handle,
         writer.getTarget(),
@@ -273,8 +279,23 @@ final class IcebergTable implements TableSnapshot {
         change instanceof TableChange.Restore restore
             ? new TableChange.Restore(
                 new SnapshotSelector.Version(
-                    Long.toString(findSnapshot(restore.snapshot()).snapshotId())))
+                    Long.toString(findRestoredSnapshot(restore.snapshot()).snapshotId())))
             : change;
     return new MetadataChange(handle, resolved);
+  }
+
+  /** As in Spark, a time selects the latest ancestor that is strictly older. */
+  private Snapshot findRestoredSnapshot(SnapshotSelector selector) {
+    if (!(selector instanceof SnapshotSelector.Timestamp(Instant time))) {
+      return findSnapshot(selector);
+    }
+    for (Snapshot ancestor : SnapshotUtil.currentAncestors(files.table())) {
+      if (ancestor.timestampMillis() < time.toEpochMilli()) {
+        return ancestor;
+      }
+    }
+    throw new WillowException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Table " + handle.getName() + " has no snapshot before " + time);
   }
 }

@@ -12,13 +12,14 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ManageSnapshots;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.UpdatePartitionSpec;
-import org.apache.iceberg.UpdateProperties;
 import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.exceptions.ValidationException;
 
@@ -26,6 +27,10 @@ import org.apache.iceberg.exceptions.ValidationException;
 record MetadataChange(TableHandle handle, TableChange change) implements ExternalTransaction {
   /** A larger manifest is worth keeping, since it usually prunes to few partitions. */
   private static final long MERGED_MANIFEST_BYTES = 256 << 10;
+
+  /** Spark does not store these, but changes the table's snapshot or location. */
+  private static final List<String> COMMAND_PROPERTIES =
+      List.of("current-snapshot-id", "cherry-pick-snapshot-id", "location");
 
   @Override
   public TableTarget getTarget() {
@@ -45,17 +50,25 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
         });
   }
 
-  private void applyChange(Table table, CommitLog log) throws IOException {
+  private void applyChange(BaseTable table, CommitLog log) throws IOException {
     switch (change) {
       case TableChange.AlterColumns alter -> {
         var transaction = table.newTransaction();
+        Schema previous = transaction.table().schema();
         UpdateSchema update = transaction.updateSchema().caseSensitive(false);
         alter.changes().forEach(column -> addColumnChange(update, column));
         update.commit();
-        changeProperties(transaction.updateProperties(), alter.properties());
+        Map<String, String> updates = alter.properties().updates();
+        boolean addsColumns =
+            alter.changes().stream().anyMatch(TableChange.AddColumn.class::isInstance);
+        ColumnProperties.changeProperties(
+            transaction,
+            previous,
+            addsColumns ? ColumnProperties.removePadding(updates) : updates,
+            alter.properties().removals());
         transaction.commitTransaction();
       }
-      case TableChange.AlterProperties alter -> changeProperties(table.updateProperties(), alter);
+      case TableChange.AlterProperties alter -> changeProperties(table, alter);
       case TableChange.AddPartitions _ ->
           throw new UnsupportedOperationException("its partitions have no locations");
       case TableChange.AlterPartitioning alter -> changePartitioning(table, alter);
@@ -87,7 +100,8 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
       case TableChange.RemoveOrphanFiles(Instant olderThan) -> {
         // Their snapshot may have expired, so that running jobs are the only users of a file.
         log.awaitReaders();
-        FileCleanup.deleteOrphanFiles(table, handle.getIo().getStore(), olderThan);
+        new FileCleanup(handle.getIo(), log)
+            .deleteOrphanFiles(table.operations().refresh(), olderThan);
       }
       case TableChange.Restore restore ->
           table
@@ -140,13 +154,17 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
     update.commit();
   }
 
-  private static void changeProperties(
-      UpdateProperties update, TableChange.AlterProperties change) {
-    change.removals().stream()
-        .filter(key -> !change.updates().containsKey(key))
-        .forEach(update::remove);
-    change.updates().forEach(update::set);
-    update.commit();
+  private static void changeProperties(Table table, TableChange.AlterProperties change) {
+    for (String key : COMMAND_PROPERTIES) {
+      if (change.updates().containsKey(key)) {
+        throw new UnsupportedOperationException(
+            "the property " + key + " cannot be set. Use set_current_snapshot or SET LOCATION");
+      }
+    }
+    var transaction = table.newTransaction();
+    ColumnProperties.changeProperties(
+        transaction, table.schema(), change.updates(), change.removals());
+    transaction.commitTransaction();
   }
 
   private static void addColumnChange(UpdateSchema update, TableChange.ColumnChange change) {
@@ -177,18 +195,18 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
    * A job that starts after the commit cannot see an expired snapshot, so the deletions wait only
    * for running jobs.
    */
-  private static void expireSnapshots(
-      Table table, TableChange.ExpireSnapshots expire, CommitLog log) throws IOException {
+  private void expireSnapshots(BaseTable table, TableChange.ExpireSnapshots expire, CommitLog log)
+      throws IOException {
     Set<String> paths = ConcurrentHashMap.newKeySet();
     table
         .expireSnapshots()
         .expireOlderThan(expire.olderThan().toEpochMilli())
-        .retainLast(Math.max(1, expire.retainedCount()))
+        .retainLast(FenceSnapshot.addFenceCount(table, expire.retainedCount()))
         .deleteWith(paths::add)
         .commit();
     if (!paths.isEmpty()) {
       log.awaitReaders();
-      FileCleanup.deleteExpiredFiles(table, paths);
+      new FileCleanup(handle.getIo(), log).deleteExpiredFiles(table.operations().current(), paths);
     }
   }
 

@@ -5,6 +5,9 @@ import io.willow.columnar.WillowException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.CatalogProperties;
@@ -16,9 +19,11 @@ import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.RESTUtil;
@@ -41,6 +46,10 @@ final class RestCatalog {
           "rest-metrics-reporting-enabled",
           "false");
 
+  private static final String PLACEHOLDER_COMMENT =
+      "Makes a delayed DROP or rename of a Willow job fail. It has no data.";
+  private static final int CONCURRENT_LOADS = 8;
+
   private final String name;
   private final Map<String, String> properties = new HashMap<>(DEFAULT_PROPERTIES);
   private final StoreFileIo io;
@@ -59,10 +68,11 @@ final class RestCatalog {
           new RESTSessionCatalog(
               config ->
                   BranchRequirement.wrapClient(
-                      HTTPClient.builder(config)
-                          .uri(config.get(CatalogProperties.URI))
-                          .withHeaders(RESTUtil.configHeaders(config))
-                          .build()),
+                      CatalogTransport.installIn(
+                          HTTPClient.builder(config)
+                              .uri(config.get(CatalogProperties.URI))
+                              .withHeaders(RESTUtil.configHeaders(config))
+                              .build())),
               (_, _) -> io);
       connected.initialize(name, properties);
       client = connected;
@@ -97,12 +107,53 @@ final class RestCatalog {
 
   /** Returns the names of the tables in {@code database}, which starts with the catalog's name. */
   List<String> listTables(String database) {
-    Namespace namespace = Namespace.of(database.substring(name.length() + 1).split("\\."));
-    return getClient().listTables(session, namespace).stream()
-        .filter(table -> !table.name().startsWith(EntryChange.TEMPORARY_PREFIX))
-        .map(table -> database + "." + table.name())
+    return listEntries(database)
+        .filter(table -> !table.contains("." + EntryChange.TEMPORARY_PREFIX) || hasUserTable(table))
         .sorted()
         .toList();
+  }
+
+  private Stream<String> listEntries(String database) {
+    Namespace namespace = Namespace.of(database.substring(name.length() + 1).split("\\."));
+    return getClient().listTables(session, namespace).stream()
+        .map(table -> database + "." + table.name());
+  }
+
+  /** Returns whether {@code table} exists, and was not created by {@link #occupyName}. */
+  boolean hasUserTable(String table) {
+    return findOperations(table) instanceof TableOperations operations
+        && !PLACEHOLDER_COMMENT.equals(operations.current().properties().get("comment"));
+  }
+
+  /**
+   * Finds the table {@code uuid}, which was called {@code table}, under any name in its database.
+   */
+  @Nullable TableOperations findByUuid(String table, String uuid) {
+    if (findOperations(table) instanceof TableOperations operations
+        && uuid.equals(operations.current().uuid())) {
+      return operations;
+    }
+    try {
+      return listEntries(table.substring(0, table.lastIndexOf('.')))
+          .gather(Gatherers.mapConcurrent(CONCURRENT_LOADS, this::findReadableOperations))
+          .flatMap(Optional::stream)
+          .filter(operations -> uuid.equals(operations.current().uuid()))
+          .findFirst()
+          .orElse(null);
+    } catch (NoSuchNamespaceException | ForbiddenException unlistable) {
+      return null;
+    }
+  }
+
+  private Optional<TableOperations> findReadableOperations(String table) {
+    try {
+      return Optional.ofNullable(findOperations(table));
+    } catch (ForbiddenException
+        | NotFoundException
+        | BadRequestException
+        | IllegalArgumentException _) {
+      return Optional.empty();
+    }
   }
 
   List<String> listDatabases() {
@@ -146,10 +197,9 @@ final class RestCatalog {
     try {
       getClient()
           .buildTable(session, parseName(table), schema)
-          .withProperty(
-              "comment", "Makes a delayed DROP or rename of a Willow job fail. It has no data.")
+          .withProperty("comment", PLACEHOLDER_COMMENT)
           .create();
-    } catch (AlreadyExistsException | ForbiddenException _) {
+    } catch (AlreadyExistsException _) {
       // A rename to this name is refused for the same reason.
     }
   }

@@ -1,6 +1,7 @@
 package io.willow.connector.iceberg;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
@@ -9,8 +10,6 @@ import io.willow.spi.JobContext;
 import io.willow.spi.Transaction;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.iceberg.BaseTable;
-import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.exceptions.NoSuchTableException;
@@ -21,6 +20,10 @@ record RestTableHandle(String getName, JobContext getJob, StoreFileIo getIo, Res
     implements TableHandle {
   private static final String TABLE = "table";
   private static final String OPERATION = "operation";
+  static final String TABLE_UUID = "uuid";
+
+  /** Present if the attempt assigns no field ids, so that its fence may take the next one. */
+  private static final String KEEPS_FIELD_IDS = "keeps-field-ids";
 
   /** What an attempt does. The names are stored in the log. */
   enum Operation {
@@ -38,6 +41,20 @@ record RestTableHandle(String getName, JobContext getJob, StoreFileIo getIo, Res
 
   Map<String, String> createIntent(Operation operation) {
     return new TreeMap<>(Map.of(TABLE, getName, OPERATION, operation.name()));
+  }
+
+  Map<String, String> createCommitIntent(@Nullable TableMetadata base, TableMetadata updated) {
+    Map<String, String> intent =
+        createIntent(base == null ? Operation.METADATA : Operation.SNAPSHOT);
+    if (requireNonNullElse(base, updated).uuid() instanceof String uuid) {
+      intent.put(TABLE_UUID, uuid);
+    }
+    if (base == null) {
+      intent.put(CommitLog.UNFENCED, "true");
+    } else if (base.lastColumnId() == updated.lastColumnId()) {
+      intent.put(KEEPS_FIELD_IDS, "true");
+    }
+    return intent;
   }
 
   @Nullable TableMetadata findMetadata() {
@@ -58,23 +75,51 @@ record RestTableHandle(String getName, JobContext getJob, StoreFileIo getIo, Res
     return new FencedOperations(this, operations, log);
   }
 
-  boolean recoverCommit(Map<String, String> intent) {
-
+  boolean recoverCommit(Map<String, String> intent, CommitLog log) {
     return switch (Operation.valueOf(requireNonNull(intent.get(OPERATION)))) {
-      case SNAPSHOT -> fenceSnapshots();
-      case METADATA -> FencedOperations.isCommitted(findMetadata(), getJob);
-      case DROP, RENAME -> EntryChange.recoverCommit(this, intent);
+      case SNAPSHOT -> fenceSnapshots(intent, log);
+      case METADATA ->
+          findAttemptedTable(intent) instanceof TableOperations table && isCommitted(table);
+      case DROP, RENAME -> EntryChange.recoverCommit(this, intent, log);
     };
   }
 
   /** Moves the main branch by an empty snapshot, unless the job has committed. */
-  private boolean fenceSnapshots() {
-    TableOperations operations = catalog.findOperations(getName);
-    if (operations != null && !FencedOperations.isCommitted(operations.current(), getJob)) {
-      Table table = new BaseTable(operations, getName, _ -> {});
-      table.newFastAppend().set("willow.fenced-job", getJob.id()).commit();
+  private boolean fenceSnapshots(Map<String, String> intent, CommitLog log) {
+    TableOperations table = getAttemptedTable(intent);
+    if (isCommitted(table)) {
+      return true;
     }
-    return FencedOperations.isCommitted(findMetadata(), getJob);
+    // A former driver must not disturb the attempts of its successor.
+    log.beginAttempt(IcebergConnector.NAME, intent);
+    try {
+      FenceSnapshot.commitFence(this, table, intent.containsKey(KEEPS_FIELD_IDS));
+    } catch (RuntimeException e) {
+      throw IcebergErrors.isRefusal(e)
+          ? IcebergErrors.createUnknownOutcome(getName, String.valueOf(e.getMessage()))
+          : e;
+    }
+    // An attempt that does not move the branch may have been applied just before the fence.
+    return isCommitted(getAttemptedTable(intent));
+  }
+
+  private boolean isCommitted(TableOperations table) {
+    return FencedOperations.isCommitted(table.current(), getJob);
+  }
+
+  private TableOperations getAttemptedTable(Map<String, String> intent) {
+    if (findAttemptedTable(intent) instanceof TableOperations table) {
+      return table;
+    }
+    throw IcebergErrors.createUnknownOutcome(
+        getName, "it was dropped or moved to another database during the commit");
+  }
+
+  /** The intents of stored format 6 and earlier have no UUID. */
+  private @Nullable TableOperations findAttemptedTable(Map<String, String> intent) {
+    return intent.get(TABLE_UUID) instanceof String uuid
+        ? catalog.findByUuid(getName, uuid)
+        : catalog.findOperations(getName);
   }
 
   Transaction beginDrop() {

@@ -2,6 +2,7 @@ package io.willow.connector.iceberg;
 
 import io.willow.plan.TableTarget;
 import io.willow.plan.WrittenFile;
+import io.willow.spi.PartitionField;
 import io.willow.spi.WriteMode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,9 +34,10 @@ import org.apache.iceberg.util.LocationUtil;
 
 /**
  * Adds a job's files to a table as one snapshot. {@code planned} is the table that they were
- * written for.
+ * written for, and {@code partitionFields} the order of their partition values.
  */
-record SnapshotWriter(TableHandle handle, TableMetadata planned) {
+record SnapshotWriter(
+    TableHandle handle, TableMetadata planned, List<PartitionField> partitionFields) {
 
   /** Small manifests are merged once there are this many. */
   private static final int MAX_SMALL_MANIFESTS = 100;
@@ -77,12 +79,13 @@ record SnapshotWriter(TableHandle handle, TableMetadata planned) {
   }
 
   void appendFiles(Transaction transaction, List<WrittenFile> written) {
-    runWithCommitProperties(transaction, () -> appendFiles(transaction.newFastAppend(), written));
+    runWithCommitProperties(transaction, () -> appendFiles(transaction.table(), written));
   }
 
-  private void appendFiles(AppendFiles append, List<WrittenFile> written) {
+  private void appendFiles(Table table, List<WrittenFile> written) {
+    AppendFiles append = table.newFastAppend();
     addFiles(written, append::appendFile);
-    commitUpdate(append);
+    commitUpdate(table, append);
   }
 
   private static void runWithCommitProperties(Transaction transaction, Runnable update) {
@@ -135,7 +138,7 @@ record SnapshotWriter(TableHandle handle, TableMetadata planned) {
       IcebergFiles source,
       Expression readFilter) {
     switch (mode) {
-      case WriteMode.Append _ -> appendFiles(table.newFastAppend(), written);
+      case WriteMode.Append _ -> appendFiles(table, written);
       case WriteMode.Overwrite overwrite -> {
         OverwriteFiles update =
             table
@@ -143,13 +146,13 @@ record SnapshotWriter(TableHandle handle, TableMetadata planned) {
                 .caseSensitive(false)
                 .overwriteByRowFilter(createFilter(overwrite.partitionValues()));
         addFiles(written, update::addFile);
-        commitUpdate(update);
+        commitUpdate(table, update);
       }
 
       case WriteMode.OverwriteWrittenPartitions _ -> {
         ReplacePartitions update = table.newReplacePartitions();
         addFiles(written, update::addFile);
-        commitUpdate(update);
+        commitUpdate(table, update);
       }
       case WriteMode.ReplaceFiles replace when replace.changesRows() ->
           changeRows(
@@ -165,7 +168,7 @@ record SnapshotWriter(TableHandle handle, TableMetadata planned) {
         findFiles(source, replace.locations(), Expressions.alwaysTrue())
             .forEach(update::deleteFile);
         addFiles(written, update::addFile);
-        commitUpdate(update);
+        commitUpdate(table, update);
       }
     }
   }
@@ -183,16 +186,24 @@ record SnapshotWriter(TableHandle handle, TableMetadata planned) {
     if (planned.currentSnapshot() != null) {
       update.validateFromSnapshot(planned.currentSnapshot().snapshotId());
     }
-    if (Stream.of(
-            TableProperties.MERGE_ISOLATION_LEVEL,
-            TableProperties.UPDATE_ISOLATION_LEVEL,
-            TableProperties.DELETE_ISOLATION_LEVEL)
-        .anyMatch(property -> !planned.property(property, "").equalsIgnoreCase("snapshot"))) {
+    boolean isSerializable =
+        Stream.of(
+                TableProperties.MERGE_ISOLATION_LEVEL,
+                TableProperties.UPDATE_ISOLATION_LEVEL,
+                TableProperties.DELETE_ISOLATION_LEVEL)
+            .anyMatch(property -> !planned.property(property, "").equalsIgnoreCase("snapshot"));
+    if (isSerializable) {
       update.validateNoConflictingData();
     }
     replaced.forEach(update::deleteFile);
     addFiles(written, update::addFile);
-    commitUpdate(update);
+    commitUpdate(
+        table,
+        update,
+        ancestors ->
+            new WriteConflicts(planned, table)
+                .checkDeletes(
+                    ancestors, replaced, isSerializable ? readFilter : Expressions.alwaysFalse()));
   }
 
   private static List<DataFile> findFiles(
@@ -230,7 +241,19 @@ record SnapshotWriter(TableHandle handle, TableMetadata planned) {
     return filter;
   }
 
-  private void commitUpdate(SnapshotUpdate<?> update) {
+  private void commitUpdate(Table table, SnapshotUpdate<?> update) {
+    commitUpdate(table, update, _ -> {});
+  }
+
+  /** The library repeats the checks whenever it rebases the update. */
+  private void commitUpdate(
+      Table table, SnapshotUpdate<?> update, Consumer<Iterable<Snapshot>> ancestorCheck) {
+    update.validateWith(
+        ancestors -> {
+          new WriteConflicts(planned, table).checkColumns();
+          ancestorCheck.accept(ancestors);
+          return true;
+        });
     update.set(FencedOperations.JOB_PROPERTY, handle.getJob().id());
     update.commit();
   }
@@ -245,7 +268,7 @@ record SnapshotWriter(TableHandle handle, TableMetadata planned) {
     for (WrittenFile file : written) {
       if (spec.isPartitioned() && !file.partitionValues().equals(values)) {
         values = file.partitionValues();
-        builder.withPartition(IcebergPartitions.parseValues(spec, values));
+        builder.withPartition(IcebergPartitions.parseValues(spec, partitionFields, values));
       }
       builder
           .withPath(directory + file.location().substring(file.location().lastIndexOf('/')))

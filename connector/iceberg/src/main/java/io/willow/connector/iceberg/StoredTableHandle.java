@@ -13,6 +13,7 @@ import org.apache.iceberg.BaseMetastoreTableOperations;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.PropertyUtil;
@@ -26,6 +27,9 @@ record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
     implements TableHandle {
   static final String METADATA_LOCATION = "metadata_location";
 
+  /** The metadata file from which the table was registered. Its owner may still use its files. */
+  static final String REGISTERED_LOCATION = "registered_metadata_location";
+
   /** Returns null unless {@code record} is that of an Iceberg table. */
   static @Nullable String findMetadataLocation(@Nullable TableRecord record) {
     return record != null && record.connector().equals(IcebergConnector.NAME)
@@ -33,7 +37,14 @@ record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
         : null;
   }
 
-  static TableRecord createRecord(TableMetadata metadata, String metadataLocation) {
+  static TableRecord createRecord(
+      TableMetadata metadata, String metadataLocation, @Nullable String registeredLocation) {
+    Map<String, String> properties =
+        new TreeMap<>(
+            Map.of(TableRecord.LOCATION, metadata.location(), METADATA_LOCATION, metadataLocation));
+    if (registeredLocation != null) {
+      properties.put(REGISTERED_LOCATION, registeredLocation);
+    }
     Map<String, String> summary =
         metadata.currentSnapshot() == null
             ? Map.of()
@@ -44,8 +55,7 @@ record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
         IcebergPartitions.listFields(metadata.spec()).stream()
             .map(PartitionField::toString)
             .toList(),
-        new TreeMap<>(
-            Map.of(TableRecord.LOCATION, metadata.location(), METADATA_LOCATION, metadataLocation)),
+        properties,
         PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_RECORDS_PROP, 0),
         PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_FILE_SIZE_PROP, 0),
         PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_DATA_FILES_PROP, 0));
@@ -76,12 +86,31 @@ record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
         }
       }
 
+      // The library's version would delete old metadata files whoever uses them.
       @Override
-      protected void doCommit(@Nullable TableMetadata base, TableMetadata metadata) {
+      @SuppressWarnings("ReferenceEquality") // The library identifies a version by its instance.
+      public void commit(@Nullable TableMetadata base, TableMetadata metadata) {
+        if (base != current()) {
+          throw base == null
+              ? new AlreadyExistsException("it already exists")
+              : new CommitFailedException("Another job has changed table %s", getName);
+        }
+        if (base == metadata) {
+          return;
+        }
         String location = writeNewMetadata(metadata, currentVersion() + 1);
-        if (!log.trySwapRecord(record, createRecord(metadata, location))) {
+        if (!log.trySwapRecord(
+            record,
+            createRecord(
+                metadata,
+                location,
+                record == null ? null : record.properties().get(REGISTERED_LOCATION)))) {
           getIo.deleteFile(location);
           throw new CommitFailedException("Another job has changed table %s", getName);
+        }
+        requestRefresh();
+        if (base != null) {
+          new FileCleanup(getIo, log).deleteOldMetadataFiles(base, metadata);
         }
       }
     };

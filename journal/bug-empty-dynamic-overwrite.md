@@ -1,0 +1,9 @@
+# A dynamic overwrite without rows deleted rows
+
+Found by a model that did not write the code (iceberg-5).
+
+- **Symptom:** With a constant for every partition column, or without partitions, Iceberg rows were deleted that Spark keeps.
+- **Cause:** Such an overwrite was always static.
+- **Fix:** For Iceberg tables the dynamic mode applies to it too.
+- **Test:** `IcebergTest#dynamicOverwriteWithoutRowsChangesNothing`.
+- **Cost:** None.

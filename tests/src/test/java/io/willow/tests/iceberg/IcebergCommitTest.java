@@ -1,0 +1,298 @@
+package io.willow.tests.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.tests.iceberg.RestCatalogServer.GatewayException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Commits to a REST catalog whose requests are lost, delayed, repeated or refused. */
+class IcebergCommitTest extends IcebergFixture {
+  private static final Schema STRING_ID =
+      new Schema(Types.NestedField.optional(1, "id", Types.StringType.get()));
+
+  private static TableIdentifier createIdentifier(String table) {
+    return TableIdentifier.of("db", table);
+  }
+
+  /** Applies the next commit, runs {@code action}, and loses the reply. */
+  private void loseReplyAfter(String table, Runnable action) {
+    server.interceptNextCommit(
+        table,
+        commit -> {
+          var _ = commit.get();
+          action.run();
+          throw new IOException("The reply is lost");
+        });
+  }
+
+  private void runBeforeCommit(String table, Runnable action) {
+    server.interceptNextCommit(
+        table,
+        commit -> {
+          action.run();
+          return commit.get();
+        });
+  }
+
+  @Test
+  void repeatedFenceKeepsLaterCommits() {
+    execute("CREATE TABLE lake.db.fenced PARTITIONED BY (p) AS SELECT 0 AS id, 0 AS p");
+    server.interceptNextCommit(
+        "fenced",
+        _ -> {
+          server.interceptNextCommit(
+              "fenced",
+              fence -> {
+                var _ = fence.get();
+                execute("INSERT INTO lake.db.fenced PARTITION (p = 2) VALUES (2)");
+                return fence.get();
+              });
+          throw new IOException("The request is lost");
+        });
+    execute("INSERT INTO lake.db.fenced PARTITION (p = 1) VALUES (1)");
+    assertRows("SELECT id FROM lake.db.fenced", "0", "1", "2");
+  }
+
+  @Test
+  void recoveryFindsARenamedTable() {
+    execute("CREATE TABLE lake.db.old_name AS SELECT 1 AS id");
+    loseReplyAfter(
+        "old_name",
+        () ->
+            server
+                .getBackend()
+                .renameTable(createIdentifier("old_name"), createIdentifier("new_name")));
+    execute("INSERT INTO lake.db.old_name VALUES (2)");
+    assertRows("TABLE lake.db.new_name", "1", "2");
+  }
+
+  @Test
+  void recoveryOutlastsAGatewayWithoutARoute() {
+    execute("CREATE TABLE lake.db.unrouted AS SELECT 1 AS id");
+    AtomicInteger loadCount = new AtomicInteger();
+    loseReplyAfter(
+        "unrouted",
+        () ->
+            server.setLoadListener(
+                () -> {
+                  if (loadCount.incrementAndGet() <= 3) {
+                    throw new GatewayException(404);
+                  }
+                }));
+    execute("INSERT INTO lake.db.unrouted VALUES (2)");
+    assertRows("TABLE lake.db.unrouted", "1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 401, 403, 404, 409})
+  void refusedRequestIsFencedSinceACopyMayBeInFlight(int status) {
+    String name = "refused_" + status;
+    execute("CREATE TABLE lake.db." + name + " AS SELECT 1 AS id");
+    AtomicReference<Supplier<Object>> request = new AtomicReference<>();
+    server.interceptNextCommit(
+        name,
+        commit -> {
+          request.set(commit);
+          throw new GatewayException(status);
+        });
+    boolean isCommitted =
+        cluster.runJobs("INSERT INTO lake.db." + name + " VALUES (2)").jobs().getFirst().error()
+            == null;
+    assertThatThrownBy(request.get()::get).isInstanceOf(CommitFailedException.class);
+    assertRows("SELECT sum(id) FROM lake.db." + name, isCommitted ? "3" : "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO lake.db.unknown_1", "CREATE TABLE lake.db.unknown_2 AS"})
+  void jobThatCannotBeFencedKeepsItsFiles(String statement) {
+    execute("CREATE TABLE IF NOT EXISTS lake.db.unknown_1 (id INT)");
+    List<Supplier<Object>> requests = new CopyOnWriteArrayList<>();
+    server.interceptEveryCommit(
+        commit -> {
+          requests.add(commit);
+          throw new GatewayException(requests.size() == 1 ? 504 : 403);
+        });
+    assertFails(statement + " SELECT 7 AS id", "outcome of the commit is unknown");
+    var _ = requests.getFirst().get();
+    assertRows("TABLE " + statement.split(" ", -1)[2], "7");
+  }
+
+  @Test
+  void writeToACatalogWithoutCommitsFails() {
+    execute("CREATE TABLE lake.db.read_only (id INT)");
+    server.interceptEveryCommit(
+        _ -> {
+          throw new UnsupportedOperationException("no commits");
+        });
+    assertFails("INSERT INTO lake.db.read_only VALUES (1)", "no commits");
+  }
+
+  @Test
+  void dropThatIsToldToRetryFencesItsFirstRequest() {
+    execute("CREATE TABLE lake.db.reused AS SELECT 1 AS id");
+    AtomicReference<Supplier<Object>> request = new AtomicReference<>();
+    server.interceptNextCommit(
+        "reused",
+        rename -> {
+          request.set(rename);
+          throw new GatewayException(503);
+        });
+    execute("DROP TABLE lake.db.reused", "CREATE TABLE lake.db.reused AS SELECT 2 AS id");
+    assertThatThrownBy(request.get()::get).isInstanceOf(AlreadyExistsException.class);
+    assertRows("TABLE lake.db.reused", "2");
+  }
+
+  @Test
+  void renameWhoseNamesAreBothTakenReportsTheTablesName() {
+    execute("CREATE TABLE lake.db.staging AS SELECT 1 AS id");
+    loseReplyAfter(
+        "staging",
+        () ->
+            Stream.of("staging", "published")
+                .forEach(
+                    name -> server.getBackend().createTable(createIdentifier(name), STRING_ID)));
+    String error =
+        cluster
+            .runJobs("ALTER TABLE lake.db.staging RENAME TO lake.db.published")
+            .jobs()
+            .getFirst()
+            .error();
+    String name =
+        "lake.db."
+            + cluster.queryRows("SHOW TABLES IN lake.db LIKE 'willow_fence*'").getFirst().get(1);
+    assertThat(error).contains("it is now called " + name);
+    assertRows("TABLE " + name, "1");
+  }
+
+  @Test
+  void rollbackDoesNotReopenAFencedRequest() {
+    execute(
+        "CREATE TABLE lake.db.reopened TBLPROPERTIES ('format-version' = '1') AS SELECT 1 AS id");
+    long snapshotId = server.loadTable("reopened").currentSnapshot().snapshotId();
+    Supplier<Object> request =
+        delayRequest("reopened", "INSERT OVERWRITE lake.db.reopened VALUES (2)");
+    execute("CALL lake.system.rollback_to_snapshot('db.reopened', " + snapshotId + ")");
+    assertThatThrownBy(request::get).isInstanceOf(CommitFailedException.class);
+    assertRows("TABLE lake.db.reopened", "1");
+  }
+
+  @Test
+  void replacementWithNewColumnsSurvivesALostRequest() {
+    execute("CREATE TABLE lake.db.widened AS SELECT 1 AS id");
+    Supplier<Object> request =
+        delayRequest(
+            "widened", "CREATE OR REPLACE TABLE lake.db.widened AS SELECT 2 AS id, 3 AS added");
+    assertThatThrownBy(request::get).isInstanceOf(CommitFailedException.class);
+    assertRows("TABLE lake.db.widened", "2|3");
+  }
+
+  @Test
+  void fenceDoesNotCountAsARetainedSnapshot() {
+    execute(
+        "CREATE TABLE lake.db.counted AS SELECT 1 AS id",
+        "INSERT OVERWRITE lake.db.counted VALUES (2)");
+    long snapshotId = server.loadTable("counted").currentSnapshot().snapshotId();
+    execute("INSERT OVERWRITE lake.db.counted VALUES (3)");
+    var _ = delayRequest("counted", "CALL lake.system.expire_snapshots('db.counted', now(), 2)");
+    assertRows("SELECT * FROM lake.db.counted VERSION AS OF " + snapshotId, "2");
+  }
+
+  @Test
+  void markOfAnUnsettledCommitIsNotEvicted() {
+    execute("CREATE TABLE lake.db.marked (id INT, p INT) PARTITIONED BY (p)");
+    loseReplyAfter(
+        "marked",
+        () -> {
+          var marks = server.loadTable("marked").updateProperties();
+          IntStream.range(0, 64)
+              .forEach(index -> marks.set("willow.commit.job" + index, "9999999999999"));
+          marks.commit();
+          execute("INSERT INTO lake.db.marked PARTITION (p = 2) VALUES (2)");
+          server.loadTable("marked").expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        });
+    execute("INSERT INTO lake.db.marked PARTITION (p = 1) VALUES (1)");
+    assertRows("SELECT id FROM lake.db.marked", "1", "2");
+  }
+
+  @Test
+  void updateConflictsWithAnEqualityDeleteInARewrittenFile() throws Exception {
+    execute("CREATE TABLE lake.db.upserted AS SELECT explode(array(1, 2, 3)) AS id");
+    Table table = server.loadTable("upserted");
+    var bounds = java.util.Map.of(1, Conversions.toByteBuffer(Types.IntegerType.get(), 1));
+    DeleteFile deletes =
+        writeDeleteFile(
+            FileMetadata.deleteFileBuilder(table.spec())
+                .ofEqualityDeletes(1)
+                .withMetrics(
+                    new org.apache.iceberg.Metrics(1L, null, null, null, null, bounds, bounds)),
+            "SELECT 1 AS id",
+            "id: 1");
+    runBeforeCommit("upserted", () -> table.newRowDelta().addDeletes(deletes).commit());
+    assertFails("UPDATE lake.db.upserted SET id = 4 WHERE id = 3", "has deleted rows");
+    assertRows("TABLE lake.db.upserted", "2", "3");
+  }
+
+  @Test
+  void rowChangesConflictWithChangesOfTheRowsThatTheyRead() throws IOException {
+    execute("CREATE TABLE lake.db.skewed AS SELECT 2 AS id");
+    Table table = server.loadTable("skewed");
+    DataFile file = listFiles(table).getFirst();
+    execute("INSERT INTO lake.db.skewed VALUES (1)");
+    runBeforeCommit("skewed", () -> table.newDelete().deleteFile(file).commit());
+    assertFails(
+        "DELETE FROM lake.db.skewed WHERE id < (SELECT max(id) FROM lake.db.skewed)",
+        "has deleted rows");
+    assertRows("TABLE lake.db.skewed", "1");
+  }
+
+  @Test
+  @ExpectedToFail("A MERGE that only inserts is planned as an append")
+  void mergeThatOnlyInsertsConflictsWithAnAppend() throws IOException {
+    execute("CREATE TABLE lake.db.merged AS SELECT 2 AS id");
+    Table table = server.loadTable("merged");
+    DataFile file = listFiles(table).getFirst();
+    execute("INSERT OVERWRITE lake.db.merged VALUES (1)");
+    runBeforeCommit("merged", () -> table.newAppend().appendFile(file).commit());
+    String merge =
+        "MERGE INTO lake.db.merged t USING (SELECT 2 AS id UNION ALL SELECT 3) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *";
+    assertFails(merge, "conflicting files");
+    execute(merge);
+    assertRows("TABLE lake.db.merged", "1", "2", "3");
+  }
+
+  @Test
+  void insertConflictsWithAReplacementThatChangesAType() {
+    execute("CREATE TABLE lake.db.retyped (id INT)");
+    runBeforeCommit(
+        "retyped",
+        () ->
+            server
+                .getBackend()
+                .newReplaceTableTransaction(createIdentifier("retyped"), STRING_ID, false)
+                .commitTransaction());
+    assertFails("INSERT INTO lake.db.retyped VALUES (1)", "column id changed");
+    assertRows("TABLE lake.db.retyped");
+  }
+}

@@ -12,6 +12,7 @@ import io.willow.coordinator.peer.PeerReply;
 import io.willow.coordinator.peer.PeerRequest;
 import io.willow.coordinator.planning.Connectors;
 import io.willow.coordinator.planning.PlannerSettings;
+import io.willow.coordinator.planning.PlanningCrashes;
 import io.willow.coordinator.planning.SqlJobPreparer;
 import io.willow.coordinator.raft.LogConsumer;
 import io.willow.coordinator.raft.RaftNode;
@@ -145,7 +146,8 @@ public final class CoordinatorNode implements AutoCloseable {
         new SqlJobPreparer(
             new Connectors(storage, files, config.properties()),
             this::runSubquery,
-            PlannerSettings.readConfig(config));
+            PlannerSettings.readConfig(config),
+            new PlanningCrashes(Path.of("").toAbsolutePath()));
     RaftBridge bridge = new RaftBridge();
     raft =
         new RaftNode(
@@ -387,6 +389,11 @@ public final class CoordinatorNode implements AutoCloseable {
     @Override
     public boolean isResponsive(String coordinatorId) {
       return raft.isResponsive(coordinatorId);
+    }
+
+    @Override
+    public void resignLeadership() {
+      raft.resignLeadership();
     }
 
     @Override

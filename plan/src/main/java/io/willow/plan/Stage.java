@@ -1,5 +1,8 @@
 package io.willow.plan;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,7 +19,16 @@ import java.util.stream.Stream;
 public record Stage(int id, PlanNode root, StageOutput output) {
   /** Returns the nodes of class {@code type} in preorder. */
   public <T extends PlanNode> List<T> findNodes(Class<T> type) {
-    return streamNodes(root).filter(type::isInstance).map(type::cast).toList();
+    List<T> found = new ArrayList<>();
+    Deque<PlanNode> pending = new ArrayDeque<>(List.of(root));
+    while (!pending.isEmpty()) {
+      PlanNode node = pending.pop();
+      if (type.isInstance(node)) {
+        found.add(type.cast(node));
+      }
+      node.inputs().reversed().forEach(pending::push);
+    }
+    return List.copyOf(found);
   }
 
   /** Returns the exchanges of the operator tree, and then that of the range bounds, if any. */
@@ -25,9 +37,5 @@ public record Stage(int id, PlanNode root, StageOutput output) {
             findNodes(PlanNode.Exchange.class).stream(),
             output instanceof StageOutput.Range range ? Stream.of(range.bounds()) : Stream.empty())
         .toList();
-  }
-
-  private static Stream<PlanNode> streamNodes(PlanNode node) {
-    return Stream.concat(Stream.of(node), node.inputs().stream().flatMap(Stage::streamNodes));
   }
 }

@@ -229,4 +229,19 @@ class MemoryLimitsTest {
       assertThat(cluster.queryRows("SELECT n FROM " + table)).containsExactly(List.of("3000000"));
     }
   }
+
+  static List<String> listLargePlans() {
+    String rank = "rank() OVER (PARTITION BY i ORDER BY c%1$d) AS r%1$d";
+    return List.of(
+        "SELECT " + joinColumns(rank, 200) + " FROM many_columns",
+        "SELECT * FROM VALUES " + joinColumns("(%d, 1, 2, 3, 4)", 150_000));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listLargePlans")
+  void planThatNoWorkerCanReceiveNamesTheLimit(String query) {
+    var job = cluster.runJobs("CREATE TABLE refused AS " + query).jobs().getFirst();
+
+    assertThat(job.error()).contains("The plan of stage", "which is the limit");
+  }
 }

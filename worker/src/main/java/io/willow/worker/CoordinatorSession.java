@@ -93,7 +93,7 @@ final class CoordinatorSession implements AutoCloseable {
                       + e.getMessage());
         }
         delayMillis = Math.min(2 * delayMillis, MAX_RECONNECT_MILLIS);
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError e) {
         getLogger().log(Level.WARNING, "Cannot handle a command from " + coordinator.id(), e);
       }
       // The jitter keeps a thousand workers from reconnecting at the same instant.

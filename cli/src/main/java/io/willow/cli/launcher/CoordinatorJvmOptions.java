@@ -47,6 +47,10 @@ final class CoordinatorJvmOptions {
             List.of(
                 "-Xmx" + (heapBytes >> 20) + "m",
                 "-Xss8m",
+                // The report tells the next process which jobs were being planned at a crash.
+                "-XX:+CrashOnOutOfMemoryError",
+                "-XX:-CreateCoredumpOnCrash",
+                "-XX:ErrorFile=crash.log",
                 // Platform poller threads wake a blocked reader directly; the default takes two
                 // hops.
                 "-Djdk.pollerMode=1",

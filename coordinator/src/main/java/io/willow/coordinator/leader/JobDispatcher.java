@@ -158,6 +158,9 @@ public final class JobDispatcher {
               }
               return isOrphaned;
             });
+    if (!liveSessions.contains(ownSessionId)) {
+      log.resignLeadership(); // Only the leader repairs files.
+    }
     admissionRound.request();
   }
 

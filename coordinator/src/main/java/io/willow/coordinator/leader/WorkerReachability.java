@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds the coordinators that reach the leader but too few workers to drive jobs. A coordinator
- * that reaches at most half of the workers says so repeatedly in the log; its reports expire.
+ * Finds the coordinators that reach the leader but too few workers to drive jobs or repair files. A
+ * coordinator that reaches at most half of the workers says so repeatedly in the log; its reports
+ * expire.
  */
 public final class WorkerReachability {
   private static final long REPORT_INTERVAL_MILLIS = 2_000;
@@ -57,7 +58,7 @@ public final class WorkerReachability {
     }
     scheduleReport();
     int workerCount = workers.countResponsiveWorkers();
-    if (state.getJobs().getUnfinishedJobCount() > 0 && 2 * workerCount <= countMembers()) {
+    if (countMembers() > 0 && 2 * workerCount <= countMembers()) {
       reportAtMillis = Long.MAX_VALUE;
       proposer.propose(
           new Command.ReportReachableWorkers(ownSessionId, workerCount), this::scheduleReport);

@@ -54,9 +54,14 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   private final Map<JobSpec.Subquery, PreparedJob> subqueries = new ConcurrentHashMap<>();
 
   private final PlannerSettings settings;
+  private final PlanningCrashes crashes;
 
   public SqlJobPreparer(
-      Connectors connectors, SubqueryRunner subqueryRunner, PlannerSettings settings) {
+      Connectors connectors,
+      SubqueryRunner subqueryRunner,
+      PlannerSettings settings,
+      PlanningCrashes crashes) {
+    this.crashes = crashes;
     this.subqueryRunner = subqueryRunner;
     this.connectors = connectors;
     this.settings = settings;
@@ -75,7 +80,8 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
     return CompletableFuture.supplyAsync(
         () ->
             PlanningHeap.SHARED.callWithinBudget(
-                request.job().spec().describeStatement(), () -> planJob(request)),
+                request.job().spec().describeStatement(),
+                () -> crashes.callPlanner(request.job(), () -> planJob(request))),
         action -> choosePool(request).execute(request.run().priority(), action));
   }
 
@@ -116,7 +122,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
     subqueries.put(subquery, query);
 
     try {
-      return subqueryRunner.runSubquery(subquery);
+      return crashes.callWithoutPlanning(parent, () -> subqueryRunner.runSubquery(subquery));
     } finally {
       subqueries.remove(subquery);
     }

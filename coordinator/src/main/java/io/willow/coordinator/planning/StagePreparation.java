@@ -2,6 +2,8 @@ package io.willow.coordinator.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.driver.PreparedStage;
 import io.willow.coordinator.driver.SplitList;
@@ -20,7 +22,9 @@ import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
 import io.willow.plan.TableTarget;
 import io.willow.plan.WideRowMinimum;
+import io.willow.rpc.codec.EncodingLimitException;
 import io.willow.rpc.codec.RecordCodec;
+import io.willow.rpc.transport.MessageChannel;
 import io.willow.scheduler.AdaptiveSlicing;
 import io.willow.spi.ExternalTransaction;
 import io.willow.spi.Transaction;
@@ -38,6 +42,9 @@ import java.util.stream.Stream;
 /** Resolves the scans of a plan to splits, and reduces its stages to what a driver needs. */
 final class StagePreparation {
   private static final RecordCodec<Stage> STAGE_CODEC = RecordCodec.of(Stage.class);
+
+  /** Leaves room for the other fields of the message that defines a stage on a worker. */
+  private static final int MAX_STAGE_BYTES = MessageChannel.MAX_MESSAGE_BYTES - 1024;
 
   private static final int SAMPLE_STRIDE = 8;
   private static final int MIN_SAMPLE_SPLITS = 16;
@@ -99,6 +106,7 @@ final class StagePreparation {
   }
 
   private static PreparedStage prepareStage(Stage stage, SnapshotContext context) {
+    checkFitsMessage(stage);
     List<PreparedStage.Scan> scans = new ArrayList<>();
     for (PlanNode.Scan scan : stage.findNodes(PlanNode.Scan.class)) {
       SplitList splits =
@@ -140,6 +148,18 @@ final class StagePreparation {
                 _ ->
                     computeMinimumBytes(
                         stage, pageBytes, scan -> requireNonNull(splitsByNode.get(scan.id())))));
+  }
+
+  private static void checkFitsMessage(Stage stage) {
+    try {
+      var _ = STAGE_CODEC.measureBytes(stage, MAX_STAGE_BYTES);
+    } catch (EncodingLimitException e) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The plan of stage %d %s, which is the limit. Divide the statement with intermediate tables"
+              .formatted(stage.id(), e.getMessage()),
+          e);
+    }
   }
 
   private static long computeMinimumBytes(

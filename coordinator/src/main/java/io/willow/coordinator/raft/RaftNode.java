@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -180,11 +179,7 @@ public final class RaftNode implements AutoCloseable {
    * caller learns of success from {@link LogConsumer#applyEntry} and retries otherwise.
    */
   public void append(Supplier<byte[]> encoder) {
-    try {
-      member.append(encoder);
-    } catch (RejectedExecutionException e) {
-      LOG.debug("Cannot append while the log is closed", e);
-    }
+    member.append(encoder);
   }
 
   public @Nullable String getLeaderId() {
@@ -194,6 +189,11 @@ public final class RaftNode implements AutoCloseable {
   /** On the leader, returns whether {@code memberId} is this node or a responsive follower. */
   public boolean isResponsive(String memberId) {
     return member.isResponsive(memberId);
+  }
+
+  /** Steps down without blocking, and leaves the next election to the others for a second. */
+  public void resignLeadership() {
+    member.resignLeadership();
   }
 
   /** Returns true once the node has failed in a way that reopening its log does not cure. */

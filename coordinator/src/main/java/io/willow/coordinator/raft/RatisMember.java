@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
@@ -31,6 +32,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -326,7 +328,7 @@ final class RatisMember implements AutoCloseable {
     if (leaderId == null || isJvmShuttingDown()) {
       return;
     }
-    executor.execute(
+    executeUnlessClosed(
         () -> {
           try {
             byte[] entry = encoder.get();
@@ -367,8 +369,34 @@ final class RatisMember implements AutoCloseable {
                 .build());
   }
 
+  void resignLeadership() {
+    executeUnlessClosed(
+        () -> {
+          try {
+            server.transferLeadership(
+                new TransferLeadershipRequest(
+                    clientId,
+                    server.getId(),
+                    GROUP_ID,
+                    nextCallId.incrementAndGet(),
+                    /* newLeader= */ null,
+                    PEER_TIMEOUT_MILLIS));
+          } catch (IOException e) {
+            LOG.warn("Cannot resign the leadership", e);
+          }
+        });
+  }
+
+  private void executeUnlessClosed(Runnable action) {
+    try {
+      executor.execute(action);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("The Raft server of {} is closed", options.nodeId(), e);
+    }
+  }
+
   private void requestSnapshot() {
-    executor.execute(
+    executeUnlessClosed(
         () -> {
           try {
             server.snapshotManagement(

@@ -13,4 +13,7 @@ public interface ReplicatedLog {
 
   /** On the leader, returns whether a coordinator has replied recently. */
   boolean isResponsive(String coordinatorId);
+
+  /** On the leader, asks for an election that another coordinator is likely to win. */
+  default void resignLeadership() {}
 }

@@ -202,6 +202,38 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void filesAreRepairedWhileTheLeaderReachesNoWorker() {
+    SimulatedCluster cluster = startReplacement();
+    cluster.checkConvergence();
+    for (SimulatedWorker worker : cluster.workers) {
+      cluster.blockRoute(worker, cluster.consensus.leader, Integer.MAX_VALUE);
+      cluster.blockRoute(cluster.consensus.leader, worker, Integer.MAX_VALUE);
+    }
+    SimulatedWorker erased =
+        cluster.workers.stream().filter(worker -> !worker.disk.isEmpty()).findFirst().orElseThrow();
+    erased.crash(1_000);
+    erased.disk.clear();
+
+    cluster.waitUntil(cluster.checker::isFullyReplicated, "repair did not finish");
+  }
+
+  @Test
+  void shuffleFinishesWhileTheWorkersAreSplitIntoPairs() {
+    for (long seed = 0; seed < 10; seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
+      for (SimulatedWorker left : cluster.workers.subList(0, 2)) {
+        for (SimulatedWorker right : cluster.workers.subList(2, cluster.workers.size())) {
+          cluster.blockRoute(left, right, Integer.MAX_VALUE);
+          cluster.blockRoute(right, left, Integer.MAX_VALUE);
+        }
+      }
+      cluster.submitRun(createIndependentJobs(1));
+      cluster.waitForJobs();
+      assertThat(cluster.checker.state.getCatalog().listTables()).hasSize(1);
+    }
+  }
+
+  @Test
   void jobKeepsItsDriverWhenAllWorkersFailAndReturn() {
     SimulatedCluster cluster = startReplacement();
     waitForWriteStage(cluster);

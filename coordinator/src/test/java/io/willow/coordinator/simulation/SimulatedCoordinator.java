@@ -110,4 +110,11 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog,
     return cluster.coordinators.stream()
         .anyMatch(other -> other.id.equals(coordinatorId) && canCall(other));
   }
+
+  @Override
+  public void resignLeadership() {
+    if (equals(cluster.consensus.leader)) {
+      cluster.consensus.leader = null;
+    }
+  }
 }

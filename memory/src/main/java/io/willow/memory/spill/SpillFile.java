@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,9 @@ final class SpillFile implements Closeable {
   private final Path path;
   private final FileChannel channel;
   private final int descriptor;
-  private final long budgetBytes;
+  private final long maxBudgetBytes;
+  private final LongSupplier usableBytes;
+  private volatile long budgetBytes;
   private final long bytesPerSecond;
   private final FreeRanges freeRanges = new FreeRanges();
 
@@ -53,6 +56,11 @@ final class SpillFile implements Closeable {
   private long freedBytes;
 
   SpillFile(Path directory, MemoryConfig.Spill config) throws IOException {
+    this(directory, config, directory.toFile()::getUsableSpace);
+  }
+
+  SpillFile(Path directory, MemoryConfig.Spill config, LongSupplier usableBytes)
+      throws IOException {
     path = Files.createDirectories(directory).resolve(FILE_NAME);
     channel = DirectIo.openFile(path, CREATE, READ, WRITE);
     try {
@@ -67,22 +75,42 @@ final class SpillFile implements Closeable {
     channel.truncate(0);
     path.toFile().deleteOnExit();
     descriptor = SystemCall.openFile(path, DirectIo.isSupported(path));
-    // A tenth of the free space is left for data that cannot be recomputed.
-    budgetBytes = Math.min(config.budgetBytes(), directory.toFile().getUsableSpace() / 10 * 9);
+    maxBudgetBytes = config.budgetBytes();
     bytesPerSecond = config.bytesPerSecond();
-    freeRanges.add(0, budgetBytes);
+    this.usableBytes = usableBytes;
+    growBudget();
+  }
+
+  /** A tenth of the free space is left for data that cannot be recomputed. */
+  private void growBudget() {
+    long usedBytes = getUsedBytes();
+    long spaceBytes = usableBytes.getAsLong() + Math.min(usedBytes, path.toFile().length());
+    long targetBytes = Math.min(maxBudgetBytes, spaceBytes / 10 * 9);
+    synchronized (this) {
+      if (targetBytes > budgetBytes) {
+        freeRanges.add(budgetBytes, targetBytes - budgetBytes);
+        budgetBytes = targetBytes;
+      }
+    }
   }
 
   /** Returns the offset of a range of {@code bytes}, or {@link #NO_SPACE}. */
   long allocate(long bytes) {
     growthLock.lock();
     try {
-      synchronized (this) {
-        return freeRanges.canTake(bytes) ? freeRanges.take(bytes) : NO_SPACE;
+      long offset = takeRange(bytes);
+      if (offset != NO_SPACE || budgetBytes == maxBudgetBytes) {
+        return offset;
       }
+      growBudget(); // Space may have been freed since the budget was computed.
+      return takeRange(bytes);
     } finally {
       growthLock.unlock();
     }
+  }
+
+  private synchronized long takeRange(long bytes) {
+    return freeRanges.canTake(bytes) ? freeRanges.take(bytes) : NO_SPACE;
   }
 
   synchronized void free(long offset, long bytes) {
@@ -93,9 +121,9 @@ final class SpillFile implements Closeable {
   /** Returns whether free ranges may occupy more of the file system than is left of it. */
   boolean shouldPunchHoles() throws IOException {
     long sizeBytes = channel.size();
-    long usableBytes = DirectIo.getUsableBytes(path);
+    long leftBytes = DirectIo.getUsableBytes(path);
     synchronized (this) {
-      return Math.min(freedBytes, sizeBytes - getUsedBytes()) > usableBytes;
+      return Math.min(freedBytes, sizeBytes - getUsedBytes()) > leftBytes;
     }
   }
 

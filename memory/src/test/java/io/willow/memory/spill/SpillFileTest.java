@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +32,20 @@ class SpillFileTest {
       file.punchHoles();
 
       assertThat(file.getPath()).hasBinaryContent(expected.toArray(JAVA_BYTE));
+    }
+  }
+
+  @Test
+  void budgetGrowsWhenSpaceIsFreed(@TempDir Path directory) throws IOException {
+    MemoryConfig.Spill config = MemoryConfig.builder(8 << 20, directory).build().spill();
+    AtomicLong usableBytes = new AtomicLong();
+    try (SpillFile file = new SpillFile(directory, config, usableBytes::get)) {
+      usableBytes.set(FILE_BYTES);
+      assertThat(file.allocate(FILE_BYTES)).isEqualTo(SpillFile.NO_SPACE);
+
+      usableBytes.set(2 * FILE_BYTES);
+      assertThat(file.allocate(FILE_BYTES)).isZero();
+      assertThat(file.allocate(FILE_BYTES)).isEqualTo(SpillFile.NO_SPACE);
     }
   }
 }

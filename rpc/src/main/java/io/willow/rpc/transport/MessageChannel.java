@@ -26,7 +26,7 @@ public final class MessageChannel<I, O> implements AutoCloseable {
 
   private static final RecordCodec<Frame> FRAME_CODEC = RecordCodec.of(Frame.class);
   private static final int TARGET_FRAME_BYTES = 64 << 10;
-  private static final int MAX_MESSAGE_BYTES = Connection.MAX_FRAME_BYTES - 4 * TARGET_FRAME_BYTES;
+  public static final int MAX_MESSAGE_BYTES = Connection.MAX_FRAME_BYTES - 4 * TARGET_FRAME_BYTES;
   private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(5);
 
   /** A peer that is this far behind is disconnected, and resynchronizes when it reconnects. */

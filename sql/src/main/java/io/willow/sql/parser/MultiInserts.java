@@ -4,6 +4,8 @@ import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.INSERT;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.INTO;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.OVERWRITE;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.sql.logical.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,11 +20,18 @@ final class MultiInserts {
 
   private MultiInserts() {}
 
-  /** Returns a statement per INSERT clause, in which the other clauses are blank. */
-  static List<String> splitStatement(String text) {
+  /**
+   * Returns a statement per INSERT clause, in which the other clauses are blank. Throws before it
+   * would allocate more than {@code maxTotalLength} characters.
+   */
+  static List<String> splitStatement(String text, long maxTotalLength) {
     List<Integer> starts = START.matcher(text).lookingAt() ? findClauses(text) : List.of();
     if (starts.size() < 2) {
       return List.of(text);
+    }
+    if (starts.stream().skip(1).mapToLong(start -> start).sum() + text.length() > maxTotalLength) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED, "The multi-insert is too long to be split into jobs");
     }
     return IntStream.range(0, starts.size())
         .mapToObj(

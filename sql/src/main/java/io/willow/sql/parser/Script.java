@@ -3,8 +3,11 @@ package io.willow.sql.parser;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -19,6 +22,13 @@ public final class Script {
   private static final int MAX_STATEMENT_COUNT = 5_000;
   private static final int MAX_TOTAL_JOB_CHARACTERS = 16 << 20;
 
+  /** Padding grows with the square of a script's length, so a longer one uses position markers. */
+  private static final int MAX_TOTAL_PADDING_CHARACTERS = 16 << 10;
+
+  private static final String MARKER_PREFIX = "/*willow:position ";
+  private static final Pattern POSITION_MARKER =
+      Pattern.compile(Pattern.quote(MARKER_PREFIX) + "(\\d{1,7}):(\\d{1,7})\\*/");
+
   /** Saves parsing the statements that cannot change the session. */
   private static final Pattern JOB_KEYWORD =
       Pattern.compile("(?i)(SELECT|WITH|INSERT|MERGE|UPDATE|DELETE|CREATE\\s++TABLE)\\b");
@@ -32,6 +42,10 @@ public final class Script {
     String formatAtPosition() {
       return "\n".repeat(line) + " ".repeat(column) + text;
     }
+
+    String formatWithMarker() {
+      return MARKER_PREFIX + line + ":" + column + "*/" + text;
+    }
   }
 
   private Script() {}
@@ -40,13 +54,14 @@ public final class Script {
   public static List<Job> splitJobs(String script, Map<String, String> parameters) {
     List<Job> whole = List.of(new Job(script, script));
     try {
-      List<Part> parts =
-          splitStatements(script).stream()
-              .flatMap(
-                  part ->
-                      MultiInserts.splitStatement(part.text).stream()
-                          .map(text -> new Part(text, part.line, part.column)))
-              .toList();
+      List<Part> parts = new ArrayList<>();
+      long remainingLength = MAX_TOTAL_JOB_CHARACTERS;
+      for (Part part : splitStatements(script)) {
+        for (String text : MultiInserts.splitStatement(part.text, remainingLength)) {
+          parts.add(new Part(text, part.line, part.column));
+          remainingLength -= text.length();
+        }
+      }
       List<Job> jobs = parts.size() > 1 ? createJobs(parts, new Session(parameters)) : whole;
       return jobs.isEmpty() ? whole : jobs;
     } catch (WillowException invalid) {
@@ -54,23 +69,33 @@ public final class Script {
     }
   }
 
+  /** Returns the text of a job without its position in the script, except for white space. */
+  public static String removePositionMarkers(String sql) {
+    return POSITION_MARKER.matcher(sql).replaceAll(" ");
+  }
+
   private static List<Job> createJobs(List<Part> parts, Session session) {
     List<Job> jobs = new ArrayList<>();
     StringBuilder prefix = new StringBuilder();
     int prefixLineCount = 0;
     long totalLength = 0;
+    boolean usesMarkers =
+        parts.stream().mapToLong(part -> part.line + part.column).sum()
+            > MAX_TOTAL_PADDING_CHARACTERS;
     for (Part part : parts) {
       String text =
-          new Part(part.text, part.line - prefixLineCount, part.column).formatAtPosition();
+          usesMarkers
+              ? part.formatWithMarker()
+              : new Part(part.text, part.line - prefixLineCount, part.column).formatAtPosition();
       if (tryApplyStatement(part, session)) {
         prefix.append(text).append(';');
         prefixLineCount += SourceText.countLineBreaks(text);
       } else {
         jobs.add(new Job(prefix + text, part.text));
+        totalLength += prefix.length() + text.length();
         prefix.append(formatEffectOnViews(part, session));
       }
-      totalLength += prefix.length() + text.length();
-      if (totalLength > MAX_TOTAL_JOB_CHARACTERS) {
+      if (totalLength + prefix.length() > MAX_TOTAL_JOB_CHARACTERS) {
         return List.of();
       }
     }
@@ -110,11 +135,12 @@ public final class Script {
    * Returns the statements, with their comments blanked so that no variable is substituted there.
    */
   static List<Part> splitStatements(String script) {
-    if (!script.contains(";") && !script.contains("${")) {
+    if (!script.contains(";") && !script.contains("${") && !script.startsWith(MARKER_PREFIX)) {
       return List.of(new Part(script, 0, 0));
     }
     List<Token> tokens = new SourceText(script).readTokens();
     String source = blankComments(script, tokens);
+    Map<Integer, MatchResult> markersByEnd = findPositionMarkers(tokens);
     tokens.removeIf(SourceText::isComment);
     List<Part> parts = new ArrayList<>();
     int line = 0;
@@ -135,11 +161,27 @@ public final class Script {
       }
       line += SourceText.countLineBreaks(source.substring(previousStart, start));
       previousStart = start;
-      parts.add(
-          new Part(
-              source.substring(start, end), line, start - source.lastIndexOf('\n', start) - 1));
+      int column = start - source.lastIndexOf('\n', start) - 1;
+      if (markersByEnd.get(start) instanceof MatchResult marker) {
+        line = Integer.parseInt(marker.group(1));
+        column = Integer.parseInt(marker.group(2));
+      }
+      parts.add(new Part(source.substring(start, end), line, column));
     }
     return parts.isEmpty() ? List.of(new Part("", 0, 0)) : parts;
+  }
+
+  private static Map<Integer, MatchResult> findPositionMarkers(List<Token> tokens) {
+    Map<Integer, MatchResult> markersByEnd = new HashMap<>();
+    for (Token token : tokens) {
+      if (SourceText.isComment(token)) {
+        Matcher marker = POSITION_MARKER.matcher(token.getText());
+        if (marker.matches()) {
+          markersByEnd.put(token.getStopIndex() + 1, marker);
+        }
+      }
+    }
+    return markersByEnd;
   }
 
   private static String blankComments(String script, List<Token> tokens) {

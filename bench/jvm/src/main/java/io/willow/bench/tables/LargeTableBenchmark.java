@@ -10,6 +10,7 @@ import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.planning.Connectors;
 import io.willow.coordinator.planning.PlannerSettings;
+import io.willow.coordinator.planning.PlanningCrashes;
 import io.willow.coordinator.planning.SqlJobPreparer;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.ClusterState;
@@ -87,7 +88,8 @@ public final class LargeTableBenchmark {
         new SqlJobPreparer(
             new Connectors(storage, footers, Map.of()),
             _ -> Set.of(),
-            new PlannerSettings(1, Map.of()));
+            new PlannerSettings(1, Map.of()),
+            new PlanningCrashes());
     iceberg = new IcebergConnector(storage, new SplitPlanner(footers), Map.of());
   }
 

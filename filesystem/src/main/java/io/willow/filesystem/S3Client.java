@@ -128,7 +128,13 @@ final class S3Client {
   String sendRequest(S3Request request) throws IOException {
     return sendRequest(
         () -> request,
-        (connection, _) -> requireNonNullElse(connection.getHeaderField("ETag"), ""));
+        (connection, body) -> {
+          // S3 answers these requests without a body, unlike a gateway that serves a page.
+          if (connection.getHeaderField("ETag") == null && body.read() >= 0) {
+            throw new IOException("The reply has an unexpected body");
+          }
+          return requireNonNullElse(connection.getHeaderField("ETag"), "");
+        });
   }
 
   S3Document requestDocument(S3Request request) throws IOException {
@@ -139,6 +145,10 @@ final class S3Client {
           S3Document document = S3Document.parse(content);
           if (document.name().equals("Error")) {
             throw newStatusError(request.location, connection.getResponseCode(), content);
+          }
+          if (!document.name().endsWith("Result")) {
+            throw new IOException(
+                "The reply is not an S3 result, but the document " + document.name());
           }
           return document;
         });
@@ -185,6 +195,10 @@ final class S3Client {
       if (status >= HTTP_MULT_CHOICE) {
         try (InputStream body =
             requireNonNullElse(connection.getErrorStream(), InputStream.nullInputStream())) {
+          if (status == HTTP_NOT_FOUND && request.method == SdkHttpMethod.HEAD) {
+            // The reply has no body, and so no error code.
+            throw new ConditionFailedException(request.location + ": status 404");
+          }
           throw newStatusError(request.location, status, body.readNBytes(MAX_ERROR_BYTES));
         }
       }

@@ -57,11 +57,23 @@ class S3FileStoreTest {
     requests.add(exchange);
     requestListener.run();
     Reply reply = replies.remove();
-    exchange.getResponseHeaders().set("ETag", entityTag);
+    if (entityTag != null) {
+      exchange.getResponseHeaders().set("ETag", entityTag);
+    }
     exchange.sendResponseHeaders(reply.status, reply.body.length() + (long) reply.missingBytes);
     exchange.getResponseBody().write(reply.body.getBytes(UTF_8));
     exchange.getResponseBody().flush();
     exchange.close();
+  }
+
+  @Test
+  void repeatsRequestsThatAGatewayAnswersWithAPage() throws IOException {
+    Reply page = new Reply(200, "<html>Maintenance</html>", 0);
+    entityTag = null;
+    replies.addAll(
+        List.of(page, newListing("logs/a", false), page, newError(412, "PreconditionFailed")));
+    assertThat(listFiles("s3://bucket/logs")).containsExactly(FILE);
+    assertThat(storage.writeIfAbsent(FILE.location(), new byte[1])).isFalse();
   }
 
   @Test

@@ -40,7 +40,10 @@ class SparkCompatibilityTest {
   }
 
   @ParameterizedTest
-  @CsvFileSource(resources = "/spark-jobs.txt", delimiterString = " => ", quoteCharacter = '\0')
+  @CsvFileSource(
+      resources = {"/spark-jobs.txt", "/spark-function-queries.txt"},
+      delimiterString = " => ",
+      quoteCharacter = '\0')
   void jobQueryMatchesSpark(String query, String expectedRows) {
     String script =
         query.replaceFirst(
@@ -97,6 +100,19 @@ class SparkCompatibilityTest {
                 .getFirst()
                 .subList(0, 2))
         .containsExactly(expected.split(": ", 2));
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(
+      resources = "/spark-known-differences.txt",
+      delimiterString = " => ",
+      quoteCharacter = '\0')
+  void knownDifferenceFromSparkIsExpectedToFail(String query, String expectedRows) {
+    assertThatThrownBy(
+            () -> jobQueryMatchesSpark(query, expectedRows),
+            "Move to spark-function-queries.txt: %s",
+            query)
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.willow.exec.function;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonParser;
@@ -12,6 +14,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.NestedEncoding;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of JSON text. Malformed JSON yields NULL. */
@@ -125,7 +128,9 @@ final class JsonFunctions {
       JsonFactory factory, DocumentReader reader, RowFunction ifMalformed) {
     return call -> {
       try (JsonParser parser =
-          factory.createParser(new OffHeapInput(call.getData(0), call.getLength(0)))) {
+          // As in Spark, the decoder replaces malformed bytes, which the byte parser would reject.
+          factory.createParser(
+              new InputStreamReader(new OffHeapInput(call.getData(0), call.getLength(0)), UTF_8))) {
         if (parser.nextToken() == null) {
           call.setNull();
         } else {

@@ -1,5 +1,6 @@
 package io.willow.exec.function;
 
+import com.fasterxml.jackson.core.Base64Variants;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.willow.columnar.ByteWriter;
@@ -93,6 +94,9 @@ final class JsonReader {
       return false;
     }
     if (type.kind() == TypeKind.TIMESTAMP && parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+      if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+        return false;
+      }
       NativeMemory.putLong(target, TimeUnit.SECONDS.toMicros(parser.getLongValue()));
       return true;
     }
@@ -108,7 +112,15 @@ final class JsonReader {
         }
       }
       case STRUCT -> appendFields(parser, type, buffer);
-      case BINARY -> parser.readBinaryValue(new OffHeapOutput(buffer.getWriter()));
+      case BINARY -> {
+        try {
+          new OffHeapOutput(buffer.getWriter())
+              .write(Base64Variants.getDefaultVariant().decode(parser.getText()));
+        } catch (IllegalArgumentException notBase64) {
+          return false;
+        }
+      }
+      case DECIMAL -> buffer.getWriter().writeUtf8(parser.getText().replace(",", ""));
       default -> {
         if (parser.currentToken().isStructStart()
             || (type.kind() == TypeKind.VARCHAR && parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT))) {
@@ -175,7 +187,8 @@ final class JsonReader {
       case STRUCT, MAP -> token == JsonToken.START_OBJECT;
       case BOOLEAN -> token.isBoolean();
       case TINYINT, SMALLINT, INTEGER, BIGINT -> token == JsonToken.VALUE_NUMBER_INT;
-      case FLOAT, DOUBLE -> token.isNumeric() || parser.getText().matches("NaN|-?Infinity");
+      case FLOAT, DOUBLE ->
+          token.isNumeric() || parser.getText().matches("NaN|[-+]?Infinity|[-+]INF");
       case DECIMAL -> token.isNumeric() || token == JsonToken.VALUE_STRING;
       case TIMESTAMP -> token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT;
       case BINARY, DATE, TIMESTAMP_NTZ, INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME ->
@@ -212,9 +225,12 @@ final class JsonReader {
       }
       parser.nextToken();
       if (field < starts.length) {
-        starts[field] = unordered.length();
-        appendElement(parser, type.childType(field), buffer.next());
-        lengths[field] = unordered.length() - starts[field];
+        int start = unordered.length();
+        // A repeated key with a mismatching value leaves the earlier value.
+        if (appendElement(parser, type.childType(field), buffer.next())) {
+          starts[field] = start;
+          lengths[field] = unordered.length() - start;
+        }
       } else {
         parser.skipChildren();
       }

@@ -39,7 +39,7 @@ final class TextFile {
             ? StandardCharsets.UTF_8
             : Charset.forName(options.get("encoding").orElse("UTF-8"));
     hasWideCharacters =
-        HexFormat.of().formatHex(magic.array()).matches("(feff|fffe).*")
+        HexFormat.of().formatHex(magic.array()).matches("((0000)?feff|fffe).*")
             || !new String(new byte[] {'\n'}, charset).equals("\n");
   }
 

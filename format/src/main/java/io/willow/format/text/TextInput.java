@@ -39,7 +39,11 @@ final class TextInput extends Reader {
           BOMInputStream.builder()
               .setInputStream(codec.openContent(bytes))
               .setByteOrderMarks(
-                  ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                  ByteOrderMark.UTF_8,
+                  ByteOrderMark.UTF_16LE,
+                  ByteOrderMark.UTF_16BE,
+                  ByteOrderMark.UTF_32LE,
+                  ByteOrderMark.UTF_32BE)
               .get();
       charset = content.hasBOM() ? Charset.forName(content.getBOMCharsetName()) : defaultCharset;
       reader =

@@ -234,6 +234,17 @@ class TextFilesTest {
   }
 
   @Test
+  void readsUtf32() throws IOException {
+    for (String charset : List.of("UTF-32LE", "UTF-32BE")) {
+      assertThat(
+              readContent(
+                  Files.write(
+                      directory.resolve(charset + ".csv"), ("\uFEFF" + CSV).getBytes(charset))))
+          .isEqualTo(CSV_CONTENT);
+    }
+  }
+
+  @Test
   void readsGzipAndUtf16() throws IOException {
     Path file = directory.resolve("a.csv.gz");
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {

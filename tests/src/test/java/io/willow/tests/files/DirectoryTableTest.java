@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which files the statements on a directory table read, write and delete. */
 class DirectoryTableTest {
@@ -197,6 +198,120 @@ class DirectoryTableTest {
   void jsonKeysThatDifferOnlyInCaseAreNotInferredAsOneColumn() throws IOException {
     writeFile("a.json", "{\"t\": 1}\n{\"T\": 2}\n");
     assertRefused("SELECT * FROM json.`$root`", "differ only in case");
+  }
+
+  @Test
+  void addedColumnKeepsThePositionsOfCsvFields() {
+    assertThat(
+            queryText(
+                """
+        INSERT OVERWRITE DIRECTORY '$root/day=7' USING csv OPTIONS (header 'true') SELECT 1 AS id, 7 AS day, 250 AS amount;
+        CREATE TABLE $table USING csv OPTIONS (header 'true') LOCATION '$root';
+        ALTER TABLE $table ADD COLUMNS (note STRING);
+        SELECT id, amount FROM $table
+        """))
+        .isEqualTo("[[1, 250]]");
+  }
+
+  @Test
+  @ExpectedToFail("The layout is inferred only at creation")
+  void declaredColumnBecomesAPartitionOfADirectoryThatWasEmpty() {
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table (a INT, day INT) USING parquet LOCATION '$root';
+        INSERT OVERWRITE DIRECTORY '$root/day=7' USING parquet SELECT 2 AS a;
+        CREATE TABLE IF NOT EXISTS $table (a INT, day INT) USING parquet LOCATION '$root';
+        SELECT a, day FROM $table
+        """))
+        .isEqualTo("[[2, 7]]");
+  }
+
+  @Test
+  @ExpectedToFail("The field is NULL")
+  void missingCsvFieldHasItsDefault() {
+    assertThat(
+            queryText(
+                """
+        INSERT OVERWRITE DIRECTORY '$root' USING csv SELECT 1;
+        CREATE TABLE $table (a INT, b INT DEFAULT 7) USING csv LOCATION '$root';
+        SELECT * FROM $table
+        """))
+        .isEqualTo("[[1, 7]]");
+  }
+
+  @Test
+  @ExpectedToFail("The complete elements are returned")
+  void dropMalformedDropsAWholeTruncatedArray() {
+    assertThat(
+            queryText(
+                """
+        INSERT OVERWRITE DIRECTORY '$root' USING text VALUES ('[{"a":8},{"a":9},'), ('{"a":2}');
+        CREATE TABLE $table (a INT) USING json OPTIONS (mode 'DROPMALFORMED') LOCATION '$root';
+        SELECT a FROM $table ORDER BY a
+        """))
+        .isEqualTo("[[2]]");
+  }
+
+  @Test
+  @ExpectedToFail("The epoch day is read as a year")
+  void dateKeysOfAMapSurviveJson() {
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table USING json LOCATION '$root' AS SELECT map(DATE '2020-01-01', 1) AS m;
+        SELECT string(m) FROM $table
+        """))
+        .isEqualTo("[[{2020-01-01 -> 1}]]");
+  }
+
+  @Test
+  @ExpectedToFail("The new location hides the partition's rows")
+  void addingAnExistingPartitionIsRefused() {
+    createDays("parquet");
+    assertRefused(
+        "ALTER TABLE $table ADD PARTITION (day = 'monday') LOCATION '$root/other'", "monday");
+  }
+
+  @Test
+  @ExpectedToFail("The partition is pruned like NULL")
+  void filterDoesNotDropAPartitionOfAnotherType() throws IOException {
+    writeFile("store=1/a.csv", "1\n");
+    queryText("CREATE TABLE $table USING csv LOCATION '$root'");
+    writeFile("store=web/a.csv", "2\n");
+    assertRefused("SELECT * FROM $table WHERE store IS NOT NULL", "'web'");
+  }
+
+  @Test
+  @ExpectedToFail("The scan takes the column whose name has a dot")
+  void structFieldIsNotConfusedWithADottedColumn() {
+    assertThat(
+            queryText(
+                """
+        INSERT OVERWRITE DIRECTORY '$root' USING parquet SELECT named_struct('id', 1, 'age', 30) AS u, 100 AS `u.id`;
+        CREATE TABLE $table (u STRUCT<id: INT, age: INT>) USING parquet LOCATION '$root';
+        SELECT u.id FROM $table
+        """))
+        .isEqualTo("[[1]]");
+  }
+
+  @Test
+  @ExpectedToFail("A pattern matches neither the commit's marker nor its log")
+  void patternDoesNotReadPartOfACommit() throws IOException {
+    writeFile("a.csv", "1\n");
+    writeFile(".willow/staged/job/b", "2\n");
+    writeFile(
+        ".willow/log/9999999998.commit",
+        "willow-commit-1 job\nadd .willow/staged/job/a a.csv\nadd .willow/staged/job/b b.csv\n");
+    assertThat(queryText("SELECT count(*) FROM csv.`$root/*.csv`")).isEqualTo("[[2]]");
+  }
+
+  @Test
+  @ExpectedToFail("The repeated header is a row")
+  void concatenatedCsvFilesOfOneColumnHaveOneHeader() throws IOException {
+    writeFile("a.csv", "q1\n9\nq1\n10\n");
+    cluster.attachTable(table, root);
+    assertThat(queryText("SELECT count(*) FROM $table")).isEqualTo("[[2]]");
   }
 
   private void createDays(String format) {

@@ -127,10 +127,16 @@ final class DefinitionChanges {
         locations);
   }
 
-  /** New columns precede the partition columns, as in Spark. */
+  /**
+   * New columns precede the partition columns, as in Spark, unless those are fields of a record.
+   */
   private static HiveDefinition addColumns(
       HiveDefinition table, List<TableChange.ColumnChange> changes) {
-    List<Field> fields = new ArrayList<>(table.getDataColumns().fields());
+    List<Field> fields =
+        new ArrayList<>(
+            table.getRecordFields().size() == table.getDataColumns().size()
+                ? table.getDataColumns().fields()
+                : table.schema().fields());
     for (TableChange.ColumnChange change : changes) {
       if (change instanceof TableChange.WidenColumn(List<String> path, DataType type)
           && path.size() == 1
@@ -150,7 +156,8 @@ final class DefinitionChanges {
       }
       fields.add(new Field(name, added.type()));
     }
-    fields.addAll(table.getPartitionFields());
+    fields.addAll(
+        table.getPartitionFields().stream().filter(field -> !fields.contains(field)).toList());
     return table.withSchema(new Schema(fields));
   }
 

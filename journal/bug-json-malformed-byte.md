@@ -1,0 +1,9 @@
+# One malformed byte made a whole JSON document NULL
+
+Found by a model that did not write the code (functions-4).
+
+- **Symptom:** A Latin-1 byte in any string nulled all fields.
+- **Cause:** Jackson parsed the bytes, where Spark decodes first.
+- **Fix:** The JSON functions parse decoded characters.
+- **Test:** Five cases in `spark-function-queries.txt`.
+- **Cost:** A decoding pass per document that the in-place scanner does not handle; not measured.

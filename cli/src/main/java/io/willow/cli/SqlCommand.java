@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,6 +40,12 @@ final class SqlCommand implements Callable<Integer> {
       description = "The value of a named parameter.")
   Map<String, String> parameters = new LinkedHashMap<>();
 
+  @Option(
+      names = "--id",
+      paramLabel = "KEY",
+      description = "Idempotency key: repeating the command with it commits no statement twice.")
+  @Nullable String chosenId;
+
   @Override
   public Integer call() throws IOException {
     String sql = query.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : query;
@@ -46,7 +53,9 @@ final class SqlCommand implements Callable<Integer> {
     try (QueryResult result =
             cluster
                 .createClient()
-                .executeQuery(new QueryRequest(RunIds.generateId(), sql, parameters));
+                .executeQuery(
+                    new QueryRequest(
+                        chosenId == null ? RunIds.generateId() : chosenId, sql, parameters));
         OutputStream output =
             new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10)) {
       if (!result.columns().isEmpty()) {

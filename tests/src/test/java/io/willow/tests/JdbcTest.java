@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.JobState;
+import io.willow.api.QueryRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,15 +30,24 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.util.Calendar;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.ServiceLoader;
 import java.util.TimeZone;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import sqlline.SqlLine;
 
 class JdbcTest {
+  private static final Instant BERLIN_NOON = Instant.parse("2026-03-01T11:00:00Z");
+
   private final TestCluster cluster = TestCluster.getShared();
   private final String url = "jdbc:willow:" + cluster.getDirectory();
 
@@ -258,5 +268,166 @@ class JdbcTest {
     assertThat(output.toString(UTF_8))
         .contains("'jdbc_answer','TABLE'", "'answer','4','INTEGER'", "'42'")
         .doesNotContain("Error");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TIMESTAMP", "TIMESTAMP_NTZ"})
+  void timestampParameterMeansWhatTheGetterReturned(String type) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      connection.setSchema("jdbc_" + type);
+      connection.createStatement().execute("CREATE TABLE events (time " + type + ")");
+      for (String sql :
+          List.of(
+              "INSERT INTO events VALUES (NULL)",
+              "UPDATE events SET time = ?",
+              "INSERT INTO events SELECT ?",
+              "INSERT INTO events VALUES (?)",
+              "INSERT INTO events VALUES (?), (?)")) {
+        prepareWithTimestamps(connection, sql).execute();
+      }
+      ResultSet result =
+          prepareWithTimestamps(
+                  connection,
+                  "SELECT count(*), max(time) FROM events WHERE time = ? AND time IN (?, ?) AND time BETWEEN ? AND ?")
+              .executeQuery();
+      result.next();
+      assertThat(result.getInt(1)).isEqualTo(5);
+      assertThat(result.getTimestamp(2, createBerlinCalendar()).toInstant()).isEqualTo(BERLIN_NOON);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A Timestamp parameter that passes through a subquery is always an instant")
+  void timestampParameterInASubqueryKeepsItsLocalTime() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      ResultSet result =
+          prepareWithTimestamps(
+                  connection,
+                  "SELECT time = TIMESTAMP_NTZ '2026-03-01 12:00:00' FROM (SELECT max(?) AS time)")
+              .executeQuery();
+      result.next();
+      assertThat(result.getBoolean(1)).isTrue();
+    }
+  }
+
+  private static Calendar createBerlinCalendar() {
+    return Calendar.getInstance(TimeZone.getTimeZone("Europe/Berlin"));
+  }
+
+  private static PreparedStatement prepareWithTimestamps(Connection connection, String sql)
+      throws SQLException {
+    PreparedStatement statement = connection.prepareStatement(sql);
+    for (int index = 1; index <= sql.replaceAll("[^?]", "").length(); index++) {
+      statement.setTimestamp(index, Timestamp.from(BERLIN_NOON), createBerlinCalendar());
+    }
+    return statement;
+  }
+
+  @Test
+  void sessionKeepsVariablesAndFunctions() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
+      statement.execute("DECLARE rate INT; SET VAR rate = 3");
+      statement.execute("DECLARE OR REPLACE rate = 7; SELECT rate");
+      statement.execute("CREATE TEMPORARY FUNCTION twice(x INT) RETURNS INT RETURN x * 2");
+      ResultSet result = statement.executeQuery("SELECT twice(rate)");
+      result.next();
+      assertThat(result.getInt(1)).isEqualTo(14);
+    }
+  }
+
+  @Test
+  void maintenanceStatementsHaveAnUpdateCount() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
+      assertThat(statement.executeUpdate("CREATE DATABASE jdbc_created")).isZero();
+    }
+  }
+
+  @Test
+  void repeatedSettingsDoNotGrowTheSession() {
+    String statements = "";
+    for (int index = 0; index < 5; index++) {
+      statements =
+          cluster
+              .getClient()
+              .resolveSession(
+                  new QueryRequest(
+                      "id", statements + "USE a; REFRESH TABLE t; SET x=" + index, Map.of()))
+              .statements();
+    }
+    assertThat(statements).isEqualTo("USE a;SET x=4;");
+  }
+
+  @Test
+  void scriptKeepsAConcurrentSessionChange() throws Exception {
+    cluster.queryRows("CREATE TABLE jdbc_shared (v INT)");
+    String blockerId =
+        cluster.submitJobs(
+            List.of(TestCluster.ENDLESS_QUERY + "; INSERT INTO jdbc_shared VALUES (1)"));
+    try (Connection connection = DriverManager.getConnection(url);
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<Boolean> insert =
+          executor.submit(
+              () ->
+                  connection
+                      .createStatement()
+                      .execute("SET x=2; INSERT INTO jdbc_shared VALUES (${x})"));
+      TestCluster.waitUntil(
+          "the insert is queued",
+          () -> !cluster.getClient().getJob("jdbc_shared").status().runId().equals(blockerId));
+      connection.setSchema("archive");
+      cluster.getClient().cancelRun(blockerId);
+      insert.get();
+      ResultSet result =
+          connection.createStatement().executeQuery("SELECT current_database() || ${x}");
+      result.next();
+      assertThat(result.getString(1)).isEqualTo("archive2");
+    }
+  }
+
+  @Test
+  void cancelEndsABatchWhoseCurrentEntryHasNoJob() throws Exception {
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement();
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      for (int index = 0; index < 200; index++) {
+        statement.addBatch("SET x=1");
+      }
+      Future<int[]> batch = executor.submit(statement::executeBatch);
+      while (!batch.isDone()) {
+        statement.cancel();
+        connection.isValid(0);
+      }
+      assertThatThrownBy(batch::get).hasMessageContaining("the batch was cancelled");
+    }
+  }
+
+  @Test
+  void numericGettersConvertTheExactValue() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url);
+        ResultSet result =
+            connection
+                .createStatement()
+                .executeQuery("SELECT float(1073741824), pow(2, 60), 1e300, '30d'")) {
+      result.next();
+      assertThat(result.getInt(1)).isEqualTo(1 << 30);
+      assertThat(result.getDouble(1)).isEqualTo(1 << 30);
+      assertThat(result.getLong(2)).isEqualTo(1L << 60);
+      assertThatThrownBy(() -> result.getFloat(3)).isInstanceOf(SQLDataException.class);
+      assertThatThrownBy(() -> result.getDouble(4)).isInstanceOf(SQLDataException.class);
+    }
+  }
+
+  @Test
+  void sessionZoneMayHaveAnHourOfOneDigit() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url);
+        ResultSet result =
+            connection
+                .createStatement()
+                .executeQuery("SET TIME ZONE 'GMT+8:00'; SELECT timestamp_seconds(0)")) {
+      result.next();
+      assertThat(result.getString(1)).isEqualTo("1970-01-01 08:00:00");
+    }
   }
 }

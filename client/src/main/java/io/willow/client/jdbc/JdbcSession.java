@@ -3,6 +3,7 @@ package io.willow.client.jdbc;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.willow.api.ApiException;
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
 import io.willow.api.RunIds;
@@ -11,6 +12,7 @@ import io.willow.client.ResultRows;
 import io.willow.client.WillowClient;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class JdbcSession {
   /** Saves a request for the scripts that cannot change the session. */
-  private static final Pattern SESSION_KEYWORD =
-      Pattern.compile("(?i)\\b(SET|RESET|USE|VIEW|CACHE|UNCACHE)\\b");
+  private static final Pattern SINGLE_JOB =
+      Pattern.compile("(?i)\\s*+(SELECT|WITH|INSERT|MERGE|UPDATE|DELETE)\\b[^;]*+[;\\s]*+");
+
+  private static final Pattern PARAMETER_NAME = Pattern.compile("jdbc_\\d++");
 
   /** A local time is ambiguous while clocks are set back, so instants are sent in UTC. */
   private static final Map<String, String> RESULT_SETTINGS =
@@ -64,25 +69,52 @@ final class JdbcSession {
   Result executeScript(String requestId, String sql, Map<String, String> parameters)
       throws IOException {
     State current = state;
-    Map<String, String> allParameters = new HashMap<>(current.parameters);
-    allParameters.putAll(parameters);
-    QueryRequest request = new QueryRequest(requestId, current.statements + sql, allParameters);
-    if (!SESSION_KEYWORD.matcher(sql).find()) {
+    QueryRequest request = createRequest(current, requestId, sql, parameters);
+    if (SINGLE_JOB.matcher(sql).matches()) {
       return createResult(client.executeQuery(request), current);
     }
     SessionState resolved = client.resolveSession(request);
-    String statements = resolved.statements();
-    // A connection pool may repeat one SET for each checkout.
-    State next =
-        statements == null || isRepetition(current.statements, statements)
-            ? current
-            : new State(statements, request.parameters());
     QueryResult rows =
         resolved.hasJobs()
             ? client.executeQuery(request)
             : new QueryResult(List.of(), InputStream.nullInputStream());
-    state = next;
+    State next = deriveState(current, request, resolved);
+    if (!next.equals(current)) {
+      synchronized (this) {
+        // Another thread may have changed the session while the script ran.
+        QueryRequest rebased = createRequest(state, requestId, sql, parameters);
+        state =
+            state.equals(current)
+                ? next
+                : deriveState(state, rebased, client.resolveSession(rebased));
+      }
+    }
     return createResult(rows, next);
+  }
+
+  private static QueryRequest createRequest(
+      State session, String requestId, String sql, Map<String, String> parameters) {
+    Map<String, String> allParameters = new HashMap<>(session.parameters);
+    allParameters.putAll(parameters);
+    return new QueryRequest(requestId, session.statements + sql, allParameters);
+  }
+
+  private static State deriveState(State session, QueryRequest request, SessionState resolved) {
+    String statements = resolved.statements();
+    if (statements == null || statements.equals(session.statements)) {
+      return session;
+    }
+    Map<String, String> parameters = new HashMap<>(request.parameters());
+    parameters
+        .keySet()
+        .retainAll(
+            PARAMETER_NAME
+                .matcher(statements)
+                .results()
+                .map(match -> match.group())
+                .collect(Collectors.toSet()));
+    parameters.putAll(RESULT_SETTINGS);
+    return new State(statements, parameters);
   }
 
   /**
@@ -91,20 +123,23 @@ final class JdbcSession {
   private Result createResult(QueryResult rows, State session) throws IOException {
     if (session.zone.get() == null
         && rows.columns().stream().anyMatch(column -> column.type().matches("TIMESTAMP.*|DATE"))) {
-      session.zone.set(ZoneId.of(queryValue(session, "current_timezone()"), ZoneId.SHORT_IDS));
+      try {
+        session.zone.set(parseZone(queryValue(session, "current_timezone()")));
+      } catch (IOException | ApiException failure) {
+        rows.close();
+        throw failure;
+      }
     }
     return new Result(rows, requireNonNullElse(session.zone.get(), ZoneOffset.UTC));
   }
 
-  private static boolean isRepetition(String statements, String extended) {
-    if (!extended.startsWith(statements)) {
-      return false;
+  /** Like Spark, the cluster accepts hours and minutes of one digit. */
+  private static ZoneId parseZone(String name) throws IOException {
+    try {
+      return ZoneId.of(name.replaceAll("(?<=[-+])\\d(?=:)|(?<=:)\\d$", "0$0"), ZoneId.SHORT_IDS);
+    } catch (DateTimeException unknown) {
+      throw new IOException("this JVM does not know the session's time zone " + name, unknown);
     }
-    String added = extended.substring(statements.length());
-    return added.isEmpty()
-        || (!added.contains("${")
-            && added.matches("(?is)(SET|USE)\\s[^;]*;")
-            && (";" + statements).endsWith(";" + added));
   }
 
   String queryValue(String expression) throws IOException {

@@ -19,6 +19,7 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * A value in its text form, and its conversions to Java's types. A TIMESTAMP is an instant, which
@@ -45,8 +46,8 @@ record ResultValue(String text, JdbcType type, ZoneId sessionZone, ZoneId caller
           Map.entry(Long.class, value -> value.toInteger().longValueExact()),
           Map.entry(BigInteger.class, ResultValue::toInteger),
           Map.entry(BigDecimal.class, ResultValue::toDecimal),
-          Map.entry(Float.class, value -> Float.valueOf(value.toNumberText())),
-          Map.entry(Double.class, value -> Double.valueOf(value.toNumberText())),
+          Map.entry(Float.class, value -> value.toFloatingPoint(Number::floatValue)),
+          Map.entry(Double.class, value -> value.toFloatingPoint(Number::doubleValue)),
           Map.entry(UUID.class, value -> UUID.fromString(value.text)),
           Map.entry(LocalDate.class, value -> value.toLocal().toLocalDate()),
           Map.entry(LocalTime.class, value -> value.toLocal().toLocalTime()),
@@ -100,7 +101,31 @@ record ResultValue(String text, JdbcType type, ZoneId sessionZone, ZoneId caller
   }
 
   private BigInteger toInteger() {
-    return toDecimal().toBigInteger();
+    Number number = toNumber();
+    return (number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.doubleValue()))
+        .toBigInteger();
+  }
+
+  /** The text of a FLOAT or DOUBLE only identifies its value, and is not that value's expansion. */
+  private Number toNumber() {
+    String number = toNumberText();
+    if (type.javaClass == Float.class) {
+      return Float.valueOf(number);
+    }
+    if (type.javaClass == Double.class || number.matches("[-+]?(NaN|Infinity)")) {
+      return Double.valueOf(number);
+    }
+    return new BigDecimal(number);
+  }
+
+  private Number toFloatingPoint(UnaryOperator<Number> narrowing) {
+    Number number = toNumber();
+    Number result = narrowing.apply(number);
+    if (Double.isInfinite(result.doubleValue())
+        && (number instanceof BigDecimal || Double.isFinite(number.doubleValue()))) {
+      throw new ArithmeticException("it is out of range");
+    }
+    return result;
   }
 
   private LocalDateTime parseLocal() {

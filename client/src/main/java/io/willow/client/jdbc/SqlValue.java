@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.TimeZone;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ record SqlValue(String template, @Nullable String text) {
   private static final DateTimeFormatter LOCAL_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
 
+  private static final DateTimeFormatter PARAMETER_FORMAT =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS 'UT'xxxxx", Locale.ROOT);
+
   private static SqlValue ofLiteral(String literal) {
     return new SqlValue(literal, null);
   }
@@ -38,7 +42,10 @@ record SqlValue(String template, @Nullable String text) {
     return LOCAL_FORMAT.format(value);
   }
 
-  /** {@code zone} is the one in which a {@code java.sql.Date} is a calendar day. */
+  /**
+   * {@code zone} is the one in which a {@code java.sql.Date} or {@code Timestamp} has its local
+   * fields.
+   */
   static SqlValue of(@Nullable Object value, ZoneId zone) throws SQLException {
     if (value == null) {
       return NULL;
@@ -77,20 +84,26 @@ record SqlValue(String template, @Nullable String text) {
     if (value instanceof LocalDateTime local) {
       return ofLiteral("TIMESTAMP_NTZ '" + formatDateTime(local) + "'");
     }
-    Instant instant;
     if (value instanceof Date date && !(value instanceof java.sql.Time)) {
-      instant = date.toInstant();
-    } else if (value instanceof Instant
+      // The cluster recognizes this form, and takes its local time where it meets a TIMESTAMP_NTZ.
+      OffsetDateTime time =
+          date.toInstant()
+              .atOffset(
+                  ZoneOffset.ofTotalSeconds(
+                      TimeZone.getTimeZone(zone).getOffset(date.toInstant().toEpochMilli())
+                          / 1000));
+      return ofLiteral("TIMESTAMP_LTZ '" + PARAMETER_FORMAT.format(time) + "'");
+    }
+    if (!(value instanceof Instant
         || value instanceof OffsetDateTime
-        || value instanceof ZonedDateTime) {
-      instant = Instant.from((TemporalAccessor) value);
-    } else {
+        || value instanceof ZonedDateTime)) {
       throw new SQLFeatureNotSupportedException(
           "a parameter cannot be a " + value.getClass().getName());
     }
     return ofLiteral(
         "TIMESTAMP_LTZ '"
-            + formatDateTime(LocalDateTime.ofInstant(instant, ZoneOffset.UTC))
+            + formatDateTime(
+                LocalDateTime.ofInstant(Instant.from((TemporalAccessor) value), ZoneOffset.UTC))
             + "Z'");
   }
 

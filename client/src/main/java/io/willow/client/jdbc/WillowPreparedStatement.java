@@ -152,10 +152,9 @@ public final class WillowPreparedStatement extends WillowStatement {
     sql.setValue(index, SqlValue.of(value, LegacyDates.getZone(calendar)));
   }
 
-  /** A Timestamp is an instant, whatever the calendar. */
   @Override
   public void setTimestamp(int index, @Nullable Timestamp value, @Nullable Calendar calendar)
       throws SQLException {
-    setObject(index, value);
+    sql.setValue(index, SqlValue.of(value, LegacyDates.getZone(calendar)));
   }
 }

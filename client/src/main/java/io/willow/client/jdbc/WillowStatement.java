@@ -30,6 +30,7 @@ public class WillowStatement extends BasePreparedStatement {
   final WillowConnection connection;
   final List<BoundSql> batch = new ArrayList<>();
   private volatile @Nullable Execution execution;
+  private volatile boolean isBatchCancelled;
   private @Nullable ResultSet resultSet;
   private int updateCount = -1;
   private int maxRows;
@@ -101,6 +102,7 @@ public class WillowStatement extends BasePreparedStatement {
 
   @Override
   public void cancel() {
+    isBatchCancelled = true;
     Execution current = execution;
     if (current != null) {
       ClientThreads.EXECUTOR.execute(() -> cancelExecution(current));
@@ -159,8 +161,12 @@ public class WillowStatement extends BasePreparedStatement {
   public int[] executeBatch() throws SQLException {
     int[] counts = new int[batch.size()];
     int index = 0;
+    isBatchCancelled = false;
     try {
       for (; index < counts.length; index++) {
+        if (isBatchCancelled) {
+          throw new SQLException("the batch was cancelled", "HY008");
+        }
         executeScript(batch.get(index));
         requireUpdateCount();
         counts[index] = SUCCESS_NO_INFO;

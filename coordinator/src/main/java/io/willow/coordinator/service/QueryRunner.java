@@ -21,6 +21,7 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.rpc.data.DataClient;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.parser.Script;
+import io.willow.sql.parser.SessionText;
 import io.willow.sql.statement.SqlPlanner;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -97,7 +98,10 @@ final class QueryRunner {
     Script.Job last = jobs.getLast();
     return last.statement().equals(query)
         ? new SessionState(
-            last.sql().substring(0, last.sql().length() - query.length()).strip(), jobs.size() > 1)
+            SessionText.compactStatements(
+                last.sql().substring(0, last.sql().length() - query.length()),
+                request.parameters()),
+            jobs.size() > 1)
         : new SessionState(null, true);
   }
 

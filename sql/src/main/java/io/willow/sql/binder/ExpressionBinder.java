@@ -19,6 +19,7 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.parser.Definition;
 import io.willow.sql.parser.IntervalLiteral;
 import io.willow.sql.syntax.ColumnRules;
@@ -262,7 +263,9 @@ final class ExpressionBinder {
       }
       case Case branches -> new Operators(this).bindCase(branches);
       case Cast cast -> {
-        Expression value = FunctionCalls.bindCast(cast, bindOperand(cast.value()));
+        Expression operand = bindOperand(cast.value());
+        Expression value =
+            TimestampParameters.bindLiteral(operand, FunctionCalls.bindCast(cast, operand));
         // A CHAR column that is cast to STRING no longer compares as a CHAR.
         yield environment.allocator().findStringLength(value)
                     instanceof ColumnRules.StringLength length

@@ -10,6 +10,7 @@ import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.QueryNode;
@@ -53,7 +54,7 @@ public final class QueryBinder {
     if (!findColumns(value).isEmpty()) {
       throw Errors.createInvalid("Expected a constant, not a subquery or a random value");
     }
-    return value;
+    return TimestampParameters.resolveValue(value, value.type());
   }
 
   public static long bindLong(ExpressionNode node, ParsedQuery source, PlanningContext context) {

@@ -63,7 +63,8 @@ public final class Expressions {
   }
 
   /** Resolves the function's signature and casts the arguments to it. */
-  public static Expression createCall(ScalarFunction function, List<Expression> arguments) {
+  public static Expression createCall(ScalarFunction function, List<Expression> operands) {
+    List<? extends Expression> arguments = TimestampParameters.resolveOperands(operands);
     Signature.Binding binding =
         function.bind(
             arguments.stream()
@@ -117,7 +118,8 @@ public final class Expressions {
     return Dialect.getCurrent().withAnsi(true).runInScope(() -> createCast(expression, type));
   }
 
-  public static Expression createCast(Expression expression, DataType type) {
+  public static Expression createCast(Expression value, DataType type) {
+    Expression expression = TimestampParameters.resolveValue(value, type);
     if (expression.type().equals(type)) {
       return expression;
     }
@@ -157,7 +159,7 @@ public final class Expressions {
   }
 
   public static DataType findCommonType(List<? extends Expression> expressions) {
-    return expressions.stream()
+    return TimestampParameters.resolveOperands(expressions).stream()
         .map(Expression::type)
         .reduce(
             DataType.VOID,

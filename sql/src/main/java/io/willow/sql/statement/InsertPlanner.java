@@ -20,6 +20,7 @@ import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.binder.QueryBinder;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.Statement;
@@ -189,9 +190,13 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
             IntStream.range(0, values.size())
                 .mapToObj(
                     index ->
-                        index < targets.size() && isDefaultKeyword(values.get(index))
-                            ? createDefault(targets.get(index), table.properties())
-                            : values.get(index))
+                        index >= targets.size()
+                            ? values.get(index)
+                            : isDefaultKeyword(values.get(index))
+                                ? createDefault(targets.get(index), table.properties())
+                                : insert.byName()
+                                    ? values.get(index)
+                                    : convertTimestamp(values.get(index), targets.get(index)))
                 .toList();
     return switch (insert.query().getRoot()) {
       case InlineTable values ->
@@ -207,6 +212,15 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
           insert.query().withRoot(select.withItems(resolveRow.apply(select.items())));
       default -> insert.query();
     };
+  }
+
+  /** A JDBC timestamp parameter must meet its column's type before the rows are united. */
+  private static ExpressionNode convertTimestamp(ExpressionNode value, Field column) {
+    return value instanceof ExpressionNode.Cast cast
+            && cast.type().isTimestamp()
+            && TimestampParameters.isLocal(column.type())
+        ? new ExpressionNode.Cast(value.span(), value, column.type(), /* isTry= */ false)
+        : value;
   }
 
   PlannedStatement planDeletion(Statement.DeletePartitions delete) {

@@ -147,7 +147,11 @@ public final class CoordinatorNode implements AutoCloseable {
             new Connectors(storage, files, config.properties()),
             this::runSubquery,
             PlannerSettings.readConfig(config),
-            new PlanningCrashes(Path.of("").toAbsolutePath()));
+            new PlanningCrashes(
+                Path.of(
+                    config
+                        .toProperties()
+                        .getProperty("node.directory", config.dataDirectory().toString()))));
     RaftBridge bridge = new RaftBridge();
     raft =
         new RaftNode(

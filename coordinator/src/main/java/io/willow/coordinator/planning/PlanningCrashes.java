@@ -64,7 +64,7 @@ public final class PlanningCrashes {
           ErrorCode.LIMIT_EXCEEDED,
           "Planning this job crashed a coordinator twice (see "
               + KEPT_REPORT_FILE
-              + " in its working directory). Simplify the statement, or give the coordinators a larger heap");
+              + " in its node directory). Simplify the statement, or give the coordinators a larger heap");
     }
     Thread thread = Thread.currentThread();
     String name = thread.getName();

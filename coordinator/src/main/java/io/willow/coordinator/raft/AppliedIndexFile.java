@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.ratis.server.raftlog.RaftLog;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,11 +15,10 @@ import org.slf4j.LoggerFactory;
  * A lower bound of the last applied index, which tells damage to the end of the log from a torn
  * write. It is written after the entry is synced, so it holds without being synced itself.
  *
- * <pre>file = index (8) | its complement (8)</pre>
+ * <pre>file = CRC32C (4) | {@link AppliedHistory}</pre>
  */
 final class AppliedIndexFile {
   private static final Logger LOG = LoggerFactory.getLogger(AppliedIndexFile.class);
-  private static final int FILE_BYTES = 2 * Long.BYTES;
 
   private final Path path;
 
@@ -27,27 +26,32 @@ final class AppliedIndexFile {
     path = directory.resolve("applied-index");
   }
 
-  long readIndex() throws IOException {
+  AppliedHistory readHistory() throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(Files.exists(path) ? Files.readAllBytes(path) : new byte[0]);
-    return bytes.limit() == FILE_BYTES && bytes.getLong(0) == ~bytes.getLong(Long.BYTES)
-        ? bytes.getLong(0)
-        : RaftLog.INVALID_LOG_INDEX;
+    return bytes.limit() > Integer.BYTES && bytes.getInt() == computeChecksum(bytes.duplicate())
+        ? AppliedHistory.decode(bytes)
+        : AppliedHistory.EMPTY;
   }
 
-  /** A failure leaves an earlier bound or none. */
-  void raiseIndex(long index) {
+  /** Overwrites the file in place. A failure leaves an earlier history or none. */
+  void writeHistory(AppliedHistory history) {
+    byte[] body = history.encode();
+    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + body.length);
     try {
-      if (index <= readIndex()) {
-        return;
-      }
       Files.write(
           path,
-          ByteBuffer.allocate(FILE_BYTES).putLong(index).putLong(~index).array(),
+          bytes.putInt(computeChecksum(ByteBuffer.wrap(body))).put(body).array(),
           CREATE,
           WRITE);
     } catch (IOException e) {
       LOG.debug("Cannot write {}", path, e);
     }
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
   }
 
   void deleteFile() throws IOException {

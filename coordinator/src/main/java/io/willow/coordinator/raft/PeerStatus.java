@@ -10,12 +10,21 @@ record PeerStatus(
     boolean isLeader,
     boolean knowsLeader,
     boolean hasLostLog,
-    boolean hasLostVote) {
+    boolean hasLostVote,
+    AppliedHistory history) {
   /** Ratis sends this value for an empty log; real terms start at 1. */
   static final TermIndex EMPTY_LOG = TermIndex.valueOf(0, 0);
 
+  /** A log that contradicts {@code ownHistory} has none of its entries, and so counts as lost. */
+  PeerStatus restrictTo(AppliedHistory ownHistory) {
+    return history.contradicts(ownHistory)
+        ? new PeerStatus(0, EMPTY_LOG, false, false, true, true, history)
+        : this;
+  }
+
   byte[] encode() {
-    return ByteBuffer.allocate(3 * Long.BYTES + 4)
+    byte[] encodedHistory = history.encode();
+    return ByteBuffer.allocate(3 * Long.BYTES + 4 + encodedHistory.length)
         .putLong(term)
         .putLong(lastEntry.getTerm())
         .putLong(lastEntry.getIndex())
@@ -23,6 +32,7 @@ record PeerStatus(
         .put((byte) (knowsLeader ? 1 : 0))
         .put((byte) (hasLostLog ? 1 : 0))
         .put((byte) (hasLostVote ? 1 : 0))
+        .put(encodedHistory)
         .array();
   }
 
@@ -34,6 +44,7 @@ record PeerStatus(
         buffer.get() != 0,
         buffer.get() != 0,
         buffer.get() != 0,
-        buffer.get() != 0);
+        buffer.get() != 0,
+        AppliedHistory.decode(buffer));
   }
 }

@@ -239,10 +239,10 @@ final class RaftDirectory {
     }
     if (!snapshots.isEmpty() && lastIndex < snapshots.getFirst().getPosition().getIndex()) {
       lossCause = snapshots.getFirst().path() + " is corrupt";
-    } else if (lossCause == null && lastIndex < appliedIndex.readIndex()) {
+    } else if (lossCause == null && lastIndex < appliedIndex.readHistory().getLastIndex()) {
       lossCause =
           "The log in %s ends at index %d, before the committed index %d"
-              .formatted(logDirectory, lastIndex, appliedIndex.readIndex());
+              .formatted(logDirectory, lastIndex, appliedIndex.readHistory().getLastIndex());
     }
     if (lossCause != null) {
       markLost(lossCause, /* keepsEntries= */ lastIndex >= 0);

@@ -207,7 +207,8 @@ final class RatisMember implements AutoCloseable {
     Map<String, PeerStatus> reports = new TreeMap<>();
     for (int index = 0; index < calls.size(); index++) {
       if (calls.get(index).state() == Future.State.SUCCESS) {
-        reports.put(peerIds.get(index), calls.get(index).resultNow());
+        reports.put(
+            peerIds.get(index), calls.get(index).resultNow().restrictTo(stateMachine.getHistory()));
       }
     }
     return reports;
@@ -222,7 +223,9 @@ final class RatisMember implements AutoCloseable {
     }
     for (String peerId : peerIds) {
       PeerStatus report = reports.get(peerId);
-      if (report == null || report.hasLostLog()) {
+      if (report != null && report.history().contradicts(stateMachine.getHistory())) {
+        reason.add(peerId + " has a different history");
+      } else if (report == null || report.hasLostLog()) {
         reason.add(peerId + (report == null ? " does not answer" : " has lost its log"));
       }
     }
@@ -320,7 +323,8 @@ final class RatisMember implements AutoCloseable {
         info.isLeader(),
         info.getLeaderId() != null,
         hasLostLog,
-        hasLostVote);
+        hasLostVote,
+        stateMachine.getHistory());
   }
 
   void append(Supplier<byte[]> encoder) {

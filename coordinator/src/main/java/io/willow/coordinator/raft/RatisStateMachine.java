@@ -44,6 +44,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final Runnable snapshotRequester;
   private volatile @Nullable PendingSnapshot pendingSnapshot;
   private volatile @Nullable Throwable logFailure;
+  private volatile AppliedHistory history = AppliedHistory.EMPTY;
   private long snapshotBytes;
   private long bytesSinceSnapshot;
 
@@ -68,6 +69,7 @@ final class RatisStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, raftStorage);
     storage.init(raftStorage);
+    history = appliedIndexFile.readHistory();
     sync.syncDirectoryTree();
     reinitialize();
   }
@@ -119,8 +121,12 @@ final class RatisStateMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     commitListener.run();
     byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    if (entry.getIndex() > history.getLastIndex()) {
+      AppliedHistory extended = history.withEntry(entry.getTerm(), entry.getIndex(), data);
+      appliedIndexFile.writeHistory(extended);
+      history = extended;
+    }
     if (entry.getIndex() > consumedIndex.get()) {
-      appliedIndexFile.raiseIndex(entry.getIndex());
       consumer.applyEntry(data);
       consumedIndex.set(entry.getIndex());
     }
@@ -192,6 +198,10 @@ final class RatisStateMachine extends BaseStateMachine {
     if (logFailure == null) {
       logFailure = cause;
     }
+  }
+
+  AppliedHistory getHistory() {
+    return history;
   }
 
   @Nullable Throwable getLogFailure() {

@@ -60,6 +60,9 @@ final class RejoinGuard {
 
   private boolean areSufficient(List<PeerStatus> reports, PeerStatus own, boolean trustsOperator) {
     List<PeerStatus> statuses = Stream.concat(reports.stream(), Stream.of(own)).toList();
+    if (isMajority(reports, report -> report.history().contradicts(own.history()))) {
+      return false;
+    }
     if (statuses.size() == clusterSize) {
       // Only a majority of intact logs is certain to include every committed entry. Lost votes do
       // not matter: every running candidate and the last term of every log are among the reports.

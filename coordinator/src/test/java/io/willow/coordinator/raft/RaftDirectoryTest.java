@@ -79,7 +79,7 @@ class RaftDirectoryTest {
   @Test
   void appliedEntryWithAZeroedSectorIsTruncatedOnlyWhenForced() throws IOException {
     byte[] bytes = appendEntry(1, 2000);
-    new AppliedIndexFile(directory).raiseIndex(1);
+    new AppliedIndexFile(directory).writeHistory(AppliedHistory.EMPTY.withEntry(1, 1, bytes));
     Arrays.fill(bytes, 512, 1024, (byte) 0);
 
     assertThatIOException()

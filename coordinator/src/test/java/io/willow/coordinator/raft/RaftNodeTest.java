@@ -421,6 +421,34 @@ class RaftNodeTest {
   }
 
   @Test
+  void memberThatMissedARestoreIsRefused() throws Exception {
+    commitValuesAndStop(1);
+    for (String id : List.of("a", "b")) {
+      for (Path file : findFiles(id, ".*")) {
+        Files.copy(file, directory.resolve("backup-" + directory.relativize(file)));
+      }
+    }
+    for (int restart = 0; restart < 3; restart++) {
+      startAllMembers();
+      commitValue("abandoned-" + restart, 0);
+      stopMembers();
+    }
+    restartMode = RaftNode.StartMode.FORCE_REJOIN;
+    startMember("a", "backup-a");
+    startMember("b", "backup-b");
+    commitValue("after-restore", 0);
+    stopMembers();
+    restartMode = RaftNode.StartMode.REJOIN;
+    startMember("a", "backup-a");
+    startMember("b", "backup-b");
+    startMember("c", "c");
+
+    waitUntil(() -> members.get("b").state().values.contains("after-restore"));
+    waitUntil(() -> hasWaitReason("Cannot verify its log: a has a different history"));
+    assertThat(members.get("b").state().values).containsOnly("value-0", "after-restore");
+  }
+
+  @Test
   void leaderIsElectedAfterTheOnlyCopyOfAReportedEntryIsLost() throws Exception {
     startAllMembers();
     commitValue("first", 0);

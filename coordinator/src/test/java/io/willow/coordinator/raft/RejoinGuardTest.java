@@ -10,9 +10,10 @@ import org.junit.jupiter.api.Test;
 
 class RejoinGuardTest {
   private static final TermIndex LAST_ENTRY = TermIndex.valueOf(4, 100);
-  private static final PeerStatus LEADER = new PeerStatus(4, LAST_ENTRY, true, true, false, false);
+  private static final PeerStatus LEADER =
+      new PeerStatus(4, LAST_ENTRY, true, true, false, false, AppliedHistory.EMPTY);
   private static final PeerStatus FOLLOWER =
-      new PeerStatus(4, TermIndex.valueOf(4, 90), false, true, false, false);
+      new PeerStatus(4, TermIndex.valueOf(4, 90), false, true, false, false, AppliedHistory.EMPTY);
 
   @Test
   void takesNoPartBeforeMajorityOfOthersHasReported() {
@@ -47,7 +48,8 @@ class RejoinGuardTest {
 
   @Test
   void majorityOfLostLogsNeedsAnOperator() {
-    PeerStatus lost = new PeerStatus(0, PeerStatus.EMPTY_LOG, false, false, true, false);
+    PeerStatus lost =
+        new PeerStatus(0, PeerStatus.EMPTY_LOG, false, false, true, false, AppliedHistory.EMPTY);
 
     assertThat(new RejoinGuard(3, false).tryRecover(List.of(FOLLOWER, lost), FOLLOWER)).isTrue();
     assertThat(new RejoinGuard(3, false).tryRecover(List.of(FOLLOWER, lost), lost)).isFalse();
@@ -60,7 +62,8 @@ class RejoinGuardTest {
 
   @Test
   void peerWithoutItsVoteCountsOnlyIfAllHaveReported() {
-    PeerStatus voteless = new PeerStatus(4, LAST_ENTRY, false, false, false, true);
+    PeerStatus voteless =
+        new PeerStatus(4, LAST_ENTRY, false, false, false, true, AppliedHistory.EMPTY);
     RejoinGuard guard = new RejoinGuard(5, false);
 
     assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER, voteless), FOLLOWER)).isFalse();
@@ -70,7 +73,8 @@ class RejoinGuardTest {
 
   @Test
   void onlySufficientReportsLowerTheLastEntryAndTermsStay() throws IOException {
-    PeerStatus lost = new PeerStatus(0, PeerStatus.EMPTY_LOG, false, false, true, false);
+    PeerStatus lost =
+        new PeerStatus(0, PeerStatus.EMPTY_LOG, false, false, true, false, AppliedHistory.EMPTY);
     RejoinGuard guard = new RejoinGuard(3, true);
     assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER), FOLLOWER)).isTrue();
 

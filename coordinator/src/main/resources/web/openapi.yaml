@@ -33,13 +33,22 @@ paths:
     parameters:
       - { name: id, in: path, required: true, schema: { type: string } }
     put:
-      summary: Start draining a worker.
+      summary: Start draining a worker. Answers 409 if one of several hosts, or one of several workers, would remain.
       responses:
         "200":
           description: Success.
         default: { $ref: "#/components/responses/Error" }
     delete:
       summary: Stop draining a worker.
+      responses:
+        "200":
+          description: Success.
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/workers/{id}/forced-drain:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: string } }
+    put:
+      summary: Start draining a worker, even if only one host or one worker remains.
       responses:
         "200":
           description: Success.

@@ -23,9 +23,13 @@ public interface CoordinatorApi {
 
   /**
    * Stops or resumes placing tasks and files on a worker. A draining worker's files are copied
-   * elsewhere.
+   * elsewhere. A drain that would leave one of several hosts, or one of several workers, is
+   * refused.
    */
   void setDraining(String workerId, boolean draining);
+
+  /** Starts a drain even if only one host or one worker remains. */
+  void forceDrain(String workerId);
 
   /**
    * Limits a worker's grants until it restarts. Its tasks shrink, spill or pause to fit; admitted

@@ -2,7 +2,10 @@ package io.willow.cli;
 
 import io.willow.api.ApiException;
 import io.willow.api.NodeStatus;
+import io.willow.cli.launcher.ClusterDirectory;
 import io.willow.cli.launcher.HostLauncher;
+import io.willow.cli.launcher.StrayNodes;
+import io.willow.client.ClusterAddress;
 import io.willow.client.WillowClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,7 +44,13 @@ final class ClusterCommand {
 
   @Command(name = "down", description = "Stop this host's nodes. Their data stays.")
   void stopCluster(@Mixin ClusterOption cluster) throws IOException, InterruptedException {
-    HostLauncher.stopAllNodes(cluster.getDirectory());
+    ClusterDirectory directory = cluster.getDirectory();
+    if (!directory.isInitialized() && StrayNodes.listProcesses(directory).isEmpty()) {
+      ClusterAddress.requireClusterDirectory(directory.path());
+    }
+    try (var _ = directory.lockNodes()) {
+      HostLauncher.stopAllNodes(directory);
+    }
   }
 
   @Command(
@@ -61,13 +70,18 @@ final class ClusterCommand {
       throws IOException, InterruptedException {
     HostLauncher launcher = new HostLauncher(cluster.getDirectory());
     if (forceRejoin) {
-      launcher.forceRejoin(id);
+      try (var _ = cluster.getDirectory().lockNodes()) {
+        launcher.forceRejoin(id);
+      }
       System.err.println(
           id + " started; 'cluster status' shows whether a coordinator still waits.");
       return;
     }
-    launcher.stopNode(id);
-    List<String> startedIds = launcher.startNodes(List.of(id));
+    List<String> startedIds;
+    try (var _ = cluster.getDirectory().lockNodes()) {
+      launcher.stopNode(id);
+      startedIds = launcher.startNodes(List.of(id));
+    }
     if (!launcher.canBecomeReady(id)) {
       System.err.println(id + " started; it becomes ready once more coordinators run.");
     } else if (!noWait) {
@@ -78,16 +92,30 @@ final class ClusterCommand {
   @Command(name = "stop-node", description = "Stop a node of this host.")
   void stopNode(@Mixin ClusterOption cluster, @Parameters(paramLabel = "ID") String id)
       throws IOException, InterruptedException {
-    new HostLauncher(cluster.getDirectory()).stopNode(id);
+    HostLauncher launcher = new HostLauncher(cluster.getDirectory());
+    try (var _ = cluster.getDirectory().lockNodes()) {
+      launcher.stopNode(id);
+    }
   }
 
   @Command(
       name = "drain",
       description = "Move work and files off a worker, and wait until it can stop safely.")
-  void drainWorker(@Mixin ClusterOption cluster, @Parameters(paramLabel = "ID") String id)
+  void drainWorker(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "ID") String id,
+      @Option(
+              names = "--force",
+              description =
+                  "Drain even if only one host or one worker remains, whose loss then loses tables.")
+          boolean force)
       throws IOException, InterruptedException {
     WillowClient client = cluster.createClient();
-    client.setDraining(id, true);
+    if (force) {
+      client.forceDrain(id);
+    } else {
+      client.setDraining(id, true);
+    }
     System.err.println("Draining " + id + "; this continues if the command is interrupted.");
     while (client.getClusterStatus().nodes().stream()
         .noneMatch(node -> node.id().equals(id) && isDrained(node))) {

@@ -75,6 +75,12 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "Stay in the foreground and restart nodes that exit.")
   boolean supervise;
 
+  @Option(
+      names = "--restored",
+      description =
+          "Confirm that the catalog was restored or replaced: the workers move the files that it does not know to blocks-unknown. Not saved.")
+  boolean isRestored;
+
   @Option(names = "--workers", paramLabel = "N", description = "Workers on this host. Default: 2.")
   void setWorkerCount(String value) {
     overrides.setProperty("workers", value);
@@ -165,7 +171,12 @@ final class ClusterUpCommand implements Callable<Integer> {
           ByteSizes.formatSize(settings.coordinatorHeapBytes()));
     }
     List<String> nodeIds = launcher.listNodeIds();
-    List<String> startedIds = launcher.startNodes(nodeIds);
+    List<String> startedIds;
+    boolean isFirstStart;
+    try (var _ = directory.lockNodes()) {
+      isFirstStart = !launcher.isBootstrapped();
+      startedIds = launcher.startNodes(nodeIds, isRestored);
+    }
     if (startedIds.size() < nodeIds.size()) {
       System.err.printf(
           "%d nodes were already running and keep their settings until they restart.%n",
@@ -175,19 +186,41 @@ final class ClusterUpCommand implements Callable<Integer> {
       try {
         launcher.awaitNodes(nodeIds);
       } catch (IOException failure) {
-        for (String id : startedIds) {
-          launcher.stopNode(id);
+        try (var _ = directory.lockNodes()) {
+          for (String id : startedIds) {
+            launcher.stopNode(id);
+          }
+          if (isFirstStart && startedIds.equals(nodeIds)) {
+            launcher.clearBootstrapMarker();
+          }
         }
         throw failure;
       }
       printSummary(directory, settings, nodeIds.stream().anyMatch(launcher::isMemoryLimitEnforced));
     }
-    launcher.markBootstrapped();
-    while (supervise) {
+
+    while (supervise && directory.isInitialized()) {
       Thread.sleep(SUPERVISION_INTERVAL);
-      launcher.startNodes(nodeIds).forEach(id -> System.err.println("Restarted " + id));
+      try (var _ = directory.lockNodes()) {
+        restartExitedNodes(new HostLauncher(directory));
+      } catch (IOException | IllegalArgumentException e) {
+        System.err.println("warning: cannot read the settings: " + e.getMessage());
+      }
     }
     return 0;
+  }
+
+  /** A failure ends neither the round nor the supervisor, whose exit would stop the whole host. */
+  private static void restartExitedNodes(HostLauncher launcher)
+      throws IOException, InterruptedException {
+    for (String id : launcher.listExitedNodes()) {
+      try {
+        launcher.startNodes(List.of(id));
+        System.err.println("Restarted " + id);
+      } catch (IOException | IllegalArgumentException e) {
+        System.err.println("warning: cannot restart " + id + ": " + e.getMessage());
+      }
+    }
   }
 
   HostSettings configureDirectory(ClusterDirectory directory)
@@ -216,22 +249,25 @@ final class ClusterUpCommand implements Callable<Integer> {
       properties.setProperty("data-dir", String.join(",", paths));
     }
     HostSettings settings = HostSettings.parse(properties);
+    settings.checkKeepsSavedDisks(directory);
     // Training comes first, because other processes could meanwhile take the chosen ports.
     if (settings.aotCacheMode() == AotCacheMode.ON) {
       AotCacheCommand.buildIfPossible();
     }
-    if (!directory.isInitialized()) {
-      directory.initialize(
-          Collections.nCopies(requireNonNullElse(coordinatorCount, 3), settings.host()),
-          /* requiresTls= */ false);
-    } else if (coordinatorCount != null && coordinatorCount != directory.readCoordinatorCount()) {
-      throw new IllegalArgumentException(
-          "--coordinators is "
-              + coordinatorCount
-              + ", but the cluster was created with "
-              + directory.readCoordinatorCount());
+    try (var _ = directory.lockNodes()) {
+      if (!directory.isInitialized()) {
+        directory.initialize(
+            Collections.nCopies(requireNonNullElse(coordinatorCount, 3), settings.host()),
+            /* requiresTls= */ false);
+      } else if (coordinatorCount != null && coordinatorCount != directory.readCoordinatorCount()) {
+        throw new IllegalArgumentException(
+            "--coordinators is "
+                + coordinatorCount
+                + ", but the cluster was created with "
+                + directory.readCoordinatorCount());
+      }
+      HostSettings.writeProperties(directory.getSettingsFile(), properties);
     }
-    HostSettings.writeProperties(directory.getSettingsFile(), properties);
     return settings;
   }
 

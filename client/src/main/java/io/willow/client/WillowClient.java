@@ -100,6 +100,16 @@ public final class WillowClient implements CoordinatorApi {
   }
 
   @Override
+  public void forceDrain(String workerId) {
+    callJson(
+        "PUT",
+        "workers/" + encodeSegment(workerId) + "/forced-drain",
+        null,
+        WRITE_TIMEOUT_MILLIS,
+        JsonObject.class);
+  }
+
+  @Override
   public void submitRun(RunRequest request) {
     callJson("POST", "runs", request, WRITE_TIMEOUT_MILLIS, JsonObject.class);
   }

@@ -7,6 +7,7 @@ import io.willow.coordinator.driver.JobProgress;
 import io.willow.coordinator.leader.BlockInventory;
 import io.willow.coordinator.leader.BlockRepairer;
 import io.willow.coordinator.leader.CompactionPolicy;
+import io.willow.coordinator.leader.DiskSeparation;
 import io.willow.coordinator.leader.JobDispatcher;
 import io.willow.coordinator.leader.TimeLimits;
 import io.willow.coordinator.leader.WorkerReachability;
@@ -88,6 +89,7 @@ public final class ControlPlane {
       JobDispatcher dispatcher,
       BlockInventory inventory,
       BlockRepairer repairer,
+      DiskSeparation separation,
       TimeLimits timeLimits) {}
 
   private final Members.Coordinator self;
@@ -103,6 +105,7 @@ public final class ControlPlane {
 
   private final DriverManager drivers;
   private final WorkerReachability reachability;
+  private final WorkerAdmission admission;
   private @Nullable LeaderRole leader;
   private boolean isCaughtUp;
   private boolean isRegistering;
@@ -126,6 +129,7 @@ public final class ControlPlane {
         new Proposer(self.sessionId(), loop, environment.log(), environment.lazyProposalMillis());
     workers = new WorkerRegistry(loop, environment.random(), state.getMembers(), router);
     locator = new BlockLocator(state, workers);
+    admission = new WorkerAdmission(state, proposer, workers, () -> leader != null);
     this.predictor = predictor;
     reachability = new WorkerReachability(self.sessionId(), loop, state, proposer, workers);
     drivers =
@@ -165,6 +169,10 @@ public final class ControlPlane {
     return workers;
   }
 
+  WorkerAdmission getAdmission() {
+    return admission;
+  }
+
   public BlockLocator getLocator() {
     return locator;
   }
@@ -185,6 +193,8 @@ public final class ControlPlane {
   }
 
   public void start() {
+    // First, so that a restored catalog accepts no job in the epoch in which it was copied.
+    proposer.propose(new Command.StartEpoch(self.sessionId()));
     runTick();
   }
 
@@ -202,6 +212,7 @@ public final class ControlPlane {
     }
     proposer.resendIfOverdue();
     workers.detectFailures();
+    admission.reviewCandidates();
     reachability.onTick();
     drivers.onTick();
     updateRole();
@@ -210,6 +221,7 @@ public final class ControlPlane {
           role.dispatcher().onTick();
           role.inventory().onTick();
           role.repairer().onTick();
+          role.separation().onTick();
           role.timeLimits().cancelOverdueJobs(loop.getWallClockMillis());
         });
     environment.observer().onProgress();
@@ -234,6 +246,7 @@ public final class ControlPlane {
                   unshardedJobCount),
               new BlockInventory(loop, background, state, proposer, workers, environment.random()),
               new BlockRepairer(loop, state, proposer, workers, locator),
+              new DiskSeparation(loop, state, proposer, workers, environment.random()),
               new TimeLimits(state.getJobs(), proposer));
     }
   }
@@ -257,11 +270,16 @@ public final class ControlPlane {
 
   public void restoreSnapshot(ClusterState.Snapshot snapshot) {
     state.restoreSnapshot(snapshot);
+    broadcastHistory();
     leader = null;
     state.getMembers().getWorkers().forEach(worker -> workers.refreshWorker(worker.id()));
     drivers.reconcileAllJobs();
     environment.observer().onSnapshotRestored();
     onStateAdvanced();
+  }
+
+  private void broadcastHistory() {
+    workers.broadcastCommand(new WorkerCommand.SetHistory(state.getHistory()));
   }
 
   private void onStateAdvanced() {
@@ -288,7 +306,10 @@ public final class ControlPlane {
       return;
     }
     switch (event) {
-      case WorkerEvent.Heartbeat heartbeat -> environment.observer().onHeartbeat(worker, heartbeat);
+      case WorkerEvent.Heartbeat heartbeat -> {
+        worker.recordStoredJobs(heartbeat.storedJobIds(), state.getJobs()::hasEnded);
+        environment.observer().onHeartbeat(worker, heartbeat);
+      }
       case WorkerEvent.TaskEnded ended ->
           drivers.onJobEvent(ended.attemptId().jobId(), worker, event);
       case WorkerEvent.TaskCrashed crash ->
@@ -300,7 +321,11 @@ public final class ControlPlane {
       case WorkerEvent.JobAdopted adopted -> drivers.onJobEvent(adopted.jobId(), worker, event);
       case WorkerEvent.OrphanedJobs orphaned -> releaseEndedJobs(worker, orphaned.jobEpochs());
       case WorkerEvent.BlockList page ->
-          runIfLeader(role -> role.inventory().onBlockList(worker, page));
+          runIfLeader(
+              role -> {
+                role.inventory().onBlockList(worker, page);
+                role.separation().onBlockList(worker, page);
+              });
       case WorkerEvent.BlockReplicated replicated -> {
         drivers.onJobEvent(replicated.blockId().getJobId(), worker, event);
         runIfLeader(role -> role.repairer().onBlockReplicated(replicated));
@@ -334,6 +359,12 @@ public final class ControlPlane {
     public void onWorkerUnavailable(WorkerSession worker) {
       drivers.onWorkerUnavailable(worker);
       runIfLeader(role -> role.repairer().onWorkerUnavailable(worker.getId()));
+      runIfLeader(role -> role.separation().onWorkerUnavailable());
+    }
+
+    @Override
+    public void onEpochStarted() {
+      broadcastHistory();
     }
 
     @Override

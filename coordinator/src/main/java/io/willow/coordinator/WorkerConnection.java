@@ -4,6 +4,8 @@ import io.willow.coordinator.membership.WorkerChannel;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,10 @@ public final class WorkerConnection implements WorkerChannel {
   private final Consumer<WorkerCommand> sender;
   private final Runnable closer;
   private @Nullable WorkerSession session;
+  private boolean isRegistered;
+
+  /** What the session needs of the events before it: crash reports and the last heartbeat. */
+  private final List<WorkerEvent> deferredEvents = new ArrayList<>();
 
   public WorkerConnection(
       ControlPlane controlPlane, Consumer<WorkerCommand> sender, Runnable closer) {
@@ -25,15 +31,31 @@ public final class WorkerConnection implements WorkerChannel {
     if (session != null) {
       controlPlane.onWorkerEvent(session, event);
     } else if (event instanceof WorkerEvent.Register register) {
-      session = controlPlane.onWorkerConnected(register, this);
-    } else {
+      isRegistered = true;
+      controlPlane.getAdmission().addCandidate(this, register, () -> openSession(register));
+    } else if (!isRegistered) {
       close();
+    } else if (event instanceof WorkerEvent.BlockList page) {
+      controlPlane.getAdmission().onBlockList(this, page);
+    } else if (event instanceof WorkerEvent.Heartbeat) {
+      deferredEvents.removeIf(WorkerEvent.Heartbeat.class::isInstance);
+      deferredEvents.addFirst(event);
+    } else if (event instanceof WorkerEvent.TaskCrashed) {
+      deferredEvents.add(event);
     }
+  }
+
+  private void openSession(WorkerEvent.Register register) {
+    session = controlPlane.onWorkerConnected(register, this);
+    deferredEvents.forEach(this::onEvent);
+    deferredEvents.clear();
   }
 
   public void onClosed() {
     if (session != null) {
       controlPlane.onWorkerDisconnected(session);
+    } else {
+      controlPlane.getAdmission().removeCandidate(this);
     }
   }
 

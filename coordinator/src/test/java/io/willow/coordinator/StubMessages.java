@@ -25,7 +25,6 @@ public final class StubMessages {
     return new WorkerInfo(
         new WorkerAddress(id, host, 0),
         incarnation,
-        host,
         0,
         "",
         coreCount,
@@ -51,7 +50,7 @@ public final class StubMessages {
             new MemoryStatistics.Spill(0, 0, 0, spillBytes, spillBudgetBytes, spillBytesPerSecond),
             null);
     return new WorkerEvent.Heartbeat(
-        memory, 1L << 40, List.of(), 0, false, Forecast.IDLE, isHostOverloaded, 0);
+        memory, 1L << 40, List.of(), 0, false, List.of(), Forecast.IDLE, isHostOverloaded, 0);
   }
 
   public static WorkerEvent.TaskSucceeded createSuccess(

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 public record NodeConfig(
     String nodeId,
     String host,
-    String failureDomain,
     Path dataDirectory,
     Path tokenFile,
     int rpcPort,
@@ -48,7 +47,6 @@ public record NodeConfig(
     return new NodeConfig(
         nodeId,
         getRequired(properties, "node.host"),
-        properties.getOrDefault("node.failure-domain", nodeId),
         Path.of(getRequired(properties, "data.dir")),
         Path.of(getRequired(properties, "token.file")),
         Math.toIntExact(parseLong(properties, "rpc.port")),
@@ -67,6 +65,13 @@ public record NodeConfig(
     return directories == null
         ? List.of(dataDirectory)
         : splitList(directories).stream().map(Path::of).toList();
+  }
+
+  /** Returns the data directories whose file system was not mounted when the worker started. */
+  public List<Path> listUnmountedDirectories() {
+    return splitList(properties.getOrDefault("worker.unmounted-dirs", "")).stream()
+        .map(Path::of)
+        .toList();
   }
 
   public Properties toProperties() {

@@ -9,6 +9,8 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.CoordinatorAddress;
 import io.willow.rpc.NodeConfig;
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.CatalogHistory;
+import io.willow.rpc.control.DiskId;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
@@ -19,6 +21,7 @@ import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.store.BlockMaintenance;
 import io.willow.worker.store.BlockStore;
+import io.willow.worker.store.DiskAdoption;
 import io.willow.worker.task.CrashRecorder;
 import io.willow.worker.task.EventSink;
 import io.willow.worker.task.TaskEnvironment;
@@ -60,6 +63,8 @@ public final class Worker implements AutoCloseable {
   private final TaskEnvironment environment;
   private final TaskService tasks;
   private final BlockMaintenance maintenance;
+  private final DiskAdoption adoption;
+  private final boolean isRestored;
   private final RpcServer dataServer;
   private final WorkerInfo info;
   private final HostLoad hostLoad = new HostLoad(Path.of("/proc"));
@@ -92,6 +97,7 @@ public final class Worker implements AutoCloseable {
                 config.tlsKeystore() != null),
             new BlockStore(
                 config.nodeId(),
+                config.host(),
                 disks,
                 memory,
                 cores,
@@ -114,6 +120,8 @@ public final class Worker implements AutoCloseable {
             "worker.scrub.interval-seconds", BlockMaintenance.DEFAULT_SCRUB_INTERVAL.toSeconds());
     maintenance =
         new BlockMaintenance(environment.blocks(), Duration.ofSeconds(scrubIntervalSeconds));
+    adoption = new DiskAdoption(environment.blocks(), disks);
+    isRestored = config.getBoolean("worker.restored");
     int maxConnections =
         (int)
             (Runtime.getRuntime().maxMemory()
@@ -136,7 +144,6 @@ public final class Worker implements AutoCloseable {
         new WorkerInfo(
             new WorkerAddress(config.nodeId(), config.host(), dataServer.getPort()),
             new SecureRandom().nextLong(),
-            config.failureDomain(),
             ProcessHandle.current().pid(),
             config.dataDirectory().toString(),
             cores,
@@ -152,9 +159,7 @@ public final class Worker implements AutoCloseable {
               transport,
               () ->
                   Stream.concat(
-                          Stream.of(
-                              new WorkerEvent.Register(info, tasks.getJobEpochs()),
-                              createHeartbeat()),
+                          Stream.of(createRegistration(), createHeartbeat()),
                           crashes.getPreviousCrashes().stream())
                       .toList(),
               this::handleCommand));
@@ -172,6 +177,11 @@ public final class Worker implements AutoCloseable {
             TimeUnit.SECONDS.toNanos(seconds), config.getBoolean("worker.checkpoint.random"));
   }
 
+  private WorkerEvent createRegistration() {
+    return new WorkerEvent.Register(
+        info, tasks.getJobEpochs(), disks.listMarks(), isRestored && !disks.hasHistory());
+  }
+
   private void handleCommand(WorkerCommand command, EventSink sender) {
     switch (command) {
       case WorkerCommand.JobCommand jobCommand -> {
@@ -180,6 +190,18 @@ public final class Worker implements AutoCloseable {
       }
       case WorkerCommand.ListTasks(long requestId) ->
           sender.send(new WorkerEvent.TaskList(requestId, tasks.listAttempts()));
+      case WorkerCommand.SetHistory(CatalogHistory history) -> disks.setHistory(history);
+      case WorkerCommand.PreserveBlocks(List<BlockId> blockIds) ->
+          adoption.preserveBlocks(blockIds);
+      case WorkerCommand.AdoptDisks(CatalogHistory history) -> {
+        adoption.adoptDisks(history);
+        broadcastEvent(createRegistration());
+      }
+      case WorkerCommand.MoveBlocks(DiskId source, List<BlockId> blockIds) ->
+          maintenance.startMoves(source, blockIds);
+      case WorkerCommand.ForgetJobs(List<Long> jobIds) -> environment.blocks().forgetJobs(jobIds);
+      case WorkerCommand.ListBlocks(long requestId) when !disks.hasHistory() ->
+          adoption.listBlocks(requestId, sender::sendWithBackPressure);
       case WorkerCommand.ListBlocks(long requestId) ->
           maintenance.startListing(requestId, sender::sendWithBackPressure);
       case WorkerCommand.ReplicateBlock(BlockId blockId, WorkerAddress target) ->
@@ -239,6 +261,7 @@ public final class Worker implements AutoCloseable {
         disks.createReports(),
         environment.blocks().getStoredBytes(),
         tasks.hasTaskState(),
+        environment.blocks().listStoredJobIds(),
         environment.memory().computeForecast(),
         !isIdle && hostLoad.isOverloaded(),
         idleDelayMillis);

@@ -22,7 +22,8 @@ public final class WorkerMain {
       System.exit(2);
     }
     NodeConfig config = NodeConfig.load(Path.of(arguments[0]));
-    DataDisks disks = new DataDisks(config.listDataDirectories());
+    DataDisks disks =
+        new DataDisks(config.listDataDirectories(), config.listUnmountedDirectories());
     var _ = new Worker(config, disks, createMemoryConfig(config, disks));
   }
 

@@ -49,7 +49,7 @@ public final class DataNode implements AutoCloseable {
                 .build());
     shuffle = new ShuffleStore(id, memory, 2, stress ? 0 : 1 << 20, /* spansHosts= */ true);
     disks = new DataDisks(List.of(directory));
-    blocks = new BlockStore(id, disks, memory, 2, connections, corruptBlocks::add);
+    blocks = new BlockStore(id, HOST, disks, memory, 2, connections, corruptBlocks::add);
     DataService service =
         new DataService(shuffle, blocks, connections, _ -> new byte[0], MAX_CONNECTIONS);
     server =

@@ -137,6 +137,36 @@ public record ClusterDirectory(Path path) {
     return path.resolve("bootstrapped");
   }
 
+  /** Names the mount point that each {@code data-dir} had when it was last used. */
+  Path getMountPointsFile() {
+    return path.resolve("mount-points");
+  }
+
+  /** Waits until no other launcher starts or stops nodes here. Closing the result unlocks. */
+  public FileChannel lockNodes() throws IOException {
+    FileChannel channel = FileChannel.open(createLockFile(), StandardOpenOption.WRITE);
+    try {
+      channel.lock();
+      return channel;
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /** A command of root must not leave a lock that the directory's owner cannot take. */
+  private Path createLockFile() throws IOException {
+    Files.createDirectories(path);
+    if (getLockFile().toFile().createNewFile() && "root".equals(System.getProperty("user.name"))) {
+      Files.setOwner(getLockFile(), Files.getOwner(path));
+    }
+    return getLockFile();
+  }
+
+  private Path getLockFile() {
+    return path.resolve("launcher.lock");
+  }
+
   Path getNodesDirectory() {
     return path.resolve("nodes");
   }
@@ -157,6 +187,8 @@ public record ClusterDirectory(Path path) {
         getKeyStoreFile(),
         getBootstrapMarker(),
         getMembersFile(),
+        getMountPointsFile(),
+        getLockFile(),
         getNodesDirectory(),
         getDataDirectory("coordinator-*"),
         getDataDirectory("worker-*"),

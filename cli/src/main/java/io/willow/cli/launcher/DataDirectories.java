@@ -1,17 +1,27 @@
 package io.willow.cli.launcher;
 
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.stream.Stream;
 
 /** Where a host's workers keep their files: in a subdirectory of each of {@code disks}. */
 record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
   private static final String OWNER_FILE = "cluster-directory";
+
+  /** Works even if other saved settings are invalid. */
+  static DataDirectories readSaved(ClusterDirectory cluster) throws IOException {
+    return new DataDirectories(
+        cluster,
+        HostSettings.parseDirectories(
+            HostSettings.readProperties(cluster).getProperty("data-dir", "")));
+  }
 
   /** The default directory stays in use while it holds table files from before {@code disks}. */
   List<Path> listDirectories(String workerId) throws IOException {
@@ -34,8 +44,15 @@ record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
   }
 
   /** A worker deletes the files that its catalog does not name, so no two clusters may share. */
-  void claimDirectories(String workerId) {
+  void claimDirectories(String workerId) throws IOException {
+    Properties mountPoints = readMountPoints();
     for (Path disk : disks) {
+      if (isUnmounted(disk, mountPoints)) {
+        System.err.printf(
+            "warning: %s cannot use data-dir %s, because %s is not mounted. If that is intended, remove its line from %s.%n",
+            workerId, disk, mountPoints.get(disk.toString()), cluster.getMountPointsFile());
+        continue;
+      }
       Path ownerFile = disk.resolve(workerId).resolve(OWNER_FILE);
       try {
         Path owner = Files.exists(ownerFile) ? Path.of(Files.readString(ownerFile)) : null;
@@ -47,8 +64,65 @@ record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
         }
         createPrivateDirectory(disk.resolve(workerId));
         ClusterDirectory.writeFile(ownerFile, cluster.path().toString());
+        mountPoints.setProperty(disk.toString(), findMountPoint(disk).toString());
       } catch (IOException e) {
         System.err.println("warning: " + workerId + " cannot use data-dir " + disk + ": " + e);
+      }
+    }
+    if (!mountPoints.equals(readMountPoints())) {
+      HostSettings.writeProperties(cluster.getMountPointsFile(), mountPoints);
+    }
+  }
+
+  List<Path> listUnmountedDirectories(String workerId) throws IOException {
+    Properties mountPoints = readMountPoints();
+    return disks.stream()
+        .filter(disk -> isUnmounted(disk, mountPoints))
+        .map(disk -> disk.resolve(workerId))
+        .toList();
+  }
+
+  private Properties readMountPoints() throws IOException {
+    return HostSettings.readProperties(cluster.getMountPointsFile());
+  }
+
+  /** Returns whether {@code disk} has fallen back to a file system that encloses its former one. */
+  private static boolean isUnmounted(Path disk, Properties mountPoints) {
+    Path former = Path.of(mountPoints.getProperty(disk.toString(), "/"));
+    try {
+      Path current = findMountPoint(disk);
+      return former.startsWith(current) && !former.equals(current);
+    } catch (IOException _) {
+      return false; // The worker reports a disk that fails.
+    }
+  }
+
+  private static Path findMountPoint(Path path) throws IOException {
+    while (!Files.exists(path) && path.getParent() != null) {
+      path = path.getParent();
+    }
+    path = path.toRealPath();
+    Object device = Files.getAttribute(path, "unix:dev");
+    while (path.getParent() != null
+        && device.equals(Files.getAttribute(path.getParent(), "unix:dev"))) {
+      path = path.getParent();
+    }
+    return path;
+  }
+
+  /** Throws if replacing {@code disks} by {@code newDisks} would hide table files. */
+  void checkReplaceable(List<Path> newDisks) throws IOException {
+    for (Path disk : disks) {
+      String[] names = disk.toFile().list((_, name) -> name.startsWith("worker-"));
+      if (names == null || newDisks.contains(disk)) {
+        continue;
+      }
+      for (String name : names) {
+        if (hasEntries(disk.resolve(name).resolve("blocks"))) {
+          throw new IllegalArgumentException(
+              "--data-dir replaces the saved list, but omits %s, which holds table files. Name it too; or, to stop using it, remove it from %s"
+                  .formatted(disk, cluster.getSettingsFile()));
+        }
       }
     }
   }
@@ -77,6 +151,8 @@ record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
           for (Path file : files) {
             Files.delete(file);
           }
+        } catch (IOException | DirectoryIteratorException e) {
+          System.err.println("warning: cannot delete the spill files in " + directory + ": " + e);
         }
       }
     }

@@ -19,7 +19,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Starts and stops the nodes that belong to one host. */
+/**
+ * Starts and stops the nodes that belong to one host, under the caller's {@link
+ * ClusterDirectory#lockNodes}.
+ */
 public final class HostLauncher {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
 
@@ -63,27 +66,71 @@ public final class HostLauncher {
 
   /** Starts those of {@code nodeIds} that are not running, and returns them. */
   public List<String> startNodes(List<String> nodeIds) throws IOException, InterruptedException {
-    if (!directory.usesTls() && !ClusterDirectory.isLoopback(settings.host())) {
-      throw new IOException(
-          "host "
-              + settings.host()
-              + " needs TLS, but this cluster was created for loopback addresses; see 'willow"
-              + " cluster init --help'");
-    }
-    PortAllocator ports = new PortAllocator(coordinators);
-    List<String> startedIds = new ArrayList<>();
+    return startNodes(nodeIds, /* isRestored= */ false);
+  }
+
+  /** If {@code isRestored}, the workers join even a catalog that does not know their files. */
+  public List<String> startNodes(List<String> nodeIds, boolean isRestored)
+      throws IOException, InterruptedException {
+    List<String> stoppedIds = listStoppedNodes(nodeIds);
+    prepareStart(stoppedIds);
     for (String id : nodeIds) {
-      if (getProcess(id).findProcess().isEmpty()) {
-        Optional<CoordinatorAddress> coordinator = findCoordinator(id);
-        if (coordinator.isPresent()) {
-          startCoordinator(coordinator.get(), /* forceRejoin= */ false);
-        } else {
-          startWorker(id, ports.allocatePort());
-        }
-        startedIds.add(id);
+      getProcess(id).clearStopMarker();
+    }
+    for (CoordinatorAddress address : coordinators) {
+      if (stoppedIds.contains(address.id())) {
+        startCoordinator(address, /* forceRejoin= */ false);
       }
     }
-    return startedIds;
+    // The nodes outlive an interrupted command, so the marker cannot wait until they are ready.
+    if (!isBootstrapped() && nodeIds.equals(listNodeIds())) {
+      ClusterDirectory.writeFile(directory.getBootstrapMarker(), "");
+    }
+    PortAllocator ports = new PortAllocator(coordinators);
+    for (String id : stoppedIds) {
+      if (findCoordinator(id).isEmpty()) {
+        startWorker(id, ports.allocatePort(getProcess(id)), isRestored);
+      }
+    }
+    return stoppedIds;
+  }
+
+  /** Does all that can refuse the start, so that a refusal leaves no node running. */
+  private void prepareStart(List<String> nodeIds) throws IOException, InterruptedException {
+    StrayNodes.checkNoneRuns(directory);
+    StartChecks checks = new StartChecks(directory, settings.host(), coordinators);
+    checks.checkHost();
+    List<String> localIds =
+        listNodeIds().stream().filter(id -> findCoordinator(id).isPresent()).toList();
+    List<String> stoppedIds = listStoppedNodes(localIds);
+    for (String id : stoppedIds) {
+      if (nodeIds.contains(id) || stoppedIds.equals(localIds)) {
+        getProcess(id).awaitStop();
+        checks.checkPortsAreFree(findCoordinator(id).orElseThrow());
+      }
+    }
+    for (String id : nodeIds) {
+      if (findCoordinator(id).isEmpty()) {
+        dataDirectories.claimDirectories(id);
+      }
+    }
+  }
+
+  private List<String> listStoppedNodes(List<String> nodeIds) throws IOException {
+    List<String> stoppedIds = new ArrayList<>();
+    for (String id : nodeIds) {
+      if (getProcess(id).findProcess().isEmpty()) {
+        stoppedIds.add(id);
+      }
+    }
+    return stoppedIds;
+  }
+
+  /** Returns the nodes that do not run although no command has stopped them. */
+  public List<String> listExitedNodes() throws IOException {
+    return listStoppedNodes(listNodeIds()).stream()
+        .filter(id -> !getProcess(id).isMarkedStopped())
+        .toList();
   }
 
   /** Restarts a coordinator, which for this one start does not wait to verify its log. */
@@ -95,6 +142,8 @@ public final class HostLauncher {
                     new IllegalArgumentException(
                         "--force-rejoin needs a coordinator, got '" + id + "'"));
     stopNode(id);
+    prepareStart(List.of(id));
+    getProcess(id).clearStopMarker();
     startCoordinator(address, /* forceRejoin= */ true);
   }
 
@@ -113,15 +162,22 @@ public final class HostLauncher {
     }
   }
 
-  public void markBootstrapped() throws IOException {
-    ClusterDirectory.writeFile(directory.getBootstrapMarker(), "");
+  public boolean isBootstrapped() {
+    return Files.exists(directory.getBootstrapMarker());
+  }
+
+  /** Lets a first start that has failed be repeated. */
+  public void clearBootstrapMarker() throws IOException {
+    Files.deleteIfExists(directory.getBootstrapMarker());
   }
 
   public void stopNode(String id) throws IOException, InterruptedException {
-    if (!listNodeIds().contains(id)) {
+    // A worker keeps running when the worker count is lowered.
+    if (!listNodeIds().contains(id) && getProcess(id).findProcess().isEmpty()) {
       throw new IllegalArgumentException(
           "this host has no node '" + id + "'; its nodes are " + listNodeIds());
     }
+    getProcess(id).markStopped();
     getProcess(id).requestStop();
     getProcess(id).awaitStop();
     dataDirectories.deleteSpillFiles(id);
@@ -130,19 +186,16 @@ public final class HostLauncher {
   /** Stops every node that was ever started here, whatever the current settings say. */
   public static void stopAllNodes(ClusterDirectory directory)
       throws IOException, InterruptedException {
-    ClusterAddress.requireClusterDirectory(directory.path());
+    StrayNodes.killProcesses(directory);
     List<NodeProcess> processes;
     try (Stream<Path> paths = Files.list(Files.createDirectories(directory.getNodesDirectory()))) {
       processes = paths.sorted().map(NodeProcess::new).toList();
     }
     for (NodeProcess process : processes) {
+      process.markStopped();
       process.requestStop();
     }
-    DataDirectories dataDirectories =
-        new DataDirectories(
-            directory,
-            HostSettings.parseDirectories(
-                HostSettings.readProperties(directory).getProperty("data-dir", "")));
+    DataDirectories dataDirectories = DataDirectories.readSaved(directory);
     for (NodeProcess process : processes) {
       process.awaitStop();
       dataDirectories.deleteSpillFiles(process.getId());
@@ -220,6 +273,14 @@ public final class HostLauncher {
     }
     try {
       List<NodeStatus> nodes = client.getClusterStatus().nodes();
+      for (NodeStatus node : nodes) {
+        if (node.role() == NodeStatus.Role.WORKER
+            && node.waitReason() != null
+            && unreadyPids.get(node.id()) instanceof Long pid
+            && (node.state() != NodeStatus.State.UP || node.pid() != pid)) {
+          throw new IOException("the coordinators refuse " + node.id() + ". " + node.waitReason());
+        }
+      }
       if (nodes.stream().anyMatch(NodeStatus::leader)) {
         nodes.stream()
             .filter(node -> node.state() == NodeStatus.State.UP)
@@ -247,17 +308,16 @@ public final class HostLauncher {
         .start(NodeProgram.COORDINATOR, flags, configuration, 0, /* hasLowPriority= */ false);
   }
 
-  private void startWorker(String id, int port) throws IOException, InterruptedException {
+  private void startWorker(String id, int port, boolean isRestored)
+      throws IOException, InterruptedException {
     HostSettings fitted = readStartSettings();
     WorkerJvmOptions options =
         new WorkerJvmOptions(fitted.workerMemoryBytes(), fitted.workerCores(), directory.usesTls());
-    dataDirectories.claimDirectories(id);
     Properties configuration = createConfiguration(id, port);
+    configuration.setProperty("worker.restored", Boolean.toString(isRestored));
+    configuration.setProperty("worker.data-dirs", joinPaths(dataDirectories.listDirectories(id)));
     configuration.setProperty(
-        "worker.data-dirs",
-        dataDirectories.listDirectories(id).stream()
-            .map(Path::toString)
-            .collect(Collectors.joining(",")));
+        "worker.unmounted-dirs", joinPaths(dataDirectories.listUnmountedDirectories(id)));
     configuration.setProperty("worker.memory.bytes", Long.toString(fitted.workerMemoryBytes()));
     configuration.putIfAbsent("worker.pool.bytes", Long.toString(options.getPoolBytes()));
     configuration.putIfAbsent(
@@ -280,6 +340,10 @@ public final class HostLauncher {
         .start(NodeProgram.WORKER, flags, configuration, cgroupLimitBytes, mayStarveCoordinator());
   }
 
+  private static String joinPaths(List<Path> paths) {
+    return paths.stream().map(Path::toString).collect(Collectors.joining(","));
+  }
+
   /** With an equal share among hundreds of workers, a coordinator keeps missing Raft's timeouts. */
   private boolean mayStarveCoordinator() {
     return settings.workerCount()
@@ -294,8 +358,7 @@ public final class HostLauncher {
     Properties configuration = new Properties();
     configuration.setProperty("node.id", id);
     configuration.setProperty("node.host", settings.host());
-    configuration.setProperty(
-        "node.failure-domain", settings.isSingleHost() ? id : settings.host());
+
     configuration.setProperty("data.dir", getDataDirectory(id).toString());
     configuration.setProperty("token.file", directory.getTokenFile().toString());
     configuration.setProperty("rpc.port", Integer.toString(rpcPort));

@@ -53,11 +53,20 @@ public record HostSettings(
 
   /** Returns the entries of the configuration file, or none if it does not exist. */
   public static Properties readProperties(ClusterDirectory directory) throws IOException {
+    return readProperties(directory.getSettingsFile());
+  }
+
+  static Properties readProperties(Path file) throws IOException {
     Properties properties = new Properties();
-    if (Files.exists(directory.getSettingsFile())) {
-      properties.load(new StringReader(Files.readString(directory.getSettingsFile())));
+    if (Files.exists(file)) {
+      properties.load(new StringReader(Files.readString(file)));
     }
     return properties;
+  }
+
+  /** Throws if these settings omit a saved data directory that holds table files. */
+  public void checkKeepsSavedDisks(ClusterDirectory directory) throws IOException {
+    DataDirectories.readSaved(directory).checkReplaceable(dataDirectories);
   }
 
   public static void writeProperties(Path file, Properties properties) throws IOException {

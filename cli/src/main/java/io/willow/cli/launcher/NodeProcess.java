@@ -16,6 +16,7 @@ import java.util.UUID;
 /** Starts, finds and stops the detached JVM of one node. {@code directory} holds its logs. */
 public record NodeProcess(Path directory) {
   private static final int PF_EXITING = 4;
+  private static final String STOP_MARKER = "stopped";
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration CACHE_ASSEMBLY_TIMEOUT = Duration.ofMinutes(2);
 
@@ -130,6 +131,24 @@ public record NodeProcess(Path directory) {
     } catch (FileSystemException notRunning) {
       return Optional.empty();
     }
+  }
+
+  /** Tells a supervisor that the node is meant to be down. */
+  void markStopped() {
+    try {
+      Files.write(Files.createDirectories(directory).resolve(STOP_MARKER), new byte[0]);
+    } catch (IOException e) {
+      // A full disk must not prevent the stop.
+      System.err.println("warning: a supervisor would restart " + getId() + ": " + e);
+    }
+  }
+
+  void clearStopMarker() throws IOException {
+    Files.deleteIfExists(directory.resolve(STOP_MARKER));
+  }
+
+  boolean isMarkedStopped() {
+    return Files.exists(directory.resolve(STOP_MARKER));
   }
 
   void requestStop() throws IOException {

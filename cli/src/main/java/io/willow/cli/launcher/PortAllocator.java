@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -26,10 +26,10 @@ final class PortAllocator {
   private static final Pattern RANGE = Pattern.compile("(\\d{1,5})-(\\d{1,5})");
 
   /**
-   * A node binds its port only after its JVM has started. Until this process exits, the UDP port of
-   * the same number keeps other launchers from choosing it.
+   * A node binds its port only after its JVM has started. Until this process exits or restarts the
+   * node, the UDP port of the same number keeps other launchers from choosing it.
    */
-  private static final Queue<DatagramSocket> CLAIMS = new ConcurrentLinkedQueue<>();
+  private static final Map<Object, DatagramSocket> CLAIMS = new ConcurrentHashMap<>();
 
   private final String range = System.getenv().getOrDefault(RANGE_VARIABLE, "10000-15999");
   private final Deque<Integer> candidates;
@@ -54,19 +54,27 @@ final class PortAllocator {
   }
 
   int allocatePort() throws IOException {
+    return allocatePort(new Object());
+  }
+
+  /** Releases the previous port of {@code owner}. */
+  int allocatePort(Object owner) throws IOException {
+    if (CLAIMS.remove(owner) instanceof DatagramSocket previous) {
+      previous.close();
+    }
     while (!candidates.isEmpty()) {
       int port = candidates.remove();
-      if (tryClaim(port)) {
+      if (tryClaim(owner, port)) {
         return port;
       }
     }
     throw new IOException("no port in " + range + " is free; set " + RANGE_VARIABLE);
   }
 
-  private static boolean tryClaim(int port) throws IOException {
+  private static boolean tryClaim(Object owner, int port) throws IOException {
     try (Socket socket = new Socket()) {
       socket.bind(new InetSocketAddress(port));
-      CLAIMS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      CLAIMS.put(owner, new DatagramSocket(port, InetAddress.getLoopbackAddress()));
       return true;
     } catch (BindException inUse) {
       return false;

@@ -233,7 +233,7 @@ final class AttemptLauncher {
       replicaCandidates =
           workers
               .chooseReplicaTargets(
-                  worker, Set.of(worker.getInfo().failureDomain()), REPLICA_CANDIDATE_COUNT)
+                  worker, Set.of(workers.getFailureDomain(worker)), REPLICA_CANDIDATE_COUNT)
               .stream()
               .map(target -> target.getInfo().address())
               .toList();

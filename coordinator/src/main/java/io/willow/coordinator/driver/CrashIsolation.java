@@ -62,7 +62,7 @@ final class CrashIsolation {
                         attempt.worker().equals(worker)
                             && nowMillis - attempt.startedAtMillis() >= MIN_SUSPECT_MILLIS)) {
           Losses losses = lossesByTask.computeIfAbsent(task, _ -> new Losses());
-          losses.workerIdsByDomain.put(worker.getInfo().failureDomain(), worker.getId());
+          losses.workerIdsByDomain.put(workers.getFailureDomain(worker), worker.getId());
           losses.lastLossMillis = nowMillis;
           if (computeDelayMillis(losses) > 0) {
             delayedStages.put(stage, losses);

@@ -104,7 +104,7 @@ final class OutputReplicas {
         && hasShuffleOutput(stage, part)
         && intervalCounts.getOrDefault(new TaskKey(stage.plan.id(), part.index), 0.0) >= 1) {
       Task.Output output = requireNonNull(part.output);
-      tryStartCopy(stage, output, Set.of(output.worker().getInfo().failureDomain()));
+      tryStartCopy(stage, output, Set.of(workers.getFailureDomain(output.worker())));
     }
   }
 

@@ -209,7 +209,7 @@ final class TaskOutputs {
             .filter(Objects::nonNull)
             .filter(worker -> worker.equals(writer) || worker.getOpenedAtMillis() <= sinceMillis)
             .filter(worker -> !worker.hasDiskFaultSince(sinceMillis))
-            .map(worker -> worker.getInfo().failureDomain())
+            .map(workers::getFailureDomain)
             .distinct()
             .count();
     return domainCount >= state.getMembers().getCommitCopyCount();

@@ -68,7 +68,7 @@ final class UncommittedBlockRepairs {
       return null;
     }
     List<WorkerSession> targets =
-        workers.chooseReplicaTargets(source, Set.of(source.getInfo().failureDomain()), 1);
+        workers.chooseReplicaTargets(source, Set.of(workers.getFailureDomain(source)), 1);
     if (targets.isEmpty()) {
       return null;
     }

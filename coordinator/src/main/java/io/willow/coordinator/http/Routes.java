@@ -52,6 +52,7 @@ final class Routes {
                 id, call.readIntegerParameter("minutes", CoordinatorApi.DEFAULT_TIMELINE_MINUTES)));
     addAction("PUT /api/v1/workers/(.+)/drain", (_, id) -> api.setDraining(id, true));
     addAction("DELETE /api/v1/workers/(.+)/drain", (_, id) -> api.setDraining(id, false));
+    addAction("PUT /api/v1/workers/(.+)/forced-drain", (_, id) -> api.forceDrain(id));
     addAction(
         "PUT /api/v1/workers/(.+)/memory-budget",
         (call, id) -> api.setMemoryBudget(id, call.readJson(MemoryBudget.class)));

@@ -42,7 +42,8 @@ public final class BlockInventory {
   private static final long VISITED_FILES_PER_MILLI = 10_000;
 
   /** {@code seen} has the files that the worker has listed, or has received since the request. */
-  private record Listing(long requestId, WorkerSession worker, Map<Manifest, BitSet> seen) {
+  private record Listing(
+      long requestId, WorkerSession worker, long diskIncarnation, Map<Manifest, BitSet> seen) {
     void markSeen(Manifest manifest, int start, int end) {
       seen.computeIfAbsent(manifest, _ -> new BitSet()).set(start, end);
     }
@@ -94,13 +95,16 @@ public final class BlockInventory {
     if (listings.size() * fileCount > MAX_LISTING_BITS) {
       return;
     }
-    Listing listing = new Listing(random.nextLong(), worker, new HashMap<>());
+    Listing listing =
+        new Listing(random.nextLong(), worker, worker.getDiskIncarnation(), new HashMap<>());
     listings.put(worker.getId(), listing);
     long intervalMillis =
         Math.max(INTERVAL_MILLIS, fileCount * dueTimes.size() / VISITED_FILES_PER_MILLI);
     dueTimes.put(
         worker.getId(),
         loop.getElapsedMillis() + random.nextLong(intervalMillis / 2, intervalMillis));
+    // The worker needs a recent job id to accept a disk that has returned.
+    worker.send(new WorkerCommand.SetHistory(state.getHistory()));
     worker.send(new WorkerCommand.ListBlocks(listing.requestId()));
   }
 
@@ -201,9 +205,8 @@ public final class BlockInventory {
     }
     if (!hasMore) {
       listings.remove(worker.getId());
-      if (!state.getMembers().isInventoryConfirmed(worker.getInfo())) {
-        proposer.propose(
-            new Command.ConfirmInventory(worker.getId(), worker.getInfo().incarnation()));
+      if (!state.getMembers().isInventoryConfirmed(worker.getId(), listing.diskIncarnation())) {
+        proposer.propose(new Command.ConfirmInventory(worker.getId(), listing.diskIncarnation()));
       }
     }
   }

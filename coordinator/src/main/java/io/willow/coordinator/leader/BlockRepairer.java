@@ -210,7 +210,7 @@ public final class BlockRepairer {
   }
 
   private boolean tryStartCopy(BlockId blockId, Set<String> coveredDomains) {
-    WorkerSession source = findBelowLimit(locator.findReplicas(blockId));
+    WorkerSession source = findBelowLimit(listSources(blockId));
     WorkerSession target =
         source == null
             ? null
@@ -224,6 +224,14 @@ public final class BlockRepairer {
     addCopyCount(copy, 1);
     source.send(new WorkerCommand.ReplicateBlock(blockId, target.getInfo().address()));
     return true;
+  }
+
+  /** On one host the target avoids the source's disk, which must be that of the copy that stays. */
+  private List<WorkerSession> listSources(BlockId blockId) {
+    List<WorkerSession> replicas = locator.findReplicas(blockId);
+    List<WorkerSession> remaining =
+        replicas.stream().filter(worker -> !members.isDraining(worker.getId())).toList();
+    return members.isSingleHost() && !remaining.isEmpty() ? remaining : replicas;
   }
 
   private @Nullable WorkerSession findBelowLimit(List<WorkerSession> workers) {

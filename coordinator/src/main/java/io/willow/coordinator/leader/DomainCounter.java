@@ -33,15 +33,13 @@ public final class DomainCounter {
     this.isCounted = isCounted;
   }
 
-  /**
-   * A restarted worker may have lost its disk, so its copies count only after it has listed them.
-   */
+  /** After a restart or a disk fault, a worker's copies count only once it has listed them. */
   public static DomainCounter ofConfirmedCopies(ClusterState state, WorkerRegistry workers) {
     return new DomainCounter(
         state,
         workerId ->
             workers.findAvailable(workerId) instanceof WorkerSession worker
-                && state.getMembers().isInventoryConfirmed(worker.getInfo()));
+                && state.getMembers().isInventoryConfirmed(workerId, worker.getDiskIncarnation()));
   }
 
   public int countDomains(Manifest manifest, int index) {
@@ -74,7 +72,7 @@ public final class DomainCounter {
       WorkerInfo worker = members.findWorker(workerId);
       domain =
           worker != null && !members.isDraining(workerId) && isCounted.test(workerId)
-              ? worker.failureDomain()
+              ? members.getFailureDomain(worker)
               : UNCOUNTED;
       domains[workerIndex] = domain;
     }

@@ -11,6 +11,8 @@ import io.willow.scheduler.ShuffleBudget;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.WorkerReport;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +47,9 @@ public final class WorkerRegistry {
   /** More replica partners would speed up a lost worker's repair, but need more connections. */
   private static final int REPLICA_SCATTER_WIDTH = 16;
 
+  /** A connected worker that gets no session. */
+  public record Refusal(WorkerInfo worker, String reason) {}
+
   /** Observes availability changes. The two calls alternate for each session. */
   public interface Listener {
     void onWorkerAvailable(WorkerSession worker);
@@ -59,6 +64,7 @@ public final class WorkerRegistry {
   private final TaskPlacement placement;
   private final Map<String, WorkerSession> sessions = new LinkedHashMap<>();
   private final Map<String, OverloadPeriod> overloadsByHost = new HashMap<>();
+  private final Map<WorkerChannel, Refusal> refusals = new LinkedHashMap<>();
   private long lastCheckMillis;
   private long lastAbortMillis;
   private long lastChangeMillis;
@@ -112,6 +118,17 @@ public final class WorkerRegistry {
 
   public List<WorkerSession> listAvailable() {
     return sessions.values().stream().filter(WorkerSession::isAvailable).toList();
+  }
+
+  /** Also reaches the workers that are suspected of having failed. */
+  public void broadcastCommand(WorkerCommand command) {
+    sessions.values().stream()
+        .filter(worker -> !worker.isClosed)
+        .forEach(worker -> worker.send(command));
+  }
+
+  public String getFailureDomain(WorkerSession worker) {
+    return members.getFailureDomain(worker.getInfo());
   }
 
   public ClusterCapacity getCapacity() {
@@ -189,11 +206,25 @@ public final class WorkerRegistry {
     List<WorkerSession> targets = new ArrayList<>(count);
     for (int offset = 0; offset < active.size() && targets.size() < count; offset++) {
       WorkerSession worker = active.get((start + offset) % active.size());
-      if (hasDiskSpace(worker) && !excludedDomains.contains(worker.getInfo().failureDomain())) {
+      if (hasDiskSpace(worker) && !excludedDomains.contains(getFailureDomain(worker))) {
         targets.add(worker);
       }
     }
     return targets;
+  }
+
+  public Collection<Refusal> getRefusals() {
+    return Collections.unmodifiableCollection(refusals.values());
+  }
+
+  public void addRefusal(WorkerChannel channel, Refusal refusal) {
+    if (!refusal.equals(refusals.put(channel, refusal))) {
+      LOG.warn("{} is refused. {}", refusal.worker().id(), refusal.reason());
+    }
+  }
+
+  public void removeRefusal(WorkerChannel channel) {
+    refusals.remove(channel);
   }
 
   /** Starts a session, which replaces any earlier one of the same worker. */

@@ -5,7 +5,10 @@ import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.WorkerSlots;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of one worker process to this coordinator. Compared by identity. */
@@ -16,6 +19,12 @@ public final class WorkerSession {
   final WorkerChannel channel;
   final HeartbeatMonitor monitor;
   WorkerEvent.@Nullable Heartbeat heartbeat;
+
+  /**
+   * The jobs with blocks on the worker that had not ended, on this replica, at its last heartbeat.
+   */
+  private final Set<Long> storedJobIds = new HashSet<>();
+
   boolean isClosed;
   boolean isAvailable;
   long diskFaultMillis = Long.MIN_VALUE;
@@ -47,7 +56,27 @@ public final class WorkerSession {
     return diskFaultMillis >= millis;
   }
 
-  List<DiskReport> getDisks() {
+  /** Changes whenever the worker may have lost blocks: with each process and each disk fault. */
+  public long getDiskIncarnation() {
+    return info.incarnation() + getDisks().stream().mapToLong(DiskReport::faultCount).sum();
+  }
+
+  /** The worker forgets a job once any coordinator has seen it end, so each keeps its own set. */
+  public void recordStoredJobs(List<Long> jobIds, Predicate<Long> hasEnded) {
+    storedJobIds.addAll(jobIds);
+    storedJobIds.removeIf(hasEnded);
+    List<Long> endedIds = jobIds.stream().filter(hasEnded).toList();
+    if (!endedIds.isEmpty()) {
+      send(new WorkerCommand.ForgetJobs(endedIds));
+    }
+  }
+
+  /** Returns whether the worker may hold an attempt, shuffle output or uncommitted blocks. */
+  public boolean holdsUnfinishedWork() {
+    return heartbeat == null || heartbeat.hasTaskState() || !storedJobIds.isEmpty();
+  }
+
+  public List<DiskReport> getDisks() {
     return heartbeat == null ? List.of() : heartbeat.disks();
   }
 

@@ -58,8 +58,9 @@ public final class ClusterReporter {
         .forEach(reply -> replies.put(reply.coordinatorId(), reply));
     replies.put(config.nodeId(), localReadiness.get());
     boolean hasLeader = access.callOnLoop(access::findLeaderId) != null;
-    // A worker that starts to drain during the census is not reported as drained by it.
-    Set<String> drainingIds = access.callOnLoop(() -> listDrainingWorkers(state.getMembers()));
+    // The census may miss a drain or a commit during it, so only workers that are idle before it
+    // can be reported as drained.
+    Set<String> drainingIds = access.callOnLoop(this::listIdleDrainingWorkers);
     ReplicationCensus census = ReplicationCensus.collect(access, state, workers);
     Long underReplicatedCount = hasLeader ? census.getBlockCount() : null;
     return access.callOnLoop(
@@ -69,7 +70,12 @@ public final class ClusterReporter {
               .coordinators()
               .forEach(
                   address -> nodes.add(describeCoordinator(address, replies.get(address.id()))));
-          state.getMembers().getWorkers().stream()
+          Map<String, WorkerInfo> known = new HashMap<>();
+          workers
+              .getRefusals()
+              .forEach(refusal -> known.put(refusal.worker().id(), refusal.worker()));
+          state.getMembers().getWorkers().forEach(worker -> known.put(worker.id(), worker));
+          known.values().stream()
               .sorted(
                   Comparator.<WorkerInfo>comparingInt(worker -> worker.id().length())
                       .thenComparing(WorkerInfo::id))
@@ -84,10 +90,11 @@ public final class ClusterReporter {
         });
   }
 
-  private static Set<String> listDrainingWorkers(Members members) {
-    return members.getWorkers().stream()
-        .map(WorkerInfo::id)
-        .filter(members::isDraining)
+  private Set<String> listIdleDrainingWorkers() {
+    return workers.listAvailable().stream()
+        .filter(worker -> !worker.holdsUnfinishedWork())
+        .map(WorkerSession::getId)
+        .filter(state.getMembers()::isDraining)
         .collect(Collectors.toSet());
   }
 
@@ -126,7 +133,11 @@ public final class ClusterReporter {
         info.dataDirectory(),
         "tcp://" + info.address().host() + ":" + info.address().port(),
         heartbeat == null ? null : describeLoad(info, heartbeat, areBlocksCopied),
-        null);
+        workers.getRefusals().stream()
+            .filter(refusal -> refusal.worker().id().equals(info.id()))
+            .map(WorkerRegistry.Refusal::reason)
+            .findFirst()
+            .orElse(null));
   }
 
   private WorkerLoad describeLoad(

@@ -52,6 +52,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -124,7 +125,26 @@ public final class CoordinatorService implements CoordinatorApi {
   public void setDraining(String workerId, boolean draining) {
     access.commit(new Command.Barrier());
     checkWorkerExists(workerId);
-    access.commit(new Command.SetDraining(workerId, draining));
+    access.commit(
+        draining ? new Command.TryDrain(workerId) : new Command.SetDraining(workerId, false));
+    if (draining && !access.callOnLoop(() -> state.getMembers().isDraining(workerId))) {
+      String reason =
+          access.callOnLoop(
+              () ->
+                  Objects.requireNonNullElse(
+                      state.getMembers().findDrainRefusal(workerId),
+                      "too few workers remained during another drain"));
+      throw new ApiException(
+          ApiException.Kind.CONFLICT,
+          "Cannot drain %s: %s. Add or undrain a worker first, or accept that with 'cluster drain --force'"
+              .formatted(workerId, reason));
+    }
+  }
+
+  @Override
+  public void forceDrain(String workerId) {
+    checkWorkerExists(workerId);
+    access.commit(new Command.SetDraining(workerId, true));
   }
 
   @Override

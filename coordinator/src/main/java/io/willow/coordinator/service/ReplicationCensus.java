@@ -1,16 +1,20 @@
 package io.willow.coordinator.service;
 
+import io.willow.coordinator.leader.DiskSeparation;
 import io.willow.coordinator.leader.DomainCounter;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.ManifestCursor;
 import java.util.BitSet;
+import java.util.Objects;
 
 /** The stored files with too few copies on available workers that are not draining. */
 final class ReplicationCensus {
   private final ManifestCursor cursor = new ManifestCursor();
   private final BitSet workerIndexes = new BitSet();
   private long blockCount;
+  private long referencedCount;
+  private boolean hasColocatedFiles;
 
   /** Counts in steps, between which the event loop starts tasks. */
   static ReplicationCensus collect(
@@ -20,7 +24,18 @@ final class ReplicationCensus {
     while (hasMore) {
       hasMore = access.callOnLoop(() -> census.countNext(state, workers));
     }
+    access.callOnLoop(() -> census.addColocatedFiles(state, workers));
     return census;
+  }
+
+  /** Until the disks of the copies are checked, any file may have all of them on one disk. */
+  private boolean addColocatedFiles(ClusterState state, WorkerRegistry workers) {
+    long count =
+        Objects.requireNonNullElse(
+            DiskSeparation.countColocatedFiles(state.getMembers(), workers), referencedCount);
+    blockCount = Math.min(referencedCount, blockCount + count);
+    hasColocatedFiles = count > 0;
+    return hasColocatedFiles;
   }
 
   private boolean countNext(ClusterState state, WorkerRegistry workers) {
@@ -30,6 +45,7 @@ final class ReplicationCensus {
         state.getCatalog().getBlocks(),
         manifest -> {
           for (int index = 0; index < manifest.getFileCount(); index++) {
+            referencedCount += manifest.isReferenced(index) ? 1 : 0;
             if (manifest.isReferenced(index)
                 && counter.countDomains(manifest, index) < targetCount) {
               blockCount++;
@@ -47,6 +63,6 @@ final class ReplicationCensus {
 
   boolean hasBlockOnWorker(ClusterState state, String workerId) {
     return state.getCatalog().getBlocks().findWorkerIndex(workerId) instanceof Integer index
-        && workerIndexes.get(index);
+        && (hasColocatedFiles || workerIndexes.get(index));
   }
 }

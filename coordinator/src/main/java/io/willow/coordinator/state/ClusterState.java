@@ -1,6 +1,7 @@
 package io.willow.coordinator.state;
 
 import io.willow.api.JobState;
+import io.willow.rpc.control.CatalogHistory;
 import io.willow.scheduler.ProfileStore;
 import io.willow.scheduler.StageProfile;
 import java.util.LinkedHashMap;
@@ -50,6 +51,10 @@ public final class ClusterState {
 
   public JobTable getJobs() {
     return jobs;
+  }
+
+  public CatalogHistory getHistory() {
+    return new CatalogHistory(members.getEpochs(), jobs.getNextJobId());
   }
 
   /** Returns the sequence number of the session's last applied entry, or 0. */
@@ -103,6 +108,15 @@ public final class ClusterState {
         members.setDraining(drain.workerId(), drain.draining());
         listener.onWorkerChanged(drain.workerId());
       }
+      case Command.TryDrain(String workerId) -> {
+        if (members.findDrainRefusal(workerId) == null) {
+          applyCommand(new Command.SetDraining(workerId, true), timeMillis);
+        }
+      }
+      case Command.StartEpoch(long epochId) -> {
+        members.addEpoch(new CatalogHistory.Epoch(epochId, jobs.getNextJobId()));
+        listener.onEpochStarted();
+      }
       case Command.SubmitRun submit -> jobs.submitRun(submit.run(), submit.jobs(), timeMillis);
       case Command.TrySubmitRun submit -> {
         if (!jobs.hasWriterSince(submit.observedNextJobId(), submit.jobs())) {
@@ -116,6 +130,7 @@ public final class ClusterState {
               new Command.AssignDriver(run.firstJobId(), 1, admit.sessionId()), timeMillis);
         }
       }
+      case Command.SaveDiskCheck save -> members.setDiskCheck(save.check());
       case Command.ConfirmInventory confirm ->
           members.confirmInventory(confirm.workerId(), confirm.incarnation());
       case Command.RetryRun retry -> jobs.retryRun(retry, timeMillis);

@@ -21,6 +21,12 @@ public sealed interface Command {
 
   record SetDraining(String workerId, boolean draining) implements Command {}
 
+  /** Starts a drain, unless {@link Members#findDrainRefusal} has a reason against it. */
+  record TryDrain(String workerId) implements Command {}
+
+  /** Appends an epoch to the catalog's history. {@code epochId} is random and not 0. */
+  record StartEpoch(long epochId) implements Command {}
+
   /** Queues {@code jobs}, which take effect as if they ran one at a time in list order. */
   record SubmitRun(RunSpec run, List<JobSpec> jobs) implements Command {}
 
@@ -42,8 +48,10 @@ public sealed interface Command {
   /** Cancels every unfinished job of one attempt of a run. */
   record CancelRun(String runId, int attempt, String reason) implements Command {}
 
-  /** Follows the replica updates from the first listing of a worker process's files. */
+  /** Follows the replica updates from a worker's first listing since its start or disk fault. */
   record ConfirmInventory(String workerId, long incarnation) implements Command {}
+
+  record SaveDiskCheck(Members.DiskCheck check) implements Command {}
 
   record SetQueueWeight(String queue, int weight) implements Command {}
 

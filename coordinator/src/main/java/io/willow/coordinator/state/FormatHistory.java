@@ -6,6 +6,7 @@ import io.willow.api.RunIds;
 import io.willow.columnar.Schema;
 import io.willow.memory.MemoryCurve;
 import io.willow.rpc.BlockId;
+import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.codec.RecordMigration;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
@@ -47,7 +48,9 @@ final class FormatHistory {
               new RecordMigration<>(JobSpec.class, JobSpecV4.class, JobSpecV4::migrate),
               new RecordMigration<>(Catalog.Snapshot.class, CatalogV4.class, CatalogV4::migrate)),
           List.of(new RecordMigration<>(JobSpec.Locks.class, LocksV5.class, LocksV5::migrate)),
-          List.of());
+          List.of(
+              new RecordMigration<>(Members.Snapshot.class, MembersV6.class, MembersV6::migrate),
+              new RecordMigration<>(WorkerInfo.class, WorkerInfoV6.class, WorkerInfoV6::migrate)));
 
   static final int CURRENT_VERSION = CHANGES.size() + 1;
 
@@ -131,7 +134,7 @@ final class FormatHistory {
       List<WorkerInfo> workers,
       List<String> drainingWorkerIds) {
     Members.Snapshot migrate() {
-      return new Members.Snapshot(coordinators, workers, drainingWorkerIds, Map.of());
+      return new MembersV6(coordinators, workers, drainingWorkerIds, Map.of()).migrate();
     }
   }
 
@@ -189,6 +192,49 @@ final class FormatHistory {
       Map<String, RowScope> readScopes, RowScope writeScope, @Nullable String secondTarget) {
     JobSpec.Locks migrate() {
       return new JobSpec.Locks(readScopes, writeScope, secondTarget, List.of());
+    }
+  }
+
+  private record MembersV6(
+      List<Members.Coordinator> coordinators,
+      List<WorkerInfo> workers,
+      List<String> drainingWorkerIds,
+      Map<String, Long> inventoryIncarnations) {
+    Members.Snapshot migrate() {
+      return new Members.Snapshot(
+          coordinators,
+          workers,
+          drainingWorkerIds,
+          inventoryIncarnations,
+          List.of(),
+          Members.DiskCheck.NONE);
+    }
+  }
+
+  private record WorkerInfoV6(
+      WorkerAddress address,
+      long incarnation,
+      String failureDomain,
+      long pid,
+      String dataDirectory,
+      int cores,
+      int taskSlots,
+      long memoryBytes,
+      long poolBytes,
+      int pageBytes,
+      long maxMinimumBytes) {
+    WorkerInfo migrate() {
+      return new WorkerInfo(
+          address,
+          incarnation,
+          pid,
+          dataDirectory,
+          cores,
+          taskSlots,
+          memoryBytes,
+          poolBytes,
+          pageBytes,
+          maxMinimumBytes);
     }
   }
 

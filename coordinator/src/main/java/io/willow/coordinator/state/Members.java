@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import io.willow.rpc.control.CatalogHistory;
 import io.willow.rpc.control.WorkerInfo;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every node that has joined the cluster, whether or not it is reachable now. */
@@ -17,21 +19,40 @@ public final class Members {
   /** The latest process of a coordinator. {@code sessionId} is random for each process. */
   public record Coordinator(String id, long sessionId, long pid, String dataDirectory) {}
 
+  /**
+   * How many files of a one-host cluster had all their copies on one disk.
+   *
+   * @param fingerprint of the workers and disks for which the count holds
+   */
+  public record DiskCheck(long fingerprint, long colocatedFileCount) {
+    static final DiskCheck NONE = new DiskCheck(0, 0);
+  }
+
   record Snapshot(
       List<Coordinator> coordinators,
       List<WorkerInfo> workers,
       List<String> drainingWorkerIds,
-      Map<String, Long> inventoryIncarnations) {}
+      Map<String, Long> inventoryIncarnations,
+      List<CatalogHistory.Epoch> epochs,
+      DiskCheck diskCheck) {}
 
   private final Map<String, Coordinator> coordinators = new TreeMap<>();
   private final Map<String, WorkerInfo> workers = new LinkedHashMap<>();
   private final Set<String> drainingWorkerIds = new LinkedHashSet<>();
   private final Map<String, Long> inventoryIncarnations = new TreeMap<>();
 
+  private List<CatalogHistory.Epoch> epochs = List.of();
+  private DiskCheck diskCheck = DiskCheck.NONE;
+
   /** Computed on demand and cleared by each membership change. */
   private @Nullable Topology topology;
 
-  private record Topology(int workerCount, long domainCount, long hostCount) {}
+  private record Topology(int workerCount, long hostCount) {
+    static Topology of(Stream<WorkerInfo> workers) {
+      List<String> hosts = workers.map(worker -> worker.address().host()).toList();
+      return new Topology(hosts.size(), hosts.stream().distinct().count());
+    }
+  }
 
   public Collection<Coordinator> getCoordinators() {
     return Collections.unmodifiableCollection(coordinators.values());
@@ -53,19 +74,38 @@ public final class Members {
     return drainingWorkerIds.contains(workerId);
   }
 
+  /** Returns the worker's host, or its id while all workers that are not draining share a host. */
+  public String getFailureDomain(WorkerInfo worker) {
+    return isSingleHost() ? worker.id() : worker.address().host();
+  }
+
+  public boolean isSingleHost() {
+    return getTopology().hostCount() <= 1;
+  }
+
+  /** Returns why files would survive fewer failures without the worker, or null. */
+  public @Nullable String findDrainRefusal(String workerId) {
+    Topology remaining =
+        Topology.of(streamActiveWorkers().filter(worker -> !worker.id().equals(workerId)));
+    if (remaining.hostCount() == 1 && !isSingleHost()) {
+      return "all copies of each file would be on one host";
+    }
+    return remaining.workerCount() == 1 && getActiveWorkerCount() > 1
+        ? "each file would have only one copy"
+        : null;
+  }
+
   /**
    * Returns the number of failure domains in which a file is synced before its commit. Workers that
    * are down count, so a failure never lowers the durability of later commits.
    */
   public int getCommitCopyCount() {
-    return getTopology().domainCount() >= 2 ? 2 : 1;
+    return getActiveWorkerCount() >= 2 ? 2 : 1;
   }
 
   /** Returns the number of failure domains to which repair brings each file. */
   public int getTargetCopyCount() {
-    return getTopology().hostCount() >= 3 && getTopology().domainCount() >= 3
-        ? 3
-        : getCommitCopyCount();
+    return getTopology().hostCount() >= 3 ? 3 : getCommitCopyCount();
   }
 
   /** Returns the number of workers that are not draining, whether or not they are up. */
@@ -75,20 +115,34 @@ public final class Members {
 
   private Topology getTopology() {
     if (topology == null) {
-      List<WorkerInfo> active =
-          workers.values().stream().filter(worker -> !isDraining(worker.id())).toList();
-      topology =
-          new Topology(
-              active.size(),
-              active.stream().map(WorkerInfo::failureDomain).distinct().count(),
-              active.stream().map(worker -> worker.address().host()).distinct().count());
+      topology = Topology.of(streamActiveWorkers());
     }
     return topology;
   }
 
-  /** Returns whether the catalog reflects what this process of the worker found on its disk. */
-  public boolean isInventoryConfirmed(WorkerInfo worker) {
-    return Objects.equals(inventoryIncarnations.get(worker.id()), worker.incarnation());
+  private Stream<WorkerInfo> streamActiveWorkers() {
+    return workers.values().stream().filter(worker -> !isDraining(worker.id()));
+  }
+
+  List<CatalogHistory.Epoch> getEpochs() {
+    return epochs;
+  }
+
+  void addEpoch(CatalogHistory.Epoch epoch) {
+    epochs = Stream.concat(epochs.stream(), Stream.of(epoch)).toList();
+  }
+
+  public DiskCheck getDiskCheck() {
+    return diskCheck;
+  }
+
+  void setDiskCheck(DiskCheck check) {
+    diskCheck = check;
+  }
+
+  /** Returns whether the catalog reflects what the worker listed in {@code diskIncarnation}. */
+  public boolean isInventoryConfirmed(String workerId, long diskIncarnation) {
+    return Objects.equals(inventoryIncarnations.get(workerId), diskIncarnation);
   }
 
   void confirmInventory(String workerId, long incarnation) {
@@ -118,7 +172,9 @@ public final class Members {
         List.copyOf(coordinators.values()),
         List.copyOf(workers.values()),
         List.copyOf(drainingWorkerIds),
-        new TreeMap<>(inventoryIncarnations));
+        new TreeMap<>(inventoryIncarnations),
+        epochs,
+        diskCheck);
   }
 
   void restoreSnapshot(Snapshot snapshot) {
@@ -130,5 +186,7 @@ public final class Members {
     drainingWorkerIds.addAll(snapshot.drainingWorkerIds());
     inventoryIncarnations.clear();
     inventoryIncarnations.putAll(snapshot.inventoryIncarnations());
+    epochs = snapshot.epochs();
+    diskCheck = snapshot.diskCheck();
   }
 }

@@ -24,4 +24,6 @@ public interface StateListener {
   default void onFilesUnreferenced(Manifest manifest, BitSet files) {}
 
   default void onReachabilityReport(Command.ReportReachableWorkers report) {}
+
+  default void onEpochStarted() {}
 }

@@ -90,7 +90,8 @@ class WorkerTelemetryTest {
   private void sendStatistics(String workerId, MemoryStatistics memory) {
     telemetry.onHeartbeat(
         StubMessages.createWorkerInfo(workerId, "host", 1, 2, 8),
-        new WorkerEvent.Heartbeat(memory, 0, List.of(), 0, false, Forecast.IDLE, false, 0));
+        new WorkerEvent.Heartbeat(
+            memory, 0, List.of(), 0, false, List.of(), Forecast.IDLE, false, 0));
   }
 
   private static final class ManualClock implements EventLoop {

@@ -88,9 +88,12 @@ final class RandomFaultScenario {
             ? cluster.drawElement(cluster.coordinators)
             : cluster.drawElement(cluster.workers);
     long durationMillis = random.nextLong(50, random.nextBoolean() ? 2_000 : 12_000);
-    // With more drained workers, one failure domain might remain, in which one copy is enough.
-    if (node.equals(cluster.workers.getFirst())) {
-      cluster.propose(new Command.SetDraining(node.id, random.nextBoolean()), () -> {});
+    if (node instanceof SimulatedWorker) {
+      cluster.propose(
+          random.nextBoolean()
+              ? new Command.TryDrain(node.id)
+              : new Command.SetDraining(node.id, false),
+          () -> {});
     }
     switch (random.nextInt(12)) {
       case 0, 1, 2 -> node.crash(durationMillis);

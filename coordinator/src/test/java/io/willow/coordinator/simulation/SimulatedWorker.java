@@ -102,11 +102,14 @@ final class SimulatedWorker extends SimulatedNode {
     channels.clear();
   }
 
-  private long getSpillBytes() {
+  /** As on a real worker, table files take disk space but none of the spill budget. */
+  private long getSpillBytes() { return sumOutputBytes(output -> output.event().blocks().isEmpty()); }
+
+  private long sumOutputBytes(Predicate<Output> filter) {
     return ROW_BYTES
         * jobs.values().stream()
             .flatMap(job -> job.outputs.values().stream())
-            .mapToLong(output -> output.rows().size())
+            .filter(filter).mapToLong(output -> output.rows().size())
             .sum();
   }
 
@@ -123,7 +126,7 @@ final class SimulatedWorker extends SimulatedNode {
       } else if (canCall(coordinator)) {
         channel = new SimulatedChannel(this, coordinator);
         channels.put(coordinator.id, channel);
-        channel.send(new WorkerEvent.Register(info, getJobEpochs(_ -> true)));
+        channel.send(new WorkerEvent.Register(info, getJobEpochs(_ -> true), List.of(), false));
       }
     }
   }
@@ -135,13 +138,14 @@ final class SimulatedWorker extends SimulatedNode {
             spillBudgetBytes,
             cluster.isMemoryShort ? 30 << 20 : 0,
             isHostOverloaded);
-    long freeDiskBytes = Math.max(0, diskBytes - getSpillBytes());
+    long freeDiskBytes = Math.max(0, diskBytes - sumOutputBytes(_ -> true));
     return new WorkerEvent.Heartbeat(
         stub.memory(),
         freeDiskBytes,
         List.of(),
         0,
         hasTaskState(),
+        List.of(),
         stub.forecast(),
         isHostOverloaded,
         0);
@@ -178,7 +182,8 @@ final class SimulatedWorker extends SimulatedNode {
         if (cluster.bug == ProtocolBug.COLLECT_FILES_OF_RUNNING_JOBS) {
           disk.keySet().retainAll(StoredBlocks.listBlockIds(cluster.checker.state));
         }
-        channel.send(new WorkerEvent.BlockList(list.requestId(), List.copyOf(disk.keySet()), true));
+        channel.send(
+            new WorkerEvent.BlockList(list.requestId(), null, List.copyOf(disk.keySet()), true));
       }
       case WorkerCommand.DeleteBlocks delete -> {
         delete.blockIds().forEach(cluster.checker::checkDeletable);

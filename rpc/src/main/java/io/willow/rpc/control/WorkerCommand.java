@@ -133,6 +133,26 @@ public sealed interface WorkerCommand {
 
   record DeleteBlocks(List<BlockId> blockIds) implements WorkerCommand {}
 
+  /** Moves those of {@code blockIds} that are on {@code source} to another disk of the worker. */
+  record MoveBlocks(DiskId source, List<BlockId> blockIds) implements WorkerCommand {}
+
+  /**
+   * Accepts the worker's registration, and precedes the commands for the jobs of each new epoch.
+   */
+  record SetHistory(CatalogHistory history) implements WorkerCommand {}
+
+  /** Moves blocks that a restored catalog does not know out of reach of garbage collection. */
+  record PreserveBlocks(List<BlockId> blockIds) implements WorkerCommand {}
+
+  /**
+   * Follows the last {@link PreserveBlocks} for a listing. The worker binds its disks to {@code
+   * history}, and registers again.
+   */
+  record AdoptDisks(CatalogHistory history) implements WorkerCommand {}
+
+  /** Removes ended jobs from {@link WorkerEvent.Heartbeat#storedJobIds}. */
+  record ForgetJobs(List<Long> jobIds) implements WorkerCommand {}
+
   /** Sets the time between the heartbeats of a worker that has tasks. */
   record SetHeartbeatInterval(int busyMillis) implements WorkerCommand {
     public static final int INITIAL_MILLIS = 100;

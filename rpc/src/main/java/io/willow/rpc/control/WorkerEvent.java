@@ -17,8 +17,12 @@ public sealed interface WorkerEvent {
    * The first message on each channel.
    *
    * @param jobEpochs the highest driver epoch of each job for which the worker holds state
+   * @param diskMarks one for each usable data directory
+   * @param isRestored whether an operator has confirmed that the catalog may be behind the disks
    */
-  record Register(WorkerInfo worker, Map<Long, Long> jobEpochs) implements WorkerEvent {}
+  record Register(
+      WorkerInfo worker, Map<Long, Long> jobEpochs, List<DiskMark> diskMarks, boolean isRestored)
+      implements WorkerEvent {}
 
   /**
    * Sent every second, or as {@link WorkerCommand.SetHeartbeatInterval} says while the worker has
@@ -29,6 +33,8 @@ public sealed interface WorkerEvent {
    * @param disks the state of each data directory
    * @param storedBytes the total size of the worker's blocks
    * @param hasTaskState whether stopping the worker would lose an attempt or a shuffle output
+   * @param storedJobIds the jobs that have written blocks here, until {@link
+   *     WorkerCommand.ForgetJobs}
    * @param forecast the predicted demand of the tasks of all drivers
    * @param isHostOverloaded whether processes on the host may get no CPU time for seconds
    * @param idleDelayMillis how much later than usual the next heartbeat may come
@@ -39,6 +45,7 @@ public sealed interface WorkerEvent {
       List<DiskReport> disks,
       long storedBytes,
       boolean hasTaskState,
+      List<Long> storedJobIds,
       Forecast forecast,
       boolean isHostOverloaded,
       int idleDelayMillis)
@@ -113,8 +120,13 @@ public sealed interface WorkerEvent {
   /** The epochs of jobs whose driver's channel is closed. Sent to all coordinators every 5 s. */
   record OrphanedJobs(Map<Long, Long> jobEpochs) implements WorkerEvent {}
 
-  /** One page of the answer to {@link WorkerCommand.ListBlocks}. */
-  record BlockList(long requestId, List<BlockId> blockIds, boolean isLast) implements WorkerEvent {}
+  /**
+   * One page of the answer to {@link WorkerCommand.ListBlocks}.
+   *
+   * @param disk where {@code blockIds} are, or null for a page that is about no single disk
+   */
+  record BlockList(long requestId, @Nullable DiskId disk, List<BlockId> blockIds, boolean isLast)
+      implements WorkerEvent {}
 
   /** The copy on {@code targetWorkerId} is synced if {@code error} is null. */
   record BlockReplicated(BlockId blockId, String targetWorkerId, @Nullable String error)

@@ -11,7 +11,6 @@ import io.willow.rpc.WorkerAddress;
 public record WorkerInfo(
     WorkerAddress address,
     long incarnation,
-    String failureDomain,
     long pid,
     String dataDirectory,
     int cores,

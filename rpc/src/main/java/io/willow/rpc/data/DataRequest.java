@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.codec.RecordCodec;
+import io.willow.rpc.control.DiskId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request to a worker's data port. A connection carries one request at a time, and each response
@@ -26,8 +28,12 @@ public sealed interface DataRequest {
    * Stores a replica. The sender follows the request with a chunk stream of the block's bytes, in
    * multiples of 4 KB except for the last chunk, and then the block's 32-bit checksum. The empty
    * response means that the replica is verified and synced.
+   *
+   * @param epochCount the length of the sender's catalog history, which the receiver must have too
+   * @param sourceDisk the disk of the sender's copy, or null if it is on another host
    */
-  record WriteBlock(String clientId, BlockId blockId) implements DataRequest {
+  record WriteBlock(String clientId, BlockId blockId, int epochCount, @Nullable DiskId sourceDisk)
+      implements DataRequest {
     public WriteBlock {
       requireNonNull(clientId, "clientId");
       requireNonNull(blockId, "blockId");

@@ -15,7 +15,7 @@ import javax.crypto.spec.SecretKeySpec;
  */
 final class Authenticator {
   /** "WLW" and the protocol version, which changes with any message's components. */
-  private static final int PROTOCOL_ID = 0x574C5702;
+  private static final int PROTOCOL_ID = 0x574C5703;
 
   private static final String ALGORITHM = "HmacSHA256";
   private static final int NONCE_BYTES = 16;

@@ -6,17 +6,26 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.memory.DirectIo;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.control.CatalogHistory;
+import io.willow.rpc.control.DiskId;
+import io.willow.rpc.control.DiskMark;
 import io.willow.rpc.control.DiskReport;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +46,29 @@ public final class DataDisk {
   private final AtomicReference<State> state = new AtomicReference<>(new State(true, 0, null, 0));
   private volatile @Nullable Long probeStartNanos;
 
-  /** The file system that held the directory at the first successful probe. */
-  private volatile @Nullable Object device;
+  /** Whether the catalog's history is known to cover the blocks. */
+  private volatile boolean isVerified;
 
-  DataDisk(Path root, Runnable changeListener) {
+  /** Guarded by {@link #probeLock}. */
+  private boolean isMarkLoaded;
+
+  /** The file system that held the directory at the first successful probe. */
+  private volatile @Nullable Long device;
+
+  private final boolean requiresExistingRoot;
+  private final DiskOwnership ownership;
+  private final Supplier<@Nullable CatalogHistory> history;
+  private final AtomicLong colocatedWriteCount = new AtomicLong();
+
+  /** {@code history} supplies null until a coordinator has accepted the worker. */
+  DataDisk(
+      Path root,
+      boolean requiresExistingRoot,
+      Supplier<@Nullable CatalogHistory> history,
+      Runnable changeListener) {
+    this.history = history;
+    this.requiresExistingRoot = requiresExistingRoot;
+    this.ownership = new DiskOwnership(root);
     this.root = root;
     this.changeListener = changeListener;
   }
@@ -55,6 +83,11 @@ public final class DataDisk {
 
   public Path getCorruptDirectory() {
     return root.resolve("blocks-corrupt");
+  }
+
+  /** Holds the blocks that a restored catalog did not know. Only an operator deletes them. */
+  public Path getUnknownDirectory() {
+    return root.resolve("blocks-unknown");
   }
 
   Path getSpillDirectory() {
@@ -82,13 +115,110 @@ public final class DataDisk {
     return isUsable() ? DirectIo.getUsableBytes(root) : 0;
   }
 
-  @Nullable Object getDevice() {
-    return device;
+  public DiskId getId() {
+    return new DiskId(Objects.requireNonNullElse(device, -1L), String.valueOf(root.getParent()));
+  }
+
+  DiskMark getMark() {
+    return ownership.getMark();
+  }
+
+  /** Must precede the publication of a block of the job. */
+  public void advanceMark(long jobId) throws IOException {
+    if (!isUsable()) {
+      throw new IOException("Data directory " + root + " is out of use");
+    }
+    ownership.advanceMark(
+        () ->
+            history.get() instanceof CatalogHistory current
+                ? current.getLatestEpochId()
+                : getMark().epochId(),
+        jobId);
+  }
+
+  /** Gives the remaining blocks to {@code restored}. */
+  public void adoptHistory(CatalogHistory restored) throws IOException {
+    if (Files.exists(getUnknownDirectory())) {
+      syncDirectory(getUnknownDirectory());
+    }
+    syncDirectory(getBlockDirectory());
+    ownership.loadMark(getBlockDirectory());
+    ownership.advanceMark(restored::getLatestEpochId, DiskMark.NO_JOB);
+  }
+
+  /** Takes the disk out of use if it has blocks that {@code current} did not write. */
+  boolean checkOwnership(@Nullable CatalogHistory current) {
+    if (current == null || isVerified) {
+      return true;
+    }
+    isVerified = current.coversDisk(getMark());
+    if (!isVerified) {
+      recordFault("has table files from another cluster, or from a later state of the catalog");
+    }
+    return isVerified;
+  }
+
+  /** A disk that is out of use was not part of the registration that another catalog accepted. */
+  void onHistoryReplaced() {
+    if (!isUsable()) {
+      isVerified = false;
+    }
+  }
+
+  public void recordColocatedWrite() {
+    colocatedWriteCount.incrementAndGet();
+  }
+
+  /** Receives the ids of blocks. */
+  @FunctionalInterface
+  public interface BlockVisitor {
+    void visit(BlockId blockId) throws IOException;
+  }
+
+  /** Visits every block that is in {@code directory} during the whole call, in constant memory. */
+  public static void visitBlocks(Path directory, BlockVisitor visitor) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        BlockId blockId;
+        try {
+          blockId = BlockId.parse(file.getFileName().toString());
+        } catch (IllegalArgumentException _) {
+          continue; // Not a file of this store.
+        }
+        visitor.visit(blockId);
+      }
+    } catch (DirectoryIteratorException e) {
+      throw new IOException("Cannot list " + directory, e);
+    }
   }
 
   /** A check that costs no disk write. */
-  boolean isLayoutIntact() {
+  private boolean isUnchanged() {
+    try {
+      return isLayoutIntact() && ownership.isFileUnchanged();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private boolean isLayoutIntact() {
     return listSubdirectories().stream().allMatch(Files::isDirectory);
+  }
+
+  /**
+   * Runs {@link #probe} if the directory has changed. A check that hangs counts as a hung probe.
+   */
+  public void checkDirectory() {
+    probeLock.lock();
+    probeStartNanos = System.nanoTime();
+    try {
+      if (!isUnchanged()) {
+        probe();
+      }
+    } finally {
+      probeStartNanos = null;
+      probeLock.unlock();
+    }
   }
 
   /** Restores the layout if necessary, tests a synced write, and updates the state. */
@@ -97,13 +227,28 @@ public final class DataDisk {
     probeStartNanos = System.nanoTime();
     try {
       if (device == null || !isLayoutIntact()) {
+        isMarkLoaded = false;
         if (device != null) {
           recordFault("was erased");
         }
         createLayout();
       }
+      if (isMarkLoaded && !ownership.isFileUnchanged()) {
+        isMarkLoaded = false;
+        recordFault(isLayoutIntact() ? "was erased or replaced" : "was erased");
+      }
+      // An operator may have removed the blocks for which the disk is refused.
+      if (!isMarkLoaded || (!isVerified && !isUsable())) {
+        DiskMark previous = getMark();
+        ownership.loadMark(getBlockDirectory());
+        isMarkLoaded = true;
+        if (getMark().epochId() != previous.epochId()
+            || getMark().maxJobId() > previous.maxJobId()) {
+          isVerified = false;
+        }
+      }
       writeProbeFile();
-      if (!state.getAndUpdate(DataDisk::markUsable).isUsable) {
+      if (checkOwnership(history.get()) && !state.getAndUpdate(DataDisk::markUsable).isUsable) {
         changeListener.run();
       }
     } catch (IOException e) {
@@ -120,7 +265,9 @@ public final class DataDisk {
 
   private void createLayout() throws IOException {
     // Otherwise the mount point of a vanished disk would fill the file system below it.
-    if (device != null && !device.equals(readDevice())) {
+    if (device != null
+        ? !device.equals(readDevice())
+        : requiresExistingRoot && !Files.exists(root)) {
       throw new IOException("its file system is no longer mounted");
     }
     Files.createDirectories(
@@ -133,8 +280,8 @@ public final class DataDisk {
     device = readDevice();
   }
 
-  private Object readDevice() throws IOException {
-    return Files.getAttribute(DirectIo.findExistingAncestor(root), "unix:dev");
+  private Long readDevice() throws IOException {
+    return (Long) Files.getAttribute(DirectIo.findExistingAncestor(root), "unix:dev");
   }
 
   private void writeProbeFile() throws IOException {
@@ -177,6 +324,8 @@ public final class DataDisk {
     State current = getState();
     return new DiskReport(
         root.toString(),
+        getId(),
+        colocatedWriteCount.get(),
         current.isUsable,
         getFreeBytes(),
         current.faultCount,

@@ -1,6 +1,7 @@
 package io.willow.worker.store;
 
 import io.willow.rpc.BlockId;
+import io.willow.rpc.control.DiskId;
 import io.willow.worker.disk.DataDisk;
 import io.willow.worker.disk.DataDisks;
 import java.io.IOException;
@@ -11,21 +12,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The block files on all of a worker's disks. There is no index: a block is looked up on each
  * usable disk. Thread-safe; its methods block.
  */
 final class BlockDirectories {
+  /** A disk with less space takes a replica only if the others have none either. */
+  private static final long MIN_FREE_BYTES = 64L << 20;
+
   private final List<BlockDirectory> directories = new ArrayList<>();
 
-  BlockDirectories(DataDisks disks, Consumer<BlockId> corruptionListener) throws IOException {
+  BlockDirectories(DataDisks disks, int threadsPerDisk, Consumer<BlockId> corruptionListener)
+      throws IOException {
     for (DataDisk disk : disks.listDisks()) {
-      directories.add(new BlockDirectory(disk, corruptionListener));
+      directories.add(new BlockDirectory(disk, threadsPerDisk, corruptionListener));
     }
   }
 
-  private List<BlockDirectory> listUsable() {
+  List<BlockDirectory> listUsable() {
     return directories.stream().filter(directory -> directory.getDisk().isUsable()).toList();
   }
 
@@ -33,8 +39,8 @@ final class BlockDirectories {
     return listUsable().stream().mapToLong(BlockDirectory::getStoredBytes).sum();
   }
 
-  /** Starts a block on a disk that works. */
-  BlockDirectory.PendingBlock createBlock() throws IOException {
+  /** Starts a block on a disk that works, and if possible not on {@code sourceDisk}. */
+  BlockDirectory.PendingBlock createBlock(@Nullable DiskId sourceDisk) throws IOException {
     // An erased disk is usable again by the time that it has failed an attempt.
     for (int attempt = 0; attempt <= directories.size(); attempt++) {
       List<BlockDirectory> usable = listUsable();
@@ -42,12 +48,35 @@ final class BlockDirectories {
         break;
       }
       try {
-        return chooseDirectory(usable).createBlock();
+        List<BlockDirectory> separate = sourceDisk == null ? usable : listSeparate(sourceDisk);
+        BlockDirectory chosen = chooseDirectory(separate.isEmpty() ? usable : separate);
+        return Thread.currentThread().isVirtual()
+            ? BlockingIo.awaitResult(
+                BlockingIo.startCall(chosen.getWriteExecutor(), chosen::createBlock))
+            : chosen.createBlock();
       } catch (DiskFaultException _) {
         // The disk has dropped out.
       }
     }
     throw new DiskFaultException("The worker has no usable data directory", null);
+  }
+
+  /** Returns the usable disks with free space that do not fail together with {@code sourceDisk}. */
+  List<BlockDirectory> listSeparate(DiskId sourceDisk) {
+    return listUsable().stream()
+        .filter(directory -> !isSameDisk(directory, sourceDisk))
+        .filter(directory -> directory.getDisk().getFreeBytes() >= MIN_FREE_BYTES)
+        .toList();
+  }
+
+  /** Directories on one file system count as disks only if there is no other file system. */
+  boolean isSameDisk(BlockDirectory directory, DiskId other) {
+    DiskId id = directory.getDisk().getId();
+    boolean hasOtherDevice =
+        directories.stream()
+            .map(candidate -> candidate.getDisk().getId().device())
+            .anyMatch(device -> device != -1 && device != other.device());
+    return hasOtherDevice ? id.device() == other.device() : id.path().equals(other.path());
   }
 
   /** Draws in proportion to free space, so that disks share the load and fill up together. */
@@ -66,10 +95,14 @@ final class BlockDirectories {
 
   /** Runs {@code read} on a block. A corrupt block is quarantined and reported before the throw. */
   <T> T readBlock(BlockId blockId, BlockDirectory.BlockRead<T> read) throws IOException {
+    return findDirectory(blockId).readBlock(blockId, read);
+  }
+
+  BlockDirectory findDirectory(BlockId blockId) throws NoSuchFileException {
     for (BlockDirectory directory : directories) {
       if (directory.getDisk().isUsable()
           && (directories.size() == 1 || directory.hasBlock(blockId))) {
-        return directory.readBlock(blockId, read);
+        return directory;
       }
     }
     throw new NoSuchFileException(blockId.toString());
@@ -89,12 +122,12 @@ final class BlockDirectories {
     applyToEachDisk(directory -> directory.deleteQuarantinedBefore(limit));
   }
 
-  void deleteBlock(BlockId blockId) throws IOException {
-    applyToEachDisk(directory -> directory.deleteBlock(blockId));
+  void preserveBlock(BlockId blockId) throws IOException {
+    applyToEachDisk(directory -> directory.preserveBlock(blockId));
   }
 
   /** Visits every block that is on a usable disk during the whole call, in constant memory. */
-  void visitBlocks(BlockDirectory.BlockVisitor visitor) throws IOException {
+  void visitBlocks(DataDisk.BlockVisitor visitor) throws IOException {
     applyToEachDisk(directory -> directory.visitBlocks(visitor));
   }
 

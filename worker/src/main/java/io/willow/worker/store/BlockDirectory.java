@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -22,6 +23,12 @@ final class BlockDirectory {
   private final Consumer<BlockId> corruptionListener;
   private final AtomicLong storedBytes = new AtomicLong();
 
+  /** One thread, so a listing reflects every deletion that was requested before it. */
+  private final Executor maintenanceExecutor = BlockingIo.createExecutor("block-directory-", 1);
+
+  /** Each disk has its own threads, so that a hung disk delays no other. */
+  private final Executor writeExecutor;
+
   /** Starts at a random value, because a disk that was out at startup keeps its old files. */
   private final AtomicLong temporaryFileCount =
       new AtomicLong(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE / 2));
@@ -29,7 +36,9 @@ final class BlockDirectory {
   /** The disk's fault count when {@link #storedBytes} was last counted. Guarded by this. */
   private int countedFaultCount = -1;
 
-  BlockDirectory(DataDisk disk, Consumer<BlockId> corruptionListener) throws IOException {
+  BlockDirectory(DataDisk disk, int threadCount, Consumer<BlockId> corruptionListener)
+      throws IOException {
+    this.writeExecutor = BlockingIo.createExecutor("block-write-", threadCount);
     this.disk = disk;
     this.blockDirectory = disk.getBlockDirectory();
     this.corruptDirectory = disk.getCorruptDirectory();
@@ -48,13 +57,22 @@ final class BlockDirectory {
     int faultCount = disk.getFaultCount();
     if (countedFaultCount != faultCount) {
       storedBytes.set(0);
-      listBlocks(blockId -> storedBytes.addAndGet(getFile(blockId).toFile().length()));
+      DataDisk.visitBlocks(
+          blockDirectory, blockId -> storedBytes.addAndGet(getFile(blockId).toFile().length()));
       countedFaultCount = faultCount;
     }
   }
 
   DataDisk getDisk() {
     return disk;
+  }
+
+  Executor getMaintenanceExecutor() {
+    return maintenanceExecutor;
+  }
+
+  Executor getWriteExecutor() {
+    return writeExecutor;
   }
 
   boolean hasBlock(BlockId blockId) {
@@ -71,13 +89,28 @@ final class BlockDirectory {
 
   PendingBlock createBlock() throws IOException {
     int faultCount = disk.getFaultCount();
-    Path file =
-        disk.getTemporaryDirectory().resolve(Long.toString(temporaryFileCount.incrementAndGet()));
+
     try {
-      return new PendingBlock(new BlockFileWriter(file), faultCount);
+      return new PendingBlock(new BlockFileWriter(createTemporaryPath()), faultCount);
     } catch (IOException e) {
       throw diagnoseFailure(e, faultCount);
     }
+  }
+
+  private Path createTemporaryPath() {
+    return disk.getTemporaryDirectory()
+        .resolve(Long.toString(temporaryFileCount.incrementAndGet()));
+  }
+
+  private void publishFile(Path syncedFile, BlockId blockId) throws IOException {
+    disk.advanceMark(blockId.getJobId());
+    synchronized (this) {
+      long addedBytes = Files.size(syncedFile) - getFile(blockId).toFile().length();
+      Files.move(syncedFile, getFile(blockId), StandardCopyOption.ATOMIC_MOVE);
+      storedBytes.addAndGet(addedBytes);
+    }
+    DataDisk.syncDirectory(blockDirectory);
+    Files.deleteIfExists(corruptDirectory.resolve(blockId.toString()));
   }
 
   /** Returns a {@link DiskFaultException} if the disk has had a fault since {@code faultCount}. */
@@ -100,6 +133,10 @@ final class BlockDirectory {
       this.faultCount = faultCount;
     }
 
+    BlockDirectory getDirectory() {
+      return BlockDirectory.this;
+    }
+
     /** See {@link BlockFileWriter#append}. */
     void append(long address, int length) throws IOException {
       try {
@@ -118,13 +155,7 @@ final class BlockDirectory {
     void publish(BlockId blockId) throws IOException {
       try {
         writer.sync();
-        synchronized (BlockDirectory.this) {
-          long addedBytes = Files.size(writer.getFile()) - getFile(blockId).toFile().length();
-          Files.move(writer.getFile(), getFile(blockId), StandardCopyOption.ATOMIC_MOVE);
-          storedBytes.addAndGet(addedBytes);
-        }
-        DataDisk.syncDirectory(blockDirectory);
-        Files.deleteIfExists(corruptDirectory.resolve(blockId.toString()));
+        publishFile(writer.getFile(), blockId);
       } catch (IOException e) {
         throw diagnoseFailure(e, faultCount);
       }
@@ -176,6 +207,16 @@ final class BlockDirectory {
     }
   }
 
+  synchronized void preserveBlock(BlockId blockId) throws IOException {
+    if (!Files.notExists(getFile(blockId))) {
+      storedBytes.addAndGet(-Files.size(getFile(blockId)));
+      Files.move(
+          getFile(blockId),
+          Files.createDirectories(disk.getUnknownDirectory()).resolve(blockId.toString()),
+          StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
   void deleteQuarantinedBefore(Instant limit) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(corruptDirectory)) {
       for (Path file : files) {
@@ -194,28 +235,12 @@ final class BlockDirectory {
     Files.deleteIfExists(corruptDirectory.resolve(blockId.toString()));
   }
 
-  @FunctionalInterface
-  interface BlockVisitor {
-    void visit(BlockId blockId) throws IOException;
-  }
-
   /** Visits every block that exists during the whole call, in constant memory. */
-  void visitBlocks(BlockVisitor visitor) throws IOException {
-    countStoredBytesIfStale();
-    listBlocks(visitor);
-  }
-
-  private void listBlocks(BlockVisitor visitor) throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(blockDirectory)) {
-      for (Path file : files) {
-        BlockId blockId;
-        try {
-          blockId = BlockId.parse(file.getFileName().toString());
-        } catch (IllegalArgumentException _) {
-          continue; // Not a file of this store.
-        }
-        visitor.visit(blockId);
-      }
+  void visitBlocks(DataDisk.BlockVisitor visitor) throws IOException {
+    disk.checkDirectory();
+    if (disk.isUsable()) {
+      countStoredBytesIfStale();
+      DataDisk.visitBlocks(blockDirectory, visitor);
     }
   }
 }

@@ -2,7 +2,9 @@ package io.willow.worker.store;
 
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.DiskId;
 import io.willow.rpc.control.WorkerEvent;
+import io.willow.worker.disk.DataDisk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.System.Logger;
@@ -11,12 +13,17 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -28,6 +35,7 @@ public final class BlockMaintenance implements AutoCloseable {
   private static final int MAX_CONCURRENT_COPIES = 2;
 
   private static final int LIST_PAGE_SIZE = 2048;
+  private static final long DISK_POLL_MILLIS = 200;
   private static final Duration QUARANTINE_RETENTION = Duration.ofDays(7);
   public static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofHours(24);
   private static final long SCRUB_BYTES_PER_SECOND = 32 << 20;
@@ -37,15 +45,7 @@ public final class BlockMaintenance implements AutoCloseable {
   private final Semaphore scrubRequests = new Semaphore(0);
   private final Thread scrubber;
 
-  /** One thread, so a listing reflects every deletion that was requested before it. */
-  private final ThreadPoolExecutor directoryExecutor =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          10,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("block-directory").daemon().factory());
+  private final Set<DiskId> moveSources = ConcurrentHashMap.newKeySet();
 
   public BlockMaintenance(BlockStore store, Duration scrubInterval) {
     this.store = store;
@@ -70,48 +70,93 @@ public final class BlockMaintenance implements AutoCloseable {
   }
 
   public void startDeletion(List<BlockId> blockIds) {
-    startDirectoryOperation(
-        "delete blocks",
-        () -> {
-          for (BlockId blockId : blockIds) {
-            store.getDirectory().deleteBlock(blockId);
-          }
-        });
+    for (BlockDirectory directory : store.getDirectory().listUsable()) {
+      directory.getMaintenanceExecutor().execute(() -> deleteBlocks(directory, blockIds));
+    }
   }
 
+  private static void deleteBlocks(BlockDirectory directory, List<BlockId> blockIds) {
+    try {
+      for (BlockId blockId : blockIds) {
+        directory.deleteBlock(blockId);
+      }
+    } catch (IOException e) {
+      LOGGER.log(Level.WARNING, "Cannot delete blocks", e);
+    }
+  }
+
+  /**
+   * Does nothing during earlier moves from {@code source}, since the leader repeats its request.
+   */
+  public void startMoves(DiskId source, List<BlockId> blockIds) {
+    if (moveSources.add(source)) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              blockIds.forEach(blockId -> moveBlock(blockId, source));
+            } finally {
+              moveSources.remove(source);
+            }
+          });
+    }
+  }
+
+  private void moveBlock(BlockId blockId, DiskId source) {
+    try {
+      store.moveBlock(blockId, source);
+    } catch (NoSuchFileException _) {
+      // The block was deleted after it was listed.
+    } catch (IOException e) {
+      LOGGER.log(Level.WARNING, "Cannot move block " + blockId + ": " + e);
+    }
+  }
+
+  /** Copies that cannot be listed count as lost, or a dead disk would never be repaired. */
   public void startListing(long requestId, Consumer<WorkerEvent> reply) {
-    startDirectoryOperation(
-        "list blocks",
+    Map<DataDisk, CompletableFuture<?>> listings = new HashMap<>();
+    for (BlockDirectory directory : store.getDirectory().listUsable()) {
+      listings.put(
+          directory.getDisk(),
+          BlockingIo.startOperation(
+              directory.getMaintenanceExecutor(), () -> sendPages(directory, requestId, reply)));
+    }
+    Thread.startVirtualThread(
         () -> {
-          List<BlockId> page = new ArrayList<>();
-          try {
-            store
-                .getDirectory()
-                .visitBlocks(
-                    blockId -> {
-                      page.add(blockId);
-                      if (page.size() == LIST_PAGE_SIZE) {
-                        reply.accept(
-                            new WorkerEvent.BlockList(requestId, List.copyOf(page), false));
-                        page.clear();
-                      }
-                    });
-          } finally {
-            // Copies that cannot be listed count as lost, or a dead disk would never be repaired.
-            reply.accept(new WorkerEvent.BlockList(requestId, page, true));
-          }
+          listings.forEach(BlockMaintenance::awaitWhileUsable);
+          reply.accept(new WorkerEvent.BlockList(requestId, null, List.of(), true));
         });
   }
 
-  private void startDirectoryOperation(String description, BlockingIo.Operation operation) {
-    directoryExecutor.execute(
-        () -> {
-          try {
-            operation.run();
-          } catch (IOException e) {
-            LOGGER.log(Level.WARNING, "Cannot " + description, e);
+  static void sendPages(BlockDirectory directory, long requestId, Consumer<WorkerEvent> reply)
+      throws IOException {
+    DiskId disk = directory.getDisk().getId();
+    List<BlockId> page = new ArrayList<>();
+    directory.visitBlocks(
+        blockId -> {
+          page.add(blockId);
+          if (page.size() == LIST_PAGE_SIZE) {
+            reply.accept(new WorkerEvent.BlockList(requestId, disk, List.copyOf(page), false));
+            page.clear();
           }
         });
+    if (!page.isEmpty()) {
+      reply.accept(new WorkerEvent.BlockList(requestId, disk, page, false));
+    }
+  }
+
+  /** A slow listing is not an empty one, so only a fault of the disk ends the wait. */
+  private static void awaitWhileUsable(DataDisk disk, CompletableFuture<?> listing) {
+    while (disk.isUsable()) {
+      try {
+        listing.get(DISK_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        return;
+      } catch (TimeoutException _) {
+        // The disk may have been found to hang meanwhile.
+      } catch (ExecutionException | InterruptedException e) {
+        LOGGER.log(Level.WARNING, "Cannot list blocks", e);
+        return;
+      }
+    }
   }
 
   public void startScrub() {

@@ -46,9 +46,11 @@ final class BlockOutputFile implements OutputFile {
     this.partitionValues = partitionValues;
     this.replicaCandidates = replicaCandidates;
     this.finishListener = finishListener;
-    this.writer = store.getDirectory().createBlock();
+    this.writer = store.createBlock(blockId, null);
     this.stream =
-        replicaCandidates.isEmpty() ? null : store.newUpload(blockId, replicaCandidates.getFirst());
+        replicaCandidates.isEmpty()
+            ? null
+            : store.newUpload(blockId, writer.getDirectory(), replicaCandidates.getFirst());
   }
 
   @Override
@@ -72,7 +74,7 @@ final class BlockOutputFile implements OutputFile {
     int checksum = writer.endData();
     CompletableFuture<?> localCopy =
         BlockingIo.startOperation(
-            store.getDiskExecutor(),
+            writer.getDirectory().getWriteExecutor(),
             () -> {
               try (writer) {
                 writer.publish(blockId);

@@ -5,6 +5,8 @@ import io.willow.memory.MemoryManager;
 import io.willow.memory.NativeMemory;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.DiskId;
+import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.data.RemoteFailure;
@@ -13,15 +15,17 @@ import io.willow.rpc.transport.Transport;
 import io.willow.worker.disk.DataDisks;
 import io.willow.worker.network.ConnectionPool;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves, receives, copies and verifies a worker's blocks. Thread-safe. Methods block, and pass
@@ -37,7 +41,10 @@ public final class BlockStore implements AutoCloseable {
   private final String workerId;
   private final BlockDirectories directory;
   private final ConnectionPool connections;
-  private final ThreadPoolExecutor diskExecutor;
+  private final String host;
+  private final DataDisks disks;
+  private final Executor diskExecutor;
+  private final Set<Long> storedJobIds = ConcurrentHashMap.newKeySet();
 
   // Senders wait for receivers while they hold a buffer, so the two must not share buffers.
   private final int pageBytes;
@@ -47,6 +54,7 @@ public final class BlockStore implements AutoCloseable {
   /** {@code corruptionListener} is told about each local block that fails a checksum. */
   public BlockStore(
       String workerId,
+      String host,
       DataDisks disks,
       MemoryManager memory,
       int cores,
@@ -54,21 +62,15 @@ public final class BlockStore implements AutoCloseable {
       Consumer<BlockId> corruptionListener)
       throws IOException {
     this.workerId = workerId;
-    this.directory = new BlockDirectories(disks, corruptionListener);
+    this.host = host;
+    this.disks = disks;
+    this.directory = new BlockDirectories(disks, 2 * cores + 2, corruptionListener);
     this.connections = connections;
     this.pageBytes = memory.pageBytes();
     this.sendBuffers = new TransferBuffers(memory, "block sending", Math.max(2, cores));
     this.receiveBuffers = new TransferBuffers(memory, "block receiving", Math.max(2, cores));
-    int threadCount = 2 * cores + 2 * disks.listDisks().size();
     this.diskExecutor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            30,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("block-io-", 0).daemon().factory());
-    diskExecutor.allowCoreThreadTimeOut(true);
+        BlockingIo.createExecutor("block-io-", 2 * cores + 2 * disks.listDisks().size());
   }
 
   String getWorkerId() {
@@ -83,16 +85,31 @@ public final class BlockStore implements AutoCloseable {
     return connections;
   }
 
-  Executor getDiskExecutor() {
-    return diskExecutor;
+  /** See {@link WorkerEvent.Heartbeat#storedJobIds}. */
+  public List<Long> listStoredJobIds() {
+    return List.copyOf(storedJobIds);
+  }
+
+  public void forgetJobs(List<Long> jobIds) {
+    jobIds.forEach(storedJobIds::remove);
+  }
+
+  BlockDirectory.PendingBlock createBlock(BlockId blockId, @Nullable DiskId sourceDisk)
+      throws IOException {
+    storedJobIds.add(blockId.getJobId());
+    return directory.createBlock(sourceDisk);
   }
 
   public long getStoredBytes() {
     return directory.getStoredBytes();
   }
 
-  ReplicaUpload newUpload(BlockId blockId, WorkerAddress target) {
-    return new ReplicaUpload(connections, new DataRequest.WriteBlock(workerId, blockId), target);
+  ReplicaUpload newUpload(BlockId blockId, BlockDirectory source, WorkerAddress target) {
+    DiskId sourceDisk = target.host().equals(host) ? source.getDisk().getId() : null;
+    return new ReplicaUpload(
+        connections,
+        new DataRequest.WriteBlock(workerId, blockId, disks.getEpochCount(), sourceDisk),
+        target);
   }
 
   /** Opens a block for a scan, which reads the local copy or else one of {@code replicas}. */
@@ -140,10 +157,57 @@ public final class BlockStore implements AutoCloseable {
   /** Copies the local block to {@code target}, and returns once it is synced there. */
   public void copyBlock(BlockId blockId, WorkerAddress target) throws IOException {
     BlockSummary summary = readSummary(blockId);
-    try (ReplicaUpload upload = newUpload(blockId, target)) {
+    try (ReplicaUpload upload = newUpload(blockId, findDirectory(blockId), target)) {
       readChunks(target.id(), blockId, 0, summary.dataBytes, upload::sendChunk);
       upload.finish(summary.checksum);
     }
+  }
+
+  private BlockDirectory findDirectory(BlockId blockId) throws IOException {
+    return BlockingIo.awaitResult(
+        BlockingIo.startCall(diskExecutor, () -> directory.findDirectory(blockId)));
+  }
+
+  /** Moves a block from {@code sourceDisk} to a separate disk, if there is one with free space. */
+  void moveBlock(BlockId blockId, DiskId sourceDisk) throws IOException {
+    BlockDirectory source = findDirectory(blockId);
+    if (!source.getDisk().getId().equals(sourceDisk)
+        || directory.listSeparate(sourceDisk).isEmpty()) {
+      return;
+    }
+    BlockSummary summary = readSummary(blockId);
+    BlockDirectory.PendingBlock writer = directory.createBlock(sourceDisk);
+    Executor executor = writer.getDirectory().getWriteExecutor();
+    try {
+      if (directory.isSameDisk(writer.getDirectory(), sourceDisk)) {
+        return;
+      }
+      readChunks(
+          workerId,
+          blockId,
+          0,
+          summary.dataBytes,
+          chunk ->
+              BlockingIo.runOperation(
+                  executor,
+                  () -> writer.append(MemorySegment.ofBuffer(chunk).address(), chunk.remaining())));
+      if (writer.endData() != summary.checksum) {
+        throw new IOException("Block " + blockId + " fails its checksum after the move");
+      }
+      BlockingIo.runOperation(executor, () -> writer.publish(blockId));
+    } finally {
+      BlockingIo.runOperation(executor, writer::close);
+    }
+    BlockingIo.runOperation(
+        source.getWriteExecutor(),
+        () -> {
+          // Two data directories may be links to the same one.
+          if (!Files.isSameFile(
+              source.getDisk().getBlockDirectory(),
+              writer.getDirectory().getDisk().getBlockDirectory())) {
+            source.deleteBlock(blockId);
+          }
+        });
   }
 
   /** Reads a whole local block, calling {@code throttle} with the length of each part. */
@@ -179,8 +243,10 @@ public final class BlockStore implements AutoCloseable {
    * disconnects.
    */
   public void serveWrite(DataRequest.WriteBlock request, Connection connection) throws IOException {
-    BlockDirectory.PendingBlock writer =
-        BlockingIo.awaitResult(BlockingIo.startCall(diskExecutor, directory::createBlock));
+    disks.awaitEpochCount(request.epochCount());
+    DiskId sourceDisk = request.sourceDisk();
+    BlockDirectory.PendingBlock writer = createBlock(request.blockId(), sourceDisk);
+    Executor executor = writer.getDirectory().getWriteExecutor();
     try {
       for (int chunkBytes; (chunkBytes = awaitChunk(connection)) > 0; ) {
         receiveChunk(request.clientId(), connection, chunkBytes, writer);
@@ -193,10 +259,13 @@ public final class BlockStore implements AutoCloseable {
                 List.of()));
         return;
       }
-      BlockingIo.runOperation(diskExecutor, () -> writer.publish(request.blockId()));
+      BlockingIo.runOperation(executor, () -> writer.publish(request.blockId()));
+      if (sourceDisk != null && directory.isSameDisk(writer.getDirectory(), sourceDisk)) {
+        writer.getDirectory().getDisk().recordColocatedWrite();
+      }
       ChunkStream.writeEnd(connection);
     } finally {
-      BlockingIo.runOperation(diskExecutor, writer::close);
+      BlockingIo.runOperation(executor, writer::close);
     }
   }
 
@@ -216,7 +285,8 @@ public final class BlockStore implements AutoCloseable {
           peerId,
           address -> {
             connection.readFully(NativeMemory.asByteBuffer(address, length));
-            BlockingIo.runOperation(diskExecutor, () -> writer.append(address, length));
+            BlockingIo.runOperation(
+                writer.getDirectory().getWriteExecutor(), () -> writer.append(address, length));
           });
     }
   }

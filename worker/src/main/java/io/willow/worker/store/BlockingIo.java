@@ -6,6 +6,9 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** Runs operations that throw {@link IOException} on an executor. */
 final class BlockingIo {
@@ -18,6 +21,20 @@ final class BlockingIo {
   }
 
   private BlockingIo() {}
+
+  /** Returns a pool whose threads end when they are idle. */
+  static Executor createExecutor(String namePrefix, int threadCount) {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
 
   static <T> CompletableFuture<T> startCall(Executor executor, TaskContext.BlockingCall<T> call) {
     return CompletableFuture.supplyAsync(

@@ -183,7 +183,14 @@ class BlockStoreTest {
 
   @Test
   void refusesAnUploadWithAWrongChecksum() throws IOException {
-    try (ReplicaUpload upload = nodes.getFirst().blocks.newUpload(BLOCK_ID, nodes.get(1).address)) {
+    try (ReplicaUpload upload =
+        nodes
+            .getFirst()
+            .blocks
+            .newUpload(
+                BLOCK_ID,
+                nodes.getFirst().blocks.getDirectory().listUsable().getFirst(),
+                nodes.get(1).address)) {
       upload.sendChunk(ByteBuffer.wrap(generateBytes(100)));
       assertThatThrownBy(() -> upload.finish(0)).hasMessageContaining("fails its checksum");
     }
@@ -198,9 +205,10 @@ class BlockStoreTest {
         new BlockMaintenance(nodes.getFirst().blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
       maintenance.startListing(1, events::add);
       maintenance.startDeletion(List.of(BLOCK_ID));
-      maintenance.startListing(2, events::add);
-      assertThat(events.take()).isEqualTo(new WorkerEvent.BlockList(1, List.of(BLOCK_ID), true));
-      assertThat(events.take()).isEqualTo(new WorkerEvent.BlockList(2, List.of(), true));
+      BlockingQueue<WorkerEvent> laterEvents = new LinkedBlockingQueue<>();
+      maintenance.startListing(2, laterEvents::add);
+      assertThat(takeListing(events)).containsExactly(BLOCK_ID);
+      assertThat(takeListing(laterEvents)).isEmpty();
     }
   }
 
@@ -225,8 +233,39 @@ class BlockStoreTest {
     try (BlockMaintenance maintenance =
         new BlockMaintenance(node.blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
       maintenance.startListing(1, events::add);
-      assertThat(events.poll(1, TimeUnit.MINUTES))
-          .isEqualTo(new WorkerEvent.BlockList(1, List.of(), true));
+      assertThat(takeListing(events)).isEmpty();
+    }
+  }
+
+  private static List<BlockId> takeListing(BlockingQueue<WorkerEvent> events)
+      throws InterruptedException {
+    List<BlockId> blockIds = new ArrayList<>();
+    WorkerEvent.BlockList page;
+    do {
+      page = (WorkerEvent.BlockList) events.poll(1, TimeUnit.MINUTES);
+      assertThat(page).as("the next page of the listing").isNotNull();
+      blockIds.addAll(page.blockIds());
+    } while (!page.isLast());
+    return blockIds;
+  }
+
+  @Test
+  void listingEndsWhenADiskFailsDuringAHungDeletion() throws Exception {
+    writeBlock(generateBytes(100), () -> {});
+    DataNode node = nodes.getFirst();
+    BlockDirectory disk = node.blocks.getDirectory().listUsable().getFirst();
+    BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();
+    try (BlockMaintenance maintenance =
+        new BlockMaintenance(node.blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
+      // The deletion needs this monitor.
+      synchronized (disk) {
+        maintenance.startDeletion(List.of(BLOCK_ID));
+        maintenance.startListing(1, events::add);
+        Files.delete(node.directory.resolve("probe"));
+        Files.createDirectory(node.directory.resolve("probe"));
+        disk.getDisk().probe();
+        assertThat(takeListing(events)).isEmpty();
+      }
     }
   }
 

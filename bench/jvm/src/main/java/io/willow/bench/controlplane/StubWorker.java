@@ -52,7 +52,6 @@ final class StubWorker {
         new WorkerInfo(
             new WorkerAddress(id, "127.0.0.1", 0),
             System.nanoTime(),
-            id,
             0,
             "",
             size.coreCount(),
@@ -66,7 +65,7 @@ final class StubWorker {
   void connect(Connection connection) {
     Session session =
         new Session(new MessageChannel<>(connection, WorkerCommand.class, WorkerEvent.class));
-    session.channel.send(new WorkerEvent.Register(info, Map.of()));
+    session.channel.send(new WorkerEvent.Register(info, Map.of(), List.of(), false));
     session.sendHeartbeat();
     Thread.startVirtualThread(() -> session.channel.receiveUntilClosed(session::handleCommand));
   }
@@ -81,7 +80,7 @@ final class StubWorker {
             new MemoryStatistics.Spill(0, 0, 0, 0, DISK_BYTES, 0),
             new MemoryStatistics.Latencies(latency, latency, latency));
     return new WorkerEvent.Heartbeat(
-        memory, DISK_BYTES, List.of(), 0, false, Forecast.IDLE, false, 0);
+        memory, DISK_BYTES, List.of(), 0, false, List.of(), Forecast.IDLE, false, 0);
   }
 
   private final class Session {
@@ -119,7 +118,8 @@ final class StubWorker {
         case WorkerCommand.AdoptJob adopt ->
             channel.send(new WorkerEvent.JobAdopted(adopt.jobId(), adopt.epoch(), Map.of()));
         case WorkerCommand.ListBlocks list ->
-            channel.send(new WorkerEvent.BlockList(list.requestId(), List.copyOf(blocks), true));
+            channel.send(
+                new WorkerEvent.BlockList(list.requestId(), null, List.copyOf(blocks), true));
         case WorkerCommand.DeleteBlocks delete -> delete.blockIds().forEach(blocks::remove);
         case WorkerCommand.SetHeartbeatInterval interval ->
             busyHeartbeatMillis = interval.busyMillis();

@@ -95,7 +95,6 @@ final class LeaderHarness implements EventLoop, ReplicatedLog, JobPreparer {
               new WorkerInfo(
                   new WorkerAddress(id, id, 1),
                   1,
-                  id,
                   0,
                   "",
                   1,

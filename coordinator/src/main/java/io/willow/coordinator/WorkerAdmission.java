@@ -1,0 +1,143 @@
+package io.willow.coordinator;
+
+import io.willow.coordinator.membership.WorkerChannel;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
+import io.willow.rpc.control.CatalogHistory;
+import io.willow.rpc.control.DiskMark;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WorkerInfo;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a connected worker gets a session. Garbage collection deletes the blocks that the
+ * catalog does not name, so only a catalog whose history wrote a worker's blocks may use it.
+ */
+final class WorkerAdmission {
+  private static final class Candidate {
+    final WorkerEvent.Register register;
+    final Runnable onAccepted;
+    boolean isBarrierProposed;
+
+    /** Whether the local state has every entry that was committed before the registration. */
+    boolean isStateCurrent;
+
+    boolean isListing;
+
+    Candidate(WorkerEvent.Register register, Runnable onAccepted) {
+      this.register = register;
+      this.onAccepted = onAccepted;
+    }
+  }
+
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final WorkerRegistry workers;
+  private final BooleanSupplier isLeader;
+  private final Map<WorkerChannel, Candidate> candidates = new LinkedHashMap<>();
+
+  WorkerAdmission(
+      ClusterState state, Proposer proposer, WorkerRegistry workers, BooleanSupplier isLeader) {
+    this.state = state;
+    this.proposer = proposer;
+    this.workers = workers;
+    this.isLeader = isLeader;
+  }
+
+  void addCandidate(WorkerChannel channel, WorkerEvent.Register register, Runnable onAccepted) {
+    Candidate candidate = new Candidate(register, onAccepted);
+    candidates.put(channel, candidate);
+    reviewCandidate(channel, candidate);
+  }
+
+  void removeCandidate(WorkerChannel channel) {
+    candidates.remove(channel);
+    workers.removeRefusal(channel);
+  }
+
+  void reviewCandidates() {
+    if (!candidates.isEmpty()) {
+      new LinkedHashMap<>(candidates).forEach(this::reviewCandidate);
+    }
+  }
+
+  /** An acceptance is final even on a replica that lags. A refusal is so only after a barrier. */
+  private void reviewCandidate(WorkerChannel channel, Candidate candidate) {
+    String conflict = findConflict(candidate.register);
+    CatalogHistory history = state.getHistory();
+    List<String> unknownDirectories =
+        candidate.register.diskMarks().stream()
+            .filter(mark -> !history.coversDisk(mark))
+            .map(DiskMark::directory)
+            .toList();
+    if (conflict == null && unknownDirectories.isEmpty()) {
+      removeCandidate(channel);
+      channel.send(new WorkerCommand.SetHistory(history));
+      candidate.onAccepted.run();
+    } else if (!candidate.isStateCurrent) {
+      if (!candidate.isBarrierProposed) {
+        candidate.isBarrierProposed = true;
+        proposer.propose(
+            new Command.Barrier(),
+            () -> {
+              candidate.isStateCurrent = true;
+              if (candidate.equals(candidates.get(channel))) {
+                reviewCandidate(channel, candidate);
+              }
+            });
+      }
+    } else if (conflict != null || !candidate.register.isRestored()) {
+      workers.addRefusal(
+          channel,
+          new WorkerRegistry.Refusal(
+              candidate.register.worker(),
+              conflict != null ? conflict : describeUnknownDirectories(unknownDirectories)));
+    } else if (isLeader.getAsBoolean() && !candidate.isListing) {
+      candidate.isListing = true;
+      channel.send(new WorkerCommand.ListBlocks(0));
+    }
+  }
+
+  /**
+   * A copy of a host's directory must not replace its running workers, and have its files deleted.
+   */
+  private @Nullable String findConflict(WorkerEvent.Register register) {
+    WorkerInfo worker = register.worker();
+    if (workers.findAvailable(worker.id()) instanceof WorkerSession running
+        && !running.getInfo().dataDirectory().equals(worker.dataDirectory())) {
+      return "The process in %s is refused, because a worker with its id runs in %s"
+          .formatted(worker.dataDirectory(), running.getInfo().dataDirectory());
+    }
+    return null;
+  }
+
+  private static String describeUnknownDirectories(List<String> directories) {
+    return "The table files in "
+        + String.join(", ", directories)
+        + " are from another cluster, or from a later state than the coordinators have. Mount or"
+        + " restore the coordinators' current data. To continue with this catalog instead, run"
+        + " 'cluster down' and 'cluster up --restored' on the worker's host, which moves the unknown"
+        + " files to blocks-unknown";
+  }
+
+  void onBlockList(WorkerChannel channel, WorkerEvent.BlockList page) {
+    if (candidates.get(channel) instanceof Candidate candidate && candidate.isListing) {
+      channel.send(
+          new WorkerCommand.PreserveBlocks(
+              page.blockIds().stream()
+                  .filter(blockId -> !state.getCatalog().isReferenced(blockId))
+                  .toList()));
+      if (page.isLast()) {
+        channel.send(new WorkerCommand.AdoptDisks(state.getHistory()));
+      }
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package io.willow.coordinator.leader;
+
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.BlockCatalog;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Manifest;
+import io.willow.coordinator.state.Members;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.control.DiskId;
+import io.willow.rpc.control.DiskReport;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the copies of a file on different disks in a one-host cluster, whose workers share all
+ * disks. A new replica avoids its source's disk, but that fails while the other disks are out or
+ * full, and the loss of a third copy can leave such a pair too. The catalog does not record disks,
+ * so after any such event the leader compares the workers' listings, logs the number of colocated
+ * files, and has one copy of each moved.
+ */
+public final class DiskSeparation {
+  private static final long MIN_RETRY_MILLIS = 1_000;
+  private static final long MAX_RETRY_MILLIS = 60_000;
+  private static final long LISTED_FILES_PER_MILLI = 100;
+  private static final int MAX_MOVES_PER_CHECK = 10_000;
+
+  /** Where a copy is. Disks are equal if their {@code diskKey} is. */
+  private record Location(WorkerSession worker, DiskId disk, Object diskKey) {}
+
+  /** The copies of one file that were listed so far. Files with equal values share one object. */
+  private record Copies(Location location, boolean hasSecondWorker, boolean hasSecondDisk) {
+    /** The same worker is chosen in every check, or both copies could move to the same disk. */
+    Copies addCopy(Location other) {
+      int order = other.worker().getId().compareTo(location.worker().getId());
+      return new Copies(
+          order > 0 ? other : location,
+          hasSecondWorker || order != 0,
+          hasSecondDisk || !other.diskKey().equals(location.diskKey()));
+    }
+  }
+
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final WorkerRegistry workers;
+  private final RandomGenerator random;
+  private @Nullable Check check;
+  private long lastCheckMillis = -MAX_RETRY_MILLIS;
+  private long retryMillis = MIN_RETRY_MILLIS;
+
+  public DiskSeparation(
+      EventLoop loop,
+      ClusterState state,
+      Proposer proposer,
+      WorkerRegistry workers,
+      RandomGenerator random) {
+    this.loop = loop;
+    this.state = state;
+    this.proposer = proposer;
+    this.workers = workers;
+    this.random = random;
+  }
+
+  /** Returns the number of files whose copies share a disk, or null while a check is due. */
+  public static @Nullable Long countColocatedFiles(Members members, WorkerRegistry workers) {
+    if (!members.isSingleHost()
+        || members.getTargetCopyCount() < 2
+        || streamDisks(workers).map(DiskId::path).distinct().count() < 2) {
+      return 0L;
+    }
+    Members.DiskCheck last = members.getDiskCheck();
+    return last.fingerprint() == computeFingerprint(workers) ? last.colocatedFileCount() : null;
+  }
+
+  private static Stream<DiskId> streamDisks(WorkerRegistry workers) {
+    return workers.getTopology().getRing().stream()
+        .flatMap(worker -> worker.getDisks().stream())
+        .map(DiskReport::id);
+  }
+
+  private static long computeFingerprint(WorkerRegistry workers) {
+    long fingerprint = 0;
+    for (WorkerSession worker : workers.getTopology().getRing()) {
+      for (DiskReport disk : worker.getDisks()) {
+        fingerprint =
+            new SplittableRandom(fingerprint + worker.getDiskIncarnation()).nextLong()
+                + 2 * disk.colocatedWriteCount()
+                + (disk.isUsable() ? 1 : 0);
+      }
+    }
+    return fingerprint;
+  }
+
+  public void onTick() {
+    long elapsedMillis = loop.getElapsedMillis() - lastCheckMillis;
+    if (check != null
+        || elapsedMillis < state.getCatalog().getBlocks().getFileCount() / LISTED_FILES_PER_MILLI) {
+      return;
+    }
+    Long count = countColocatedFiles(state.getMembers(), workers);
+    if (count == null || (count > 0 && elapsedMillis >= retryMillis)) {
+      check = new Check();
+      for (WorkerSession worker : check.pendingWorkers) {
+        worker.send(new WorkerCommand.ListBlocks(check.requestId));
+      }
+    }
+  }
+
+  public void onWorkerUnavailable() {
+    check = null;
+  }
+
+  public void onBlockList(WorkerSession worker, WorkerEvent.BlockList page) {
+    Check current = check;
+    if (current == null || current.requestId != page.requestId()) {
+      return;
+    }
+    if (page.disk() instanceof DiskId disk) {
+      current.addBlocks(worker, disk, page.blockIds());
+    }
+    if (page.isLast()
+        && current.pendingWorkers.remove(worker)
+        && current.pendingWorkers.isEmpty()) {
+      current.startMoves();
+      Members.DiskCheck result = new Members.DiskCheck(current.fingerprint, current.colocatedCount);
+      lastCheckMillis = loop.getElapsedMillis();
+      if (result.equals(state.getMembers().getDiskCheck())) {
+        retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
+        check = null;
+      } else {
+        retryMillis = MIN_RETRY_MILLIS;
+        proposer.propose(new Command.SaveDiskCheck(result), () -> check = null);
+      }
+    }
+  }
+
+  /** One comparison of the listings of all workers whose copies count. */
+  private final class Check {
+    final long requestId = random.nextLong();
+    final long fingerprint = computeFingerprint(workers);
+    final List<WorkerSession> pendingWorkers = new ArrayList<>(workers.getTopology().getRing());
+    long colocatedCount;
+
+    /** Directories on one file system count as disks only if there is no other file system. */
+    private final boolean hasSeveralDevices =
+        streamDisks(workers).map(DiskId::device).filter(device -> device != -1).distinct().count()
+            > 1;
+
+    private final Map<Manifest, @Nullable Copies[]> committedFiles = new LinkedHashMap<>();
+    private final Map<BlockId, Copies> uncommittedFiles = new LinkedHashMap<>();
+    private final Map<Copies, Copies> internedCopies = new HashMap<>();
+    private final Map<Location, List<BlockId>> moves = new LinkedHashMap<>();
+
+    void addBlocks(WorkerSession worker, DiskId disk, List<BlockId> blockIds) {
+      Location location =
+          new Location(worker, disk, hasSeveralDevices ? disk.device() : disk.path());
+      for (BlockId blockId : blockIds) {
+        Copies uncommitted = uncommittedFiles.get(blockId);
+        if (uncommitted == null
+            && state.getCatalog().getBlocks().findEntry(blockId)
+                instanceof BlockCatalog.Entry entry) {
+          @Nullable Copies[] files =
+              committedFiles.computeIfAbsent(
+                  entry.manifest(), manifest -> new Copies[manifest.getFileCount()]);
+          files[entry.index()] = addCopy(files[entry.index()], location);
+        } else if (uncommitted != null || !state.getJobs().hasEnded(blockId.getJobId())) {
+          uncommittedFiles.put(blockId, addCopy(uncommitted, location));
+        }
+      }
+    }
+
+    private Copies addCopy(@Nullable Copies copies, Location location) {
+      return internedCopies.computeIfAbsent(
+          copies == null ? new Copies(location, false, false) : copies.addCopy(location),
+          Function.identity());
+    }
+
+    void startMoves() {
+      committedFiles.forEach(
+          (manifest, files) -> {
+            for (int index = 0; index < files.length; index++) {
+              if (files[index] instanceof Copies copies && isColocated(copies)) {
+                addMove(manifest.getBlockId(index), copies);
+              }
+            }
+          });
+      uncommittedFiles.values().removeIf(copies -> !isColocated(copies));
+      uncommittedFiles.forEach(this::addMove);
+      moves.forEach(
+          (location, blockIds) ->
+              location.worker().send(new WorkerCommand.MoveBlocks(location.disk(), blockIds)));
+    }
+
+    private static boolean isColocated(Copies copies) {
+      return copies.hasSecondWorker() && !copies.hasSecondDisk();
+    }
+
+    private void addMove(BlockId blockId, Copies copies) {
+      if (++colocatedCount <= MAX_MOVES_PER_CHECK) {
+        moves.computeIfAbsent(copies.location(), _ -> new ArrayList<>()).add(blockId);
+      }
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package io.willow.tests.recovery;
+
+import static io.willow.tests.recovery.SmallClusters.CREATE_TABLE;
+import static io.willow.tests.recovery.SmallClusters.EXPECTED_SUM;
+import static io.willow.tests.recovery.SmallClusters.SUM_QUERY;
+import static io.willow.tests.recovery.SmallClusters.assertRefused;
+import static io.willow.tests.recovery.SmallClusters.listNodeProcesses;
+import static io.willow.tests.recovery.SmallClusters.startCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.NodeStatus;
+import io.willow.tests.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts, stops and supervises nodes after faults and after an operator's mistakes. */
+class LauncherTest {
+  @TempDir Path directory;
+
+  private Process startCommand(TestCluster cluster, String... arguments) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(TestCluster.HOME.resolve("bin/willow").toString());
+    builder.command().addAll(List.of(arguments));
+    builder.environment().put("WILLOW_CLUSTER", cluster.getDirectory().toString());
+    builder.environment().put("WILLOW_SKIP_BUILD", "1");
+    return builder.start();
+  }
+
+  private static List<ProcessHandle> listProcesses(TestCluster cluster, String idPrefix) {
+    return listNodeProcesses(cluster.getDirectory(), idPrefix);
+  }
+
+  private static void killAndAwaitRestart(TestCluster cluster, String id) {
+    ProcessHandle killed = listProcesses(cluster, id).getFirst();
+    killed.destroyForcibly();
+    TestCluster.waitUntil(
+        id + " is restarted",
+        () ->
+            cluster.getClient().getClusterStatus().nodes().stream()
+                .anyMatch(
+                    node ->
+                        node.id().equals(id)
+                            && node.state() == NodeStatus.State.UP
+                            && node.pid() != killed.pid()));
+  }
+
+  @Test
+  void supervisorLeavesStoppedNodesDown() throws Exception {
+    try (TestCluster cluster = startCluster()) {
+      Process supervisor = startCommand(cluster, "cluster", "up", "--no-wait", "--supervise");
+      try {
+        assertThat(
+                supervisor.errorReader().lines().anyMatch(line -> line.contains("already running")))
+            .isTrue();
+        cluster.runCommand("cluster", "stop-node", "worker-1");
+        killAndAwaitRestart(cluster, "worker-2");
+        assertThat(listProcesses(cluster, "worker-1")).isEmpty();
+
+        cluster.runCommand("cluster", "restart-node", "worker-1");
+        killAndAwaitRestart(cluster, "worker-1");
+      } finally {
+        supervisor.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  @Test
+  void supervisorUsesTheCurrentSettings() throws Exception {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      Process supervisor = startCommand(cluster, "cluster", "up", "--no-wait", "--supervise");
+      try {
+        assertThat(
+                supervisor.errorReader().lines().anyMatch(line -> line.contains("already running")))
+            .isTrue();
+        cluster.runCommand("cluster", "up", "--workers=2", "--data-dir", directory);
+        killAndAwaitRestart(cluster, "worker-1");
+        assertThat(directory.resolve("worker-1/blocks")).isDirectory();
+        killAndAwaitRestart(cluster, "worker-2");
+      } finally {
+        supervisor.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  @Test
+  void overlappingStartsRunEachNodeOnce() throws Exception {
+    try (TestCluster cluster = startCluster()) {
+      try {
+        cluster.runCommand("cluster", "down");
+        List<Process> commands = new ArrayList<>();
+        for (int index = 0; index < 6; index++) {
+          commands.add(startCommand(cluster, "cluster", "up", "--no-wait"));
+        }
+        for (Process command : commands) {
+          assertThat(command.waitFor()).isZero();
+        }
+        assertThat(listProcesses(cluster, "worker")).hasSize(2);
+        cluster.runCommand("cluster", "down");
+        assertThat(listProcesses(cluster, "")).isEmpty();
+      } finally {
+        listProcesses(cluster, "").forEach(ProcessHandle::destroyForcibly);
+      }
+    }
+  }
+
+  @Test
+  void nodesOfADeletedDirectoryMustStopBeforeANewClusterStarts() throws IOException {
+    try (TestCluster cluster = startCluster()) {
+      List<ProcessHandle> oldProcesses = listProcesses(cluster, "");
+      try {
+        Files.move(cluster.getDirectory(), cluster.getFilesDirectory().resolve("deleted"));
+        assertRefused(
+            cluster.tryCommand("cluster", "up", "--coordinators=1", "--aot-cache=off", "--no-wait"),
+            "still run");
+        cluster.runCommand("cluster", "down");
+        assertThat(listProcesses(cluster, "")).isEmpty();
+      } finally {
+        oldProcesses.forEach(ProcessHandle::destroyForcibly);
+        // This removes the old workers' cgroups.
+        cluster.runCommand(
+            "cluster", "down", "--cluster", cluster.getFilesDirectory().resolve("deleted"));
+      }
+    }
+  }
+
+  @Test
+  void interruptedFirstStartDoesNotPermitASecondBootstrap() throws Exception {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      // Without its other two hosts, this one waits until it is interrupted.
+      cluster.runCommand(
+          "cluster",
+          "init",
+          "--cluster",
+          directory,
+          "--coordinator-hosts=127.0.0.1,127.0.0.2,127.0.0.3");
+      Process start =
+          startCommand(
+              cluster,
+              "cluster",
+              "up",
+              "--cluster",
+              directory.toString(),
+              "--workers=1",
+              "--worker-memory=256m",
+              "--aot-cache=off");
+      try {
+        TestCluster.waitUntil(
+            "the worker is started", () -> Files.exists(directory.resolve("nodes/worker-1/pid")));
+      } finally {
+        start.destroyForcibly().waitFor();
+        cluster.runCommand("cluster", "down", "--cluster", directory);
+      }
+      assertThat(directory.resolve("bootstrapped")).exists();
+    }
+  }
+
+  @Test
+  void diskListThatOmitsTableFilesIsRefused() {
+    try (TestCluster cluster = startCluster("--data-dir=" + directory.resolve("a"))) {
+      cluster.queryRows(CREATE_TABLE);
+      cluster.runCommand("cluster", "down");
+      assertRefused(
+          cluster.tryCommand("cluster", "up", "--data-dir", directory.resolve("b")),
+          "omits " + directory.resolve("a"));
+      cluster.runCommand("cluster", "up");
+      assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  void diskThatIsNotMountedStaysOutOfUse() throws IOException {
+    Path disk = directory.toRealPath().resolve("a");
+    try (TestCluster cluster =
+        startCluster("--workers=1", "--data-dir=" + disk, "--data-dir=" + directory.resolve("b"))) {
+      cluster.runCommand("cluster", "down");
+      // Mounting needs root, so this sets up what an earlier start and an unmount would leave.
+      Files.writeString(cluster.getDirectory().resolve("mount-points"), disk + "=" + disk);
+      Path content = Files.move(disk.resolve("worker-1"), directory.resolve("unmounted"));
+      cluster.runCommand("cluster", "up");
+      cluster.queryRows(CREATE_TABLE);
+      assertThat(disk).isEmptyDirectory();
+      assertThat(cluster.runCommand("cluster", "status")).contains("no longer mounted");
+
+      Files.move(content, disk.resolve("worker-1"));
+      TestCluster.waitUntil(
+          "the disk returns",
+          () -> cluster.runCommand("cluster", "status").contains("in use again"));
+    }
+  }
+
+  @Test
+  void spillFileThatCannotBeDeletedPreventsNoRestart() throws IOException {
+    try (TestCluster cluster =
+        startCluster(
+            "--workers=1",
+            "--data-dir=" + directory.resolve("a"),
+            "--data-dir=" + directory.resolve("b"))) {
+      cluster.runCommand("cluster", "stop-node", "worker-1");
+      // Directories in place of these files fail the deletion and the probe, also for root.
+      Path disk = directory.resolve("a/worker-1");
+      Files.createDirectories(disk.resolve("spill/pages.spill/entry"));
+      Files.delete(disk.resolve("probe"));
+      Files.createDirectory(disk.resolve("probe"));
+      cluster.runCommand("cluster", "restart-node", "worker-1");
+      cluster.queryRows(CREATE_TABLE);
+      assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.willow.tests.recovery;
+
+import static io.willow.tests.recovery.SmallClusters.CREATE_TABLE;
+import static io.willow.tests.recovery.SmallClusters.EXPECTED_SUM;
+import static io.willow.tests.recovery.SmallClusters.SUM_QUERY;
+import static io.willow.tests.recovery.SmallClusters.assertRefused;
+import static io.willow.tests.recovery.SmallClusters.awaitReplication;
+import static io.willow.tests.recovery.SmallClusters.listFiles;
+import static io.willow.tests.recovery.SmallClusters.startCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.MemoryBudget;
+import io.willow.api.WorkerLoad;
+import io.willow.cli.launcher.ClusterDirectory;
+import io.willow.tests.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks that the copies of a file do not fail together, whenever the status says so. */
+class ReplicaPlacementTest {
+  @TempDir Path disks;
+
+  private TestCluster startWithTwoDisks(int workerCount) {
+    return startCluster(
+        "--workers=" + workerCount,
+        "--data-dir=" + disks.resolve("a"),
+        "--data-dir=" + disks.resolve("b"));
+  }
+
+  private void assertEachDiskHasEveryFile() {
+    assertThat(listFiles(disks.resolve("a"), "blocks"))
+        .isNotEmpty()
+        .hasSameElementsAs(listFiles(disks.resolve("b"), "blocks"));
+  }
+
+  @Test
+  void workersOfANamedHostAreFailureDomains() {
+    try (TestCluster cluster = startCluster("--host=localhost")) {
+      cluster.queryRows(CREATE_TABLE);
+      List<String> copies = listFiles(cluster.getDirectory().resolve("data"), "blocks");
+      assertThat(copies).isNotEmpty().hasSize(2 * Set.copyOf(copies).size());
+    }
+  }
+
+  @Test
+  void copiesAreOnDifferentDisksAfterACommitAndAfterADrain() throws IOException {
+    try (TestCluster cluster = startWithTwoDisks(3)) {
+      cluster.queryRows(CREATE_TABLE);
+      assertEachDiskHasEveryFile();
+
+      cluster.runCommand("cluster", "drain", "worker-3");
+      cluster.runCommand("cluster", "down");
+      ClusterDirectory.deleteTree(disks.resolve("a/worker-3"));
+      ClusterDirectory.deleteTree(disks.resolve("b/worker-3"));
+      assertEachDiskHasEveryFile();
+    }
+  }
+
+  @Test
+  void copiesOnOneDiskAreReportedUntilTheyAreSeparated() throws IOException {
+    // A regular file in place of the directory keeps the disk out of use.
+    Files.createFile(disks.resolve("b"));
+    try (TestCluster cluster = startWithTwoDisks(2)) {
+      cluster.queryRows(CREATE_TABLE);
+      long fileCount = Set.copyOf(listFiles(disks.resolve("a"), "blocks")).size();
+      TestCluster.waitUntil(
+          "every file is under-replicated",
+          () ->
+              Objects.equals(
+                  cluster.getClient().getClusterStatus().underReplicatedFileCount(), fileCount));
+
+      Files.delete(disks.resolve("b"));
+      awaitReplication(cluster);
+      assertEachDiskHasEveryFile();
+      cluster.runCommand("cluster", "down");
+      ClusterDirectory.deleteTree(disks.resolve("a"));
+      cluster.runCommand("cluster", "up");
+      assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  void drainThatLeavesOneCopyMustBeForced() {
+    try (TestCluster cluster = startCluster()) {
+      assertRefused(cluster.tryCommand("cluster", "drain", "worker-1"), "only one copy");
+      cluster.queryRows(CREATE_TABLE);
+      assertThat(cluster.getDirectory().resolve("data/worker-1/blocks")).isNotEmptyDirectory();
+
+      cluster.runCommand("cluster", "drain", "--force", "worker-1");
+      cluster.runCommand("cluster", "stop-node", "worker-1");
+      cluster.queryRows("INSERT INTO t VALUES (0, 0)");
+      assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  void workerIsNotDrainedWhileItHoldsUncommittedFiles() {
+    try (TestCluster cluster =
+        startCluster("--workers=3", "--set=coordinator.max-task-bytes=1048576")) {
+      // The first tasks finish at once, and the last runs for minutes.
+      String runId =
+          cluster.submitJobs(
+              List.of(
+                  "CREATE TABLE t AS SELECT md5(repeat(CAST(id % 10 AS STRING), IF(id < 2800000, 1, 1000000))) AS m FROM range(3000000)"));
+      TestCluster.waitUntil(
+          "worker-1 has a file",
+          () -> cluster.getDirectory().resolve("data/worker-1/blocks").toFile().list().length > 0);
+      cluster.getClient().setDraining("worker-1", true);
+      TestCluster.waitUntil(
+          "worker-1 is idle",
+          () -> getLoad(cluster).runningTaskCount() + getLoad(cluster).queuedTaskCount() == 0);
+      // The new budget identifies a heartbeat from after the last task's end.
+      cluster.getClient().setMemoryBudget("worker-1", new MemoryBudget(12_345_344L));
+      TestCluster.waitUntil(
+          "worker-1 has sent a heartbeat", () -> getLoad(cluster).limitBytes() <= 12_345_344);
+      assertThat(getLoad(cluster).drained()).isFalse();
+
+      cluster.getClient().cancelRun(runId);
+      cluster.runCommand("cluster", "drain", "worker-1");
+    }
+  }
+
+  private static WorkerLoad getLoad(TestCluster cluster) {
+    return cluster.getClient().getClusterStatus().nodes().stream()
+        .filter(node -> node.id().equals("worker-1"))
+        .findFirst()
+        .orElseThrow()
+        .load();
+  }
+}

@@ -1,0 +1,143 @@
+package io.willow.tests.recovery;
+
+import static io.willow.tests.recovery.SmallClusters.CREATE_TABLE;
+import static io.willow.tests.recovery.SmallClusters.EXPECTED_SUM;
+import static io.willow.tests.recovery.SmallClusters.SUM_QUERY;
+import static io.willow.tests.recovery.SmallClusters.assertRefused;
+import static io.willow.tests.recovery.SmallClusters.copyDirectory;
+import static io.willow.tests.recovery.SmallClusters.listFiles;
+import static io.willow.tests.recovery.SmallClusters.listNodeProcesses;
+import static io.willow.tests.recovery.SmallClusters.startCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.cli.launcher.ClusterDirectory;
+import io.willow.tests.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts workers' files together with a catalog that did not write them. */
+class RestoreTest {
+  private static final String REFUSAL = "from another cluster, or from a later state";
+
+  @TempDir Path directory;
+
+  private static void replaceCatalog(TestCluster cluster, Path backup) throws IOException {
+    cluster.runCommand("cluster", "down");
+    ClusterDirectory.deleteTree(getCatalogDirectory(cluster));
+    copyDirectory(cluster, backup, getCatalogDirectory(cluster));
+  }
+
+  private static Path getCatalogDirectory(TestCluster cluster) {
+    return cluster.getDirectory().resolve("data/coordinator-1");
+  }
+
+  private Path createBackup(TestCluster cluster, Path source, String name) {
+    cluster.runCommand("cluster", "down");
+    Path backup = copyDirectory(cluster, source, directory.resolve(name));
+    cluster.runCommand("cluster", "up");
+    return backup;
+  }
+
+  @Test
+  void oldCatalogIsRefusedUntilConfirmedAndNeverDeletesLaterFiles() throws IOException {
+    try (TestCluster cluster = startCluster()) {
+      Path disk = cluster.getDirectory().resolve("data");
+      cluster.queryRows(CREATE_TABLE);
+      List<String> earlierFiles = listFiles(disk, "blocks");
+      Path old = createBackup(cluster, getCatalogDirectory(cluster), "old");
+      cluster.queryRows("CREATE TABLE later AS SELECT 7 AS id");
+      List<String> laterFiles = new ArrayList<>(listFiles(disk, "blocks"));
+      laterFiles.removeAll(earlierFiles);
+      Path current = createBackup(cluster, getCatalogDirectory(cluster), "current");
+
+      replaceCatalog(cluster, old);
+      assertRefused(cluster.tryCommand("cluster", "up"), REFUSAL);
+      // New jobs raise the old catalog's job ids beyond those of the files.
+      cluster.runCommand("cluster", "up", "--no-wait");
+      cluster.runJobs(
+          "CREATE VIEW a AS SELECT 1 AS id",
+          "CREATE VIEW b AS SELECT 1 AS id",
+          "CREATE VIEW c AS SELECT 1 AS id");
+      assertRefused(cluster.tryCommand("cluster", "restart-node", "worker-1"), REFUSAL);
+
+      replaceCatalog(cluster, current);
+      cluster.runCommand("cluster", "up");
+      assertThat(cluster.queryRows("SELECT id FROM later")).containsExactly(List.of("7"));
+
+      replaceCatalog(cluster, old);
+      cluster.runCommand("cluster", "up", "--restored");
+      assertThat(listFiles(disk, "blocks-unknown")).isEqualTo(laterFiles);
+      assertThat(listFiles(disk, "blocks")).isEqualTo(earlierFiles);
+      cluster.runCommand("cluster", "restart-node", "worker-1");
+      cluster.queryRows("INSERT INTO t VALUES (0, 0)");
+      assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  void newClusterIsRefusedTheDisksOfAnAbsentOne() throws IOException {
+    String diskOption = "--data-dir=" + directory.resolve("disk");
+    try (TestCluster cluster = startCluster(diskOption)) {
+      cluster.queryRows(CREATE_TABLE);
+      cluster.runCommand("cluster", "down");
+      Path absent =
+          Files.move(cluster.getDirectory(), cluster.getDirectory().resolveSibling("absent"));
+      assertRefused(
+          cluster.tryCommand(
+              "cluster",
+              "up",
+              "--coordinators=1",
+              "--aot-cache=off",
+              "--worker-memory=256m",
+              diskOption),
+          REFUSAL);
+
+      ClusterDirectory.deleteTree(cluster.getDirectory());
+      Files.move(absent, cluster.getDirectory());
+      cluster.runCommand("cluster", "up");
+      assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  void backupStartsNoNodeBesideTheOriginalOrOnItsDisks() {
+    try (TestCluster cluster = startCluster("--data-dir=" + directory.resolve("disk"))) {
+      Path backup = createBackup(cluster, cluster.getDirectory(), "backup");
+      try {
+        assertRefused(
+            cluster.tryCommand("cluster", "up", "--no-wait", "--cluster", backup), "cannot listen");
+        assertThat(listNodeProcesses(backup, "")).isEmpty();
+
+        cluster.runCommand("cluster", "down");
+        assertRefused(
+            cluster.tryCommand("cluster", "up", "--cluster", backup), "belongs to the cluster");
+        assertThat(listNodeProcesses(backup, "")).isEmpty();
+      } finally {
+        cluster.runCommand("cluster", "down", "--cluster", backup);
+      }
+    }
+  }
+
+  @Test
+  void backupWithItsDataDirectoriesRestoresADroppedTable() throws IOException {
+    Path disk = directory.resolve("disk");
+    try (TestCluster cluster = startCluster("--data-dir=" + disk)) {
+      cluster.queryRows(CREATE_TABLE);
+      Path diskBackup = createBackup(cluster, disk, "disk-backup");
+      Path backup = createBackup(cluster, getCatalogDirectory(cluster), "backup");
+      cluster.queryRows("DROP TABLE t");
+      TestCluster.waitUntil("the files are deleted", () -> listFiles(disk, "blocks").isEmpty());
+
+      replaceCatalog(cluster, backup);
+      ClusterDirectory.deleteTree(disk);
+      copyDirectory(cluster, diskBackup, disk);
+      cluster.runCommand("cluster", "up");
+      assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+}

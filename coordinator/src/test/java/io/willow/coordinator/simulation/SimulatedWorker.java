@@ -103,13 +103,16 @@ final class SimulatedWorker extends SimulatedNode {
   }
 
   /** As on a real worker, table files take disk space but none of the spill budget. */
-  private long getSpillBytes() { return sumOutputBytes(output -> output.event().blocks().isEmpty()); }
+  private long getSpillBytes() {
+    return sumOutputBytes(output -> output.event().blocks().isEmpty());
+  }
 
   private long sumOutputBytes(Predicate<Output> filter) {
     return ROW_BYTES
         * jobs.values().stream()
             .flatMap(job -> job.outputs.values().stream())
-            .filter(filter).mapToLong(output -> output.rows().size())
+            .filter(filter)
+            .mapToLong(output -> output.rows().size())
             .sum();
   }
 

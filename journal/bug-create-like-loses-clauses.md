@@ -7,3 +7,4 @@ Found by a model that did not write the code (leads-2, ordering-20).
 - **Fix:** A table with a `LOCATION` inherits a declared directory table's format and options. The mode has one spelling.
 - **Test:** `DirectoryTableTest.createLikeInheritsFormatAndOptions` and `dynamicOverwriteModeOfATableKeepsOtherPartitions`.
 - **Cost:** None.
+- **Failed attempt:** In the first fix, an inherited `sep` overrode the statement's `delimiter` (xfiles-6).

@@ -7,3 +7,4 @@ Found by a model that did not write the code (functions-2).
 - **Fix:** For CSV and JSON fields, `LegacyDatePattern` holds the fraction apart, parses leniently and falls back to a cast.
 - **Test:** `DirectoryTableTest.legacyTimeParserKeepsTheWrittenFraction`.
 - **Cost:** None.
+- **Failed attempt:** The first fix made file scans drop the legacy parser for `S` and `SS` (xfiles-3). They now share `FractionCalendar`.

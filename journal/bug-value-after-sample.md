@@ -7,3 +7,4 @@ Found by a model that did not write the code (files-10).
 - **Fix:** Both fail the job and name `sample=all` and `types`, unless `types` names the column.
 - **Test:** `TextFilesTest.failsOnAValidValueThatContradictsTheSample`.
 - **Cost:** Such a job needs one of those options.
+- **Failed attempt:** The first fix also failed on a record that `DROPMALFORMED` drops for its field count (xfiles-5).

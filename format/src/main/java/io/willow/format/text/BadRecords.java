@@ -66,6 +66,7 @@ final class BadRecords {
   /** The mode applies to malformed values, and not to valid ones that contradict a sample. */
   void reportValue(long line, Field column, String text) {
     if (mode != Mode.FAILFAST
+        && !(isBad && mode == Mode.DROPMALFORMED)
         && !isTyped(column)
         && (hasProvisionalTypes || (!isSparkDialect && fitsWiderType(column.type(), text)))) {
       throw new MalformedDataException(RecordReader.describeBadValue(line, column, text));

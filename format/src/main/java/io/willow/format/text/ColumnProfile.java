@@ -1,5 +1,7 @@
 package io.willow.format.text;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
@@ -29,7 +31,7 @@ final class ColumnProfile {
   /** Postal codes, telephone numbers and long ids would lose digits as numbers. */
   static final Pattern DIGIT_CODE =
       Pattern.compile(
-          "0\\d+([.eE]\\d+)?|\\+\\d{7,}|-?(\\d{20,}|9[3-9]\\d{17}|92[3-9]\\d{16}|922[4-9]\\d{15})");
+          "0\\d+([eE]\\d+)?|\\+\\d{7,}|-?(\\d{20,}|9[3-9]\\d{17}|92[3-9]\\d{16}|922[4-9]\\d{15})");
 
   private static final Pattern DECIMAL_INTEGER = Pattern.compile("0|-?[1-9]\\d{0,37}");
 
@@ -79,6 +81,7 @@ final class ColumnProfile {
   private final ColumnAmbiguity ambiguity;
   private long valueCount;
   private boolean hasCodes;
+  private @Nullable Example lastValue;
   private boolean hasOnlyIntegers = true;
   private boolean hasOnlyAddresses = true;
   private boolean hasValueWithBothSeparators;
@@ -129,6 +132,7 @@ final class ColumnProfile {
       return;
     }
     valueCount++;
+    lastValue = value;
     hasOnlyAddresses =
         hasOnlyAddresses && declaredType == null && IP_ADDRESS.matcher(value.text).matches();
     boolean isParsed = false;
@@ -176,7 +180,8 @@ final class ColumnProfile {
       return createInference(TypeMerger.UNKNOWN, Map.of());
     }
     if (hasCodes && hasOnlyIntegers) {
-      return createInference(DataType.decimal(DataType.MAX_DECIMAL_PRECISION, 0), Map.of());
+      // As text they sort wrongly, and as decimals they compare with strings as DOUBLE.
+      throw newAmbiguityError(requireNonNull(lastValue), "types=" + name + ":decimal(38,0)");
     }
     if (hypothesis == null || hypothesis.type.equals(DataType.VARCHAR)) {
       return createInference(DataType.VARCHAR, Map.of());

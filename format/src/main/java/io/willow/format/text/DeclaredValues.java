@@ -46,10 +46,10 @@ final class DeclaredValues {
     zone = getZone(options, sessionZone);
     if (usesLegacyPatterns) {
       addLegacyFormat(TypeKind.DATE, options.get("dateformat").orElse("yyyy-MM-dd"));
-      // SimpleDateFormat would take a fraction with any number of digits for milliseconds.
+      // The legacy parser would take a shorter fraction for a count of microseconds.
       options
           .get("timestampformat")
-          .filter(pattern -> pattern.replaceAll("'[^']*'|[^S]", "").matches("(SSS)?"))
+          .filter(pattern -> !pattern.contains("SSSS"))
           .ifPresent(pattern -> addLegacyFormat(TypeKind.TIMESTAMP, pattern));
     }
     addFormatter(TypeKind.DATE, options, "dateformat");
@@ -71,9 +71,8 @@ final class DeclaredValues {
 
   private void addLegacyFormat(TypeKind kind, String pattern) {
     SimpleDateFormat format = new SimpleDateFormat(pattern.replaceAll("\\[.*", ""), Locale.US);
-    GregorianCalendar proleptic =
-        new GregorianCalendar(
-            TimeZone.getTimeZone(kind == TypeKind.DATE ? ZoneOffset.UTC : zone), Locale.US);
+    GregorianCalendar proleptic = new FractionCalendar(pattern);
+    proleptic.setTimeZone(TimeZone.getTimeZone(kind == TypeKind.DATE ? ZoneOffset.UTC : zone));
     proleptic.setGregorianChange(Date.from(Instant.ofEpochMilli(Long.MIN_VALUE)));
     format.setCalendar(proleptic);
     legacyFormats.put(kind, format);
@@ -82,12 +81,16 @@ final class DeclaredValues {
   /** The legacy parser is lenient, ignores what follows a match, and falls back to a cast. */
   private @Nullable Object tryParseLegacy(DataType type, String text, SimpleDateFormat format) {
     TimeZone defaultZone = format.getTimeZone();
+    FractionCalendar fraction = (FractionCalendar) format.getCalendar();
+    fraction.setMicros(0);
     Date date = format.parse(text, new ParsePosition(0));
     format.setTimeZone(defaultZone);
     if (date == null) {
       return SparkValues.tryParse(type, text, zone);
     }
-    LocalDateTime time = LocalDateTime.ofInstant(date.toInstant(), ZoneOffset.UTC);
+    LocalDateTime time =
+        LocalDateTime.ofInstant(
+            date.toInstant().plusNanos(1000 * fraction.getMicros()), ZoneOffset.UTC);
     return type.isTimestamp() ? time : time.toLocalDate();
   }
 

@@ -18,7 +18,6 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** The compression of a whole text file. Snappy and LZ4 have Hadoop's framing. */
 public enum TextCodec {
@@ -119,12 +118,7 @@ public enum TextCodec {
   InputStream openContent(InputStream bytes) throws IOException {
     return switch (this) {
       case NONE -> bytes;
-      case GZIP -> // Unlike the JDK's decoder, this one fails on a damaged header of a later
-          // member.
-          GzipCompressorInputStream.builder()
-              .setInputStream(bytes)
-              .setDecompressConcatenated(true)
-              .get();
+      case GZIP -> new GzipMembersInputStream(bytes);
       case DEFLATE -> new ConcatenatedInflaterInputStream(bytes);
       case ZSTD -> new ZstdInputStream(bytes);
       case BZIP2 -> new BZip2CompressorInputStream(bytes, /* decompressConcatenated= */ true);

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextFilesTest {
   private static final String CSV =
@@ -102,7 +104,8 @@ class TextFilesTest {
         arguments("empty string", "name\nann\n\"\"\n\nbob\n", "[[ann], [null], [bob]]"),
         arguments("colliding names", "n,a,a,a2\n1,x,y,z\n", "[[1, x, y, z]]"),
         arguments("concatenated sheets", "id,q1\n1,9\n\uFEFFid,q1\n2,10\n", "[[1, 9], [2, 10]]"),
-        arguments("codes", "code,n\n010.10,1\n10.1,2\n", "[[010.10, 1], [10.1, 2]]"),
+        arguments("codes", "code,n\n00E45,1\n00E46,2\n", "[[00E45, 1], [00E46, 2]]"),
+        arguments("padded amounts", "amount,n\n05.25,1\n100.00,2\n", "[[5.25, 1], [100.0, 2]]"),
         arguments("addresses", "ip,x\n10.100.200.123,1.5\n", "[[10.100.200.123, 1.5]]"));
   }
 
@@ -331,9 +334,47 @@ class TextFilesTest {
   }
 
   @Test
-  void readsIntegersAboveBigintAsDecimals() throws IOException {
-    assertThat(readContent(writeFile("a.csv", "id,n\n7,1\n19014103211118510721,2\n")))
-        .isEqualTo("[id DECIMAL(38,0), n BIGINT][[7, 1], [19014103211118510721, 2]]");
+  void integersAboveBigintNeedAType() throws IOException {
+    Path file = writeFile("a.csv", "id,n\n7,1\n19014103211118510721,2\n");
+    assertThatThrownBy(() -> openTable(file)).hasMessageContaining("types=id:decimal(38,0)");
+    assertThat(openTable(file, Map.of("types", "id:decimal(38,0)")).readRows())
+        .hasToString("[[7, 1], [19014103211118510721, 2]]");
+  }
+
+  @Test
+  void readsGzipWithTrailingPadding() throws IOException {
+    Path file = directory.resolve("a.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(CSV.getBytes(UTF_8));
+    }
+    assertThat(readContent(Files.write(file, new byte[512], StandardOpenOption.APPEND)))
+        .isEqualTo(CSV_CONTENT);
+  }
+
+  @Test
+  @ExpectedToFail("The codes become one DOUBLE")
+  void keepsZeroPaddedCodesWithAPointDistinct() throws IOException {
+    assertThat(openTable(writeFile("a.csv", "code,n\n010.10,1\n10.1,1\n")).readRows())
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedToFail("The integer is rounded")
+  void refusesAJsonIntegerThatItsDoubleColumnWouldRound() {
+    assertThatThrownBy(
+            () -> readContent(writeFile("a.json", "{\"n\": 1.5}\n{\"n\": 9007199254740993}\n")))
+        .isInstanceOf(WillowException.class);
+  }
+
+  @Test
+  @ExpectedToFail("Fewer than four remaining bytes count as the end")
+  void refusesZstdThatEndsInsideAMagicNumber() throws IOException {
+    Path file = directory.resolve("a.csv.zst");
+    try (OutputStream output = TextCodec.ZSTD.createContent(Files.newOutputStream(file))) {
+      output.write(CSV.getBytes(UTF_8));
+    }
+    Files.write(file, new byte[] {0x28, (byte) 0xB5}, StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> readContent(file)).isInstanceOf(WillowException.class);
   }
 
   @Test

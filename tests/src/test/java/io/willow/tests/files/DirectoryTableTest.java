@@ -314,6 +314,44 @@ class DirectoryTableTest {
     assertThat(queryText("SELECT count(*) FROM $table")).isEqualTo("[[2]]");
   }
 
+  @Test
+  void createLikeYieldsToASynonymOfAnOption() throws IOException {
+    writeFile("a.csv", "1,2\n");
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table (a INT, b INT) USING csv OPTIONS (sep '|') LOCATION '$root';
+        CREATE TABLE $table_copy LIKE $table LOCATION '$root' TBLPROPERTIES (delimiter = ',');
+        TABLE $table_copy
+        """))
+        .isEqualTo("[[1, 2]]");
+  }
+
+  @Test
+  void legacyTimeParserAppliesToAPatternWithAShortFraction() throws IOException {
+    writeFile("a.csv", "2/1/95 03:04:05.12\n");
+    assertThat(
+            queryText(
+                """
+        SET spark.sql.legacy.timeParserPolicy=LEGACY;
+        CREATE TABLE $table (a TIMESTAMP) USING csv OPTIONS (timestampFormat 'dd/MM/yy HH:mm:ss.SS') LOCATION '$root';
+        TABLE $table
+        """))
+        .isEqualTo("[[1995-01-02 03:04:05.12]]");
+  }
+
+  @Test
+  void dropMalformedDropsAShortRecordAfterTheSample() throws IOException {
+    writeFile("a.csv", ("1," + "x".repeat(1000) + "\n").repeat(4500) + "TOTAL\n");
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table USING csv OPTIONS (inferSchema true, mode 'DROPMALFORMED') LOCATION '$root';
+        SELECT sum(_c0), count(_c1) FROM $table
+        """))
+        .isEqualTo("[[4500, 4500]]");
+  }
+
   private void createDays(String format) {
     queryText(
         "CREATE TABLE $table (id INT, day STRING) USING "

@@ -94,6 +94,7 @@ final class AotCacheCommand implements Callable<Integer> {
                 "run",
                 scriptFile.toString(),
                 "--cluster=" + directory,
+                "--param=directory=" + directory,
                 "--report=" + directory.resolve("report.json"))
             .redirectErrorStream(true)
             .redirectOutput(outputFile.toFile());

@@ -108,10 +108,10 @@ FULL JOIN (SELECT * FROM facts WHERE id < 60000) b ON b.id BETWEEN a.id + a.int_
 
 -- These link the coordinator's code for directory tables and for common shapes of reports.
 -- The location is relative to the working directory of the leader, in the cluster directory.
-CREATE TABLE outside PARTITIONED BY (flag) LOCATION './outside' AS
+CREATE TABLE outside PARTITIONED BY (flag) LOCATION '${directory}/outside' AS
 SELECT id, int_key, decimal_value, date_value, label, flag FROM facts WHERE id < 20000;
 
-CREATE TABLE attached USING parquet LOCATION './outside';
+CREATE TABLE attached USING parquet LOCATION '${directory}/outside';
 
 CREATE OR REPLACE TABLE report AS
 WITH totals AS (

@@ -22,6 +22,7 @@ import io.willow.plan.ScanSplit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -242,7 +243,8 @@ class TextFilesTest {
       assertThat(
               readContent(
                   Files.write(
-                      directory.resolve(charset + ".csv"), ("\uFEFF" + CSV).getBytes(charset))))
+                      directory.resolve(charset + ".csv"),
+                      ("\uFEFF" + CSV).getBytes(Charset.forName(charset)))))
           .isEqualTo(CSV_CONTENT);
     }
   }

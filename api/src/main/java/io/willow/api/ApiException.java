@@ -11,6 +11,8 @@ public final class ApiException extends RuntimeException {
     FORBIDDEN(403),
     NOT_FOUND(404),
     CONFLICT(409),
+    /** The request has ended earlier, and its outcome is no longer known. */
+    EXPIRED(409),
     TOO_LARGE(413),
     QUEUE_FULL(429),
     INTERNAL(500),

@@ -11,6 +11,9 @@ import java.util.List;
 public interface CoordinatorApi {
   int DEFAULT_TIMELINE_MINUTES = 10;
 
+  /** Has a new value for each call, and the same one in all copies that repeat the call. */
+  String CALL_ID_HEADER = "X-Willow-Call-Id";
+
   ClusterStatus getClusterStatus();
 
   /** Returns the worker's recent memory samples, oldest first. */

@@ -1,11 +1,13 @@
 package io.willow.api;
 
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /** Run ids, which are the idempotency keys of requests. */
 public final class RunIds {
   private static final String GENERATED_PREFIX = "auto-";
   private static final char STATEMENT_SEPARATOR = '#';
+  private static final Pattern WRITE_SUFFIX = Pattern.compile("#write-\\d+\\z");
 
   private RunIds() {}
 
@@ -18,13 +20,23 @@ public final class RunIds {
     return runId.startsWith(GENERATED_PREFIX);
   }
 
-  /** Returns the id of the run that executes one statement of the request {@code requestId}. */
-  public static String deriveId(String requestId, String suffix) {
-    return requestId + STATEMENT_SEPARATOR + suffix;
+  /** Returns the id of the run for a script's write number {@code writeIndex}, counted from 0. */
+  public static String deriveWriteId(String requestId, int writeIndex) {
+    return writeIndex == 0 ? requestId : requestId + STATEMENT_SEPARATOR + "write-" + writeIndex;
   }
 
-  /** Returns whether {@code runId} is {@code requestId} or is derived from it. */
-  public static boolean isPartOfRequest(String runId, String requestId) {
-    return runId.equals(requestId) || runId.startsWith(deriveId(requestId, ""));
+  /** Returns whether {@code runId} has the suffix that {@link #deriveWriteId} adds. */
+  public static boolean isWriteId(String runId) {
+    return WRITE_SUFFIX.matcher(runId).find();
+  }
+
+  /** Returns a new id for the run of one of a script's queries. */
+  public static String generateQueryId(String requestId) {
+    return requestId + STATEMENT_SEPARATOR + UUID.randomUUID();
+  }
+
+  /** Returns the id from which {@code runId} is derived. */
+  public static String removeSuffix(String runId) {
+    return runId.substring(0, Math.max(0, runId.lastIndexOf(STATEMENT_SEPARATOR)));
   }
 }

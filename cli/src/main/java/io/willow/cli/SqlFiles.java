@@ -1,5 +1,7 @@
 package io.willow.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.api.RunRequest.JobSource;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -7,9 +9,9 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Reads job files. */
@@ -17,34 +19,54 @@ final class SqlFiles {
   private SqlFiles() {}
 
   /**
-   * Returns one script per file. A directory contributes the .sql files beneath it in name order.
+   * Returns one script per file, named by its path from the directory that contains all {@code
+   * paths}. A directory contributes the .sql files beneath it in name order.
    */
   static List<JobSource> readJobs(List<Path> paths) throws IOException {
-    Set<Path> files = new LinkedHashSet<>();
+    Map<Path, Path> filesByIdentity = new LinkedHashMap<>();
     for (Path path : paths) {
       try (Stream<Path> entries = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-        entries
-            .filter(entry -> !Files.isDirectory(entry))
-            .filter(
-                entry ->
-                    entry.equals(path)
-                        || path.relativize(entry)
-                            .toString()
-                            .matches("(?i)([^./][^/]*/)*[^./][^/]*\\.sql"))
-            .sorted()
-            .forEach(entry -> files.add(entry.toAbsolutePath()));
+        List<Path> files =
+            entries
+                .filter(entry -> !Files.isDirectory(entry))
+                .filter(
+                    entry ->
+                        entry.equals(path)
+                            || path.relativize(entry)
+                                .toString()
+                                .matches("(?i)([^./][^/]*/)*[^./][^/]*\\.sql"))
+                .sorted()
+                .toList();
+        for (Path file : files) {
+          filesByIdentity.putIfAbsent(Files.isRegularFile(file) ? file.toRealPath() : file, file);
+        }
       }
     }
-    if (files.isEmpty()) {
+    if (filesByIdentity.isEmpty()) {
       throw new IOException("no .sql file is in " + paths);
     }
     List<JobSource> jobs = new ArrayList<>();
-    for (Path file : files) {
+    Path root = findCommonDirectory(paths);
+    for (Path file : filesByIdentity.values()) {
       jobs.add(
           new JobSource(
-              file.getFileName().toString().replaceFirst("(?i)\\.sql$", ""), readStatement(file)));
+              root.relativize(file.toAbsolutePath().normalize())
+                  .toString()
+                  .replaceFirst("(?i)\\.sql$", ""),
+              readStatement(file)));
     }
     return jobs;
+  }
+
+  private static Path findCommonDirectory(List<Path> paths) {
+    Path first = paths.getFirst().toAbsolutePath().normalize();
+    Path directory = Files.isDirectory(first) ? first : requireNonNull(first.getParent());
+    for (Path path : paths) {
+      while (!path.toAbsolutePath().normalize().startsWith(directory)) {
+        directory = requireNonNull(directory.getParent());
+      }
+    }
+    return directory;
   }
 
   static String readStatement(Path file) throws IOException {

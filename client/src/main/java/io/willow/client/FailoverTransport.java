@@ -2,6 +2,7 @@ package io.willow.client;
 
 import io.willow.api.ApiException;
 import io.willow.api.ApiException.Kind;
+import io.willow.api.CoordinatorApi;
 import io.willow.api.Json;
 import io.willow.api.Liveness;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -32,6 +34,14 @@ final class FailoverTransport {
 
   private static final int MAX_PROBE_TIMEOUT_MILLIS = 24_000;
   private static final int RETRY_DELAY_MILLIS = 100;
+
+  /** A coordinator without a quorum answers with status 503 sooner than this. */
+  private static final Duration MAX_REFUSAL_TIME = Duration.ofSeconds(8);
+
+  private static final Duration MIN_SERVICE_TIME = Duration.ofSeconds(1);
+
+  /** Ends a request that is itself the reason why its coordinators fail. */
+  private static final int MAX_INTERRUPTIONS = 30;
 
   /** {@code timeoutMillis} bounds each read of the response; 0 waits indefinitely. */
   record Request(String method, String path, @Nullable Object body, int timeoutMillis) {}
@@ -59,6 +69,7 @@ final class FailoverTransport {
   /** The attempts of one request. */
   private final class Call {
     private final Request request;
+    private final String callId = UUID.randomUUID().toString();
     private int index = address.preferredIndex;
     private int probeTimeoutMillis = PROBE_TIMEOUT_MILLIS;
 
@@ -72,13 +83,16 @@ final class FailoverTransport {
     <T> T send(ResponseReader<T> reader) {
       int coordinatorCount = address.urls.size();
       long firstFailureNanos = 0;
+      int interruptionCount = 0;
       for (int attempt = 1; ; attempt++) {
         Exception failure;
+        Long sentAtNanos = null;
         try {
           LiveCoordinator coordinator =
               alternative != null ? alternative : selectCoordinator(index, coordinatorCount);
           alternative = null;
           index = coordinator.index();
+          sentAtNanos = System.nanoTime();
           T response = reader.read(openResponse(coordinator));
           address.preferredIndex = index;
           return response;
@@ -90,7 +104,11 @@ final class FailoverTransport {
           }
           failure = error;
         }
-        if (attempt == 1) {
+        // The retry timeout bounds one outage, not the time for which a job runs.
+        if (attempt == 1
+            || (sentAtNanos != null
+                && wasBeingServed(sentAtNanos, failure)
+                && ++interruptionCount <= MAX_INTERRUPTIONS)) {
           firstFailureNanos = System.nanoTime();
         }
         if (attempt % coordinatorCount == 0 || Thread.currentThread().isInterrupted()) {
@@ -109,6 +127,12 @@ final class FailoverTransport {
       }
     }
 
+    private boolean wasBeingServed(long sentAtNanos, Exception failure) {
+      return request.timeoutMillis() == 0
+          && System.nanoTime() - sentAtNanos
+              >= (failure instanceof ApiException ? MAX_REFUSAL_TIME : MIN_SERVICE_TIME).toNanos();
+    }
+
     private InputStream openResponse(LiveCoordinator coordinator) throws IOException {
       URI url = address.urls.get(coordinator.index());
       LivenessMonitor monitor =
@@ -122,6 +146,7 @@ final class FailoverTransport {
                 }
               });
       HttpURLConnection connection = connector.createConnection(url, request);
+      connection.setRequestProperty(CoordinatorApi.CALL_ID_HEADER, callId);
       try {
         return monitor.openStream(
             () -> HttpConnector.openResponse(connection, request), this::findAlternative);

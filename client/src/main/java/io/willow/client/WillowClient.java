@@ -3,6 +3,7 @@ package io.willow.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonObject;
+import io.willow.api.ApiException;
 import io.willow.api.ClusterStatus;
 import io.willow.api.ColumnInfo;
 import io.willow.api.CoordinatorApi;
@@ -33,6 +34,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The Java client of the REST API. It is thread-safe and fails over between coordinators. */
@@ -111,7 +113,9 @@ public final class WillowClient implements CoordinatorApi {
 
   @Override
   public void submitRun(RunRequest request) {
-    callJson("POST", "runs", request, WRITE_TIMEOUT_MILLIS, JsonObject.class);
+    callWithId(
+        request.id(),
+        () -> callJson("POST", "runs", request, WRITE_TIMEOUT_MILLIS, JsonObject.class));
   }
 
   @Override
@@ -159,8 +163,12 @@ public final class WillowClient implements CoordinatorApi {
 
   @Override
   public QueryResult executeQuery(QueryRequest request) {
-    return transport.send(
-        new Request("POST", "/api/v1/queries", request, NO_TIMEOUT), WillowClient::readResult);
+    return callWithId(
+        request.id(),
+        () ->
+            transport.send(
+                new Request("POST", "/api/v1/queries", request, NO_TIMEOUT),
+                WillowClient::readResult));
   }
 
   /** Runs a statement without parameters under a new idempotency key. */
@@ -185,17 +193,34 @@ public final class WillowClient implements CoordinatorApi {
 
   @Override
   public TableInfo attachTable(TableSource source) {
-    return callJson("POST", "attachments", source, NO_TIMEOUT, TableInfo.class);
+    return callWithId(
+        source.id(), () -> callJson("POST", "attachments", source, NO_TIMEOUT, TableInfo.class));
   }
 
   @Override
   public TableInfo importTable(TableSource source) {
-    return callJson("POST", "imports", source, NO_TIMEOUT, TableInfo.class);
+    return callWithId(
+        source.id(), () -> callJson("POST", "imports", source, NO_TIMEOUT, TableInfo.class));
   }
 
   @Override
   public void exportTable(ExportRequest request) {
-    callJson("POST", "exports", request, NO_TIMEOUT, JsonObject.class);
+    callWithId(
+        request.id(), () -> callJson("POST", "exports", request, NO_TIMEOUT, JsonObject.class));
+  }
+
+  private static <T> T callWithId(String id, Supplier<T> call) {
+    try {
+      return call.get();
+    } catch (ApiException error) {
+      if (error.getKind() != ApiException.Kind.UNAVAILABLE) {
+        throw error;
+      }
+      throw new ApiException(
+          error.getKind(),
+          error.getMessage() + ". The outcome is unknown; repeat the request with the id " + id,
+          error.getCause());
+    }
   }
 
   private <T> T getJson(String path, Class<T> type) {

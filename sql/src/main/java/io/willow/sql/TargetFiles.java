@@ -6,7 +6,8 @@ import java.util.List;
  * What a statement does with the files of its target, if that is a directory table or a path.
  *
  * @param locations those that the statement gives to its target, as written
- * @param keepsLocations whether the target still has its earlier locations afterwards
+ * @param keepsLocations whether the target may still have its earlier locations, or its earlier
+ *     definition as a view, afterwards
  * @param isWrite whether the statement changes files; otherwise it may read them
  */
 public record TargetFiles(List<String> locations, boolean keepsLocations, boolean isWrite) {

@@ -21,6 +21,7 @@ final class SqlExceptions {
           switch (error.getKind()) {
             case UNAUTHENTICATED -> "28000";
             case UNAVAILABLE -> "08006";
+            case EXPIRED -> "40003";
             case INVALID_REQUEST, FORBIDDEN, NOT_FOUND -> "42000";
             default -> "HY000";
           };

@@ -32,21 +32,28 @@ final class DisconnectMonitor implements AutoCloseable {
     if (isClosed) {
       return;
     }
-    if (isConnected()) {
+    if (probeConnection(endPoint)) {
       scheduler.schedule(this::pollConnection, POLL_INTERVAL);
     } else {
-      endPoint.close();
+
       handlerThread.interrupt();
     }
   }
 
   /**
-   * A request that is pipelined behind a POST cannot be put back, so it ends the connection too.
+   * Returns whether the client is connected. A request that is pipelined behind a POST cannot be
+   * put back, so it ends the connection too.
    */
-  private boolean isConnected() {
-    try {
-      return endPoint.fill(BufferUtil.allocate(1)) == 0;
-    } catch (IOException _) {
+  static boolean probeConnection(EndPoint endPoint) {
+    synchronized (endPoint) {
+      try {
+        if (endPoint.fill(BufferUtil.allocate(1)) == 0) {
+          return true;
+        }
+      } catch (IOException _) {
+        // The client has reset the connection.
+      }
+      endPoint.close();
       return false;
     }
   }

@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.gson.JsonParseException;
 import io.willow.api.ApiException;
 import io.willow.api.ApiException.Kind;
+import io.willow.api.CoordinatorApi;
 import io.willow.api.Json;
 import io.willow.api.QueryResult;
+import io.willow.coordinator.service.Caller;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigInteger;
@@ -15,6 +17,8 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -23,6 +27,9 @@ import org.eclipse.jetty.server.Response;
 record HttpCall(Request request, Response response) {
   /** Holds the 20,000 jobs of a full queue at 3 KB of SQL each. */
   private static final int MAX_REQUEST_BYTES = 64 << 20;
+
+  private static final int MAX_UNCHUNKED_RESULT_BYTES = 4 << 20;
+  private static final String RESULT_TYPE = "application/x-ndjson";
 
   <T> T readJson(Class<T> type) throws IOException {
     byte[] body = Content.Source.asInputStream(request).readNBytes(MAX_REQUEST_BYTES + 1);
@@ -56,6 +63,20 @@ record HttpCall(Request request, Response response) {
     return Math.clamp(readLongParameter(name, defaultValue), 0, Integer.MAX_VALUE);
   }
 
+  Caller createCaller() {
+    return new Caller(request.getHeaders().get(CoordinatorApi.CALL_ID_HEADER), this::isConnected);
+  }
+
+  private boolean isConnected() {
+    try {
+      Content.Source.consumeAll(request);
+    } catch (IOException _) {
+      return false;
+    }
+    return DisconnectMonitor.probeConnection(
+        request.getConnectionMetaData().getConnection().getEndPoint());
+  }
+
   /** Runs {@code action}, whose thread is interrupted if the client closes its connection. */
   <T> T callWhileConnected(Supplier<T> action) {
     try (DisconnectMonitor _ = new DisconnectMonitor(request)) {
@@ -75,11 +96,33 @@ record HttpCall(Request request, Response response) {
   /** Sends the columns as the first line and then one line per row. */
   void sendResult(QueryResult result) throws IOException {
     try (result) {
-      setHeaders(200, "application/x-ndjson");
+      byte[] columns = (Json.GSON.toJson(result.columns()) + "\n").getBytes(UTF_8);
+      if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0) {
+        sendUnchunkedResult(columns, result.rows().readNBytes(MAX_UNCHUNKED_RESULT_BYTES + 1));
+        return;
+      }
+      setHeaders(200, RESULT_TYPE);
+      // With "Connection: close", Jetty would end the body by closing, as a failure does.
+      response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, "chunked");
       OutputStream body = Content.Sink.asOutputStream(response);
-      body.write((Json.GSON.toJson(result.columns()) + "\n").getBytes(UTF_8));
+      body.write(columns);
       result.rows().transferTo(body);
     }
+  }
+
+  /** In HTTP/1.0 only a Content-Length tells a complete result from an interrupted one. */
+  private void sendUnchunkedResult(byte[] columns, byte[] rows) throws IOException {
+    if (rows.length > MAX_UNCHUNKED_RESULT_BYTES) {
+      throw new ApiException(
+          Kind.TOO_LARGE,
+          "the script has run, but a result above "
+              + MAX_UNCHUNKED_RESULT_BYTES
+              + " bytes needs HTTP/1.1, and the client or a proxy uses HTTP/1.0");
+    }
+    sendBytes(
+        200,
+        RESULT_TYPE,
+        ByteBuffer.allocate(columns.length + rows.length).put(columns).put(rows).array());
   }
 
   private void setHeaders(int status, String contentType) {

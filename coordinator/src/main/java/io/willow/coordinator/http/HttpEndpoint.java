@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.willow.api.ApiException;
 import io.willow.api.ApiException.Kind;
 import io.willow.api.CoordinatorApi;
+import io.willow.coordinator.service.Caller;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
@@ -116,7 +117,12 @@ public final class HttpEndpoint implements AutoCloseable {
   private void serveCall(HttpCall call) throws IOException {
     try {
       authenticate(call);
-      routes.dispatch(call);
+      ScopedValue.where(Caller.CURRENT, call.createCaller())
+          .call(
+              () -> {
+                routes.dispatch(call);
+                return true;
+              });
     } catch (RuntimeException | StackOverflowError failure) {
       if (call.response().isCommitted()) {
         throw new IOException(failure);

@@ -5,7 +5,6 @@ import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobTable;
 import io.willow.coordinator.state.Run;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,9 +39,7 @@ public final class TimeLimits {
           new Limit(
               deadlineMillis,
               new Command.CancelRun(
-                  run.spec().id(),
-                  run.attempt(),
-                  "The run passed its deadline " + Instant.ofEpochMilli(deadlineMillis))));
+                  run.spec().id(), run.attempt(), run.spec().scheduling().formatDeadlineError())));
     }
   }
 

@@ -8,14 +8,20 @@ import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationIndex;
 import io.willow.coordinator.state.LocationLock;
+import io.willow.coordinator.state.RetrySelection;
+import io.willow.coordinator.state.TextHash;
 import io.willow.spi.RowScope;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.Script;
+import io.willow.sql.parser.ScriptTargets;
+import io.willow.sql.parser.StatementTokens;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -27,14 +33,11 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the statements of a run in a serial order that follows their table names and locations.
@@ -43,62 +46,66 @@ import org.jspecify.annotations.Nullable;
  * reader listed before all of them runs after them instead, because files are listed by name and
  * not by dependency. That does not apply to a final DROP or to a writer from the reader's own file.
  * The statements of one file run one after another. The same rules order the jobs that reach
- * overlapping locations under different names, unless that contradicts the order by name.
+ * overlapping locations under different names.
  */
 public final class JobOrdering {
   /** The assumed ratio of a table's decoded size to its stored size. */
   private static final int DECODED_SIZE_FACTOR = 3;
 
-  private static final class Node {
+  /** Bounds the cost of proving that a reader uses none of the rows that its run writes. */
+  private static final int MAX_COMPARED_WRITERS = 512;
 
-    final String sourceName;
+  /** {@code key} is unique in the run, even if {@code name} is not. */
+  private record SourceFile(String name, String key, String sql) {}
+
+  private static final class Node {
+    final SourceFile file;
+    final String name;
     final StatementSummary summary;
+    final long statementHash;
     final Set<Node> predecessors = new LinkedHashSet<>();
     final Set<Node> successors = new LinkedHashSet<>();
     int index;
     JobSpec.Statement statement;
     long inputBytes;
-
-    /** The preceding statement of the same file. */
-    @Nullable StatementSummary preceding;
-
     long downstreamBytes;
-
     List<LocationLock> locationLocks = List.of();
 
-    Node(String sourceName, JobSpec.Statement statement, StatementSummary summary) {
+    /** The inputs that each of the job's targets has as a view afterwards. */
+    Map<String, List<String>> viewInputs = Map.of();
 
-      this.sourceName = sourceName;
+    Node(SourceFile file, String queryName, JobSpec.Statement statement, StatementSummary summary) {
+      this.file = file;
       this.statement = statement;
       this.summary = summary;
+      name = Objects.requireNonNullElse(summary.target(), queryName);
+      statementHash =
+          statement instanceof JobSpec.Sql(String text)
+              ? TextHash.computeHash(StatementTokens.normalizeScript(text))
+              : 0;
     }
 
     String getName() {
-      return Objects.requireNonNullElse(summary.target(), sourceName);
+      return name;
     }
 
-    /** Reading what the preceding statement writes makes the job wait for it, and fail with it. */
+    List<String> listTargets() {
+      return Stream.of(summary.target(), summary.newName())
+          .filter(Objects::nonNull)
+          .distinct()
+          .toList();
+    }
+
     JobSpec createSpec() {
-      Set<String> inputs = new LinkedHashSet<>(summary.inputs());
-      Map<String, RowScope> readScopes = new HashMap<>(summary.readScopes());
-      if (preceding != null
-          && preceding.target() instanceof String target
-          && !(target.equals(summary.target())
-              && preceding.writeScope().mayOverlap(summary.writeScope()))) {
-        RowScope written = preceding.writeScope();
-        readScopes.put(
-            target,
-            inputs.add(target)
-                ? written
-                : written.merge(readScopes.getOrDefault(target, RowScope.ALL)));
-      }
       return new JobSpec(
-          getName(),
+          name,
           statement,
           summary.target(),
-          statement instanceof JobSpec.Invalid ? List.of() : List.copyOf(inputs),
+          statement instanceof JobSpec.Invalid ? List.of() : summary.inputs(),
           downstreamBytes,
-          new JobSpec.Locks(readScopes, summary.writeScope(), summary.newName(), locationLocks));
+          new JobSpec.Locks(
+              summary.readScopes(), summary.writeScope(), summary.newName(), locationLocks),
+          new JobSpec.Origin(file.key(), statementHash, 0));
     }
 
     void addSuccessor(Node successor) {
@@ -114,66 +121,70 @@ public final class JobOrdering {
 
   /** {@code definitionLoader} returns what earlier runs have put behind the given names. */
   public JobOrdering(RunRequest request, Function<List<String>, NameDefinitions> definitionLoader) {
-    List<Node> nodes =
-        request.jobs().parallelStream()
-            .flatMap(
-                source ->
-                    PlanningHeap.SHARED
-                        .callWithinBudget(
-                            source.sql(), () -> parseScript(source, request.parameters()))
-                        .stream())
+    List<ParsedFile> files =
+        listFiles(request).parallelStream()
+            .map(
+                file ->
+                    PlanningHeap.SHARED.callWithinBudget(
+                        file.sql(), () -> parseScript(file, request.parameters())))
             .toList();
-    for (int index = 0; index < nodes.size(); index++) {
-      nodes.get(index).index = index;
-    }
+    Set<String> usedNames = new TreeSet<>();
+    files.stream()
+        .flatMap(file -> file.nodes().stream())
+        .forEach(
+            node -> {
+              usedNames.addAll(node.summary.inputs());
+              usedNames.addAll(node.listTargets());
+            });
     NameDefinitions definitions =
         definitionLoader.apply(
-            nodes.stream()
-                .flatMap(
-                    node ->
-                        Stream.concat(
-                            node.summary.inputs().stream(),
-                            Stream.ofNullable(node.summary.target())))
+            Stream.concat(
+                    usedNames.stream(),
+                    files.stream()
+                        .flatMap(file -> file.inferredTargets().stream())
+                        .map(ScriptTargets.Target::name))
                 .toList());
     earlierViewInputs = definitions.copyViewInputs();
-    addEdges(nodes, definitions.copyViewInputs());
-    List<Node> orderedByName = sortTopologically(nodes, JobOrdering::failCycle);
+    Set<String> reachedNames = Catalog.expandViews(usedNames, earlierViewInputs);
+    List<Node> nodes = new ArrayList<>();
+    for (ParsedFile file : files) {
+      addHiddenWriters(file, reachedNames, definitions);
+      for (Node node : file.nodes()) {
+        if (node != file.nodes().getFirst()) {
+          nodes.getLast().addSuccessor(node);
+        }
+        node.index = nodes.size();
+        nodes.add(node);
+      }
+    }
+    addEdges(nodes, earlierViewInputs);
+    List<Node> orderedByName = sortTopologically(nodes);
     // Any order that keeps the edges so far gives each job the same definitions.
     for (Node node : orderedByName) {
       node.locationLocks =
           definitions.addLocks(node.createSpec(), node.summary.targetFiles()).locks().locations();
-      if (node.summary.createsView()) {
-        definitions.defineView(node.getName(), node.summary.inputs());
-      }
-    }
-    orderedNodes = sortByLocation(nodes, orderedByName);
-  }
-
-  private static List<Node> sortByLocation(List<Node> nodes, List<Node> orderedByName) {
-    Map<Node, Integer> positions = new HashMap<>();
-    orderedByName.forEach(node -> positions.put(node, positions.size()));
-    for (Node node : nodes) {
-      // Only the edges of a failed cycle lead backwards.
-      node.successors.removeIf(successor -> isBefore(successor, node, positions));
+      node.viewInputs.forEach(definitions::defineView);
       node.successors.forEach(successor -> successor.predecessors.add(node));
     }
     addLocationEdges(nodes);
-    return sortTopologically(
-        nodes,
-        cycle -> {
-          for (int index = 0; index < cycle.size(); index++) {
-            Node node = cycle.get(index);
-            Node predecessor = cycle.get((index + 1) % cycle.size());
-            if (isBefore(node, predecessor, positions)) {
-              node.predecessors.remove(predecessor);
-              predecessor.successors.remove(node);
-            }
-          }
-        });
+    orderedNodes = sortTopologically(nodes);
   }
 
-  private static boolean isBefore(Node left, Node right, Map<Node, Integer> positions) {
-    return requireNonNull(positions.get(left)) < requireNonNull(positions.get(right));
+  private static List<SourceFile> listFiles(RunRequest request) {
+    Map<String, Long> counts =
+        request.jobs().stream()
+            .collect(Collectors.groupingBy(RunRequest.JobSource::name, Collectors.counting()));
+    Map<String, Integer> occurrences = new HashMap<>();
+    List<SourceFile> files = new ArrayList<>();
+    for (RunRequest.JobSource source : request.jobs()) {
+      long count = requireNonNull(counts.get(source.name()));
+      String suffix =
+          count == 1
+              ? ""
+              : " (" + occurrences.merge(source.name(), 1, Integer::sum) + " of " + count + ")";
+      files.add(new SourceFile(source.name(), "'" + source.name() + "'" + suffix, source.sql()));
+    }
+    return files;
   }
 
   private static void addLocationEdges(List<Node> nodes) {
@@ -196,114 +207,157 @@ public final class JobOrdering {
     }
   }
 
-  private static List<Node> parseScript(
-      RunRequest.JobSource source, Map<String, String> parameters) {
-    List<Script.Job> jobs = Script.splitJobs(source.sql(), parameters);
+  /** {@code inferredTargets} is empty if every statement is valid. */
+  private record ParsedFile(List<Node> nodes, List<ScriptTargets.Target> inferredTargets) {}
+
+  private static ParsedFile parseScript(SourceFile file, Map<String, String> parameters) {
+    List<Script.Job> jobs = Script.splitJobs(file.sql(), parameters);
     List<Node> nodes = new ArrayList<>();
     for (Script.Job job : jobs) {
-      // A query, such as a data check, locks a name of its own for the next statement to wait on.
-      String defaultTarget =
-          nodes.size() + 1 < jobs.size() ? source.name() + ":" + (nodes.size() + 1) : null;
-      Node node = parseNode(source.name(), job, defaultTarget, parameters);
-      if (!nodes.isEmpty()) {
-        nodes.getLast().addSuccessor(node);
-        node.preceding = nodes.getLast().summary;
-      }
-      nodes.add(node);
+      String queryName =
+          nodes.size() + 1 < jobs.size() ? file.name() + ":" + (nodes.size() + 1) : file.name();
+      nodes.add(parseNode(file, queryName, job.sql(), parameters));
     }
-    return nodes;
+    return new ParsedFile(
+        nodes,
+        nodes.stream().anyMatch(node -> node.statement instanceof JobSpec.Invalid)
+            ? ScriptTargets.inferTargets(file.sql(), parameters)
+            : List.of());
   }
 
   private static Node parseNode(
-      String sourceName,
-      Script.Job job,
-      @Nullable String defaultTarget,
-      Map<String, String> parameters) {
+      SourceFile file, String queryName, String sql, Map<String, String> parameters) {
     try {
-      StatementSummary summary = SqlPlanner.summarizeStatement(job.sql(), parameters);
       return new Node(
-          sourceName,
-          new JobSpec.Sql(job.sql()),
-          summary.target() != null
-              ? summary
-              : new StatementSummary(
-                  defaultTarget,
-                  summary.inputs(),
-                  false,
-                  false,
-                  null,
-                  summary.readScopes(),
-                  RowScope.ALL,
-                  TargetFiles.NONE));
+          file, queryName, new JobSpec.Sql(sql), SqlPlanner.summarizeStatement(sql, parameters));
     } catch (WillowException e) {
-      return new Node(
-          sourceName,
-          new JobSpec.Invalid(job.sql(), String.valueOf(e.getMessage())),
-          StatementSummary.ofTables(
-              inferTarget(sourceName, job.statement()),
-              List.of(),
-              new TargetFiles(
-                  LOCATION.matcher(job.statement()).results().map(match -> match.group(1)).toList(),
-                  true,
-                  true)));
+      JobSpec.Invalid statement = new JobSpec.Invalid(sql, String.valueOf(e.getMessage()));
+      return ScriptTargets.inferTargets(sql, parameters).stream()
+          .findFirst()
+          .map(target -> createInvalidWriter(file, statement, target.name(), target.locations()))
+          .orElseGet(() -> createInvalidWriter(file, statement, guessTarget(file), List.of()));
     }
   }
 
-  private static final Pattern TARGET =
-      Pattern.compile(
-          "(?i)\\b(?:table|view|into|overwrite|update|delete\\s+from)\\s+(?:table\\s+)?(?:if\\s+(?:not\\s+)?exists\\s+)?((?:`[^`]*+`|[\\p{L}\\w.\"])++)");
-
-  private static final Pattern LOCATION =
-      Pattern.compile("(?i)\\b(?:location|directory)\\s+['\"]([^'\"]++)");
-
-  /** Finds the target of a statement that does not parse, so that its dependents are skipped. */
-  private static String inferTarget(String sourceName, String statement) {
-    Matcher matcher = TARGET.matcher(statement.replaceAll("--.*|(?s:/\\*.*?(?:\\*/|\\z))", " "));
-    return (matcher.find() ? matcher.group(1).replaceAll("[`\"]", "") : sourceName)
-        .toLowerCase(Locale.ROOT);
+  /** A file is often named after the table that it writes. */
+  private static String guessTarget(SourceFile file) {
+    return file.name().substring(file.name().lastIndexOf('/') + 1).toLowerCase(Locale.ROOT);
   }
 
-  private static void addEdges(List<Node> nodes, Map<String, List<String>> viewInputs) {
+  private static Node createInvalidWriter(
+      SourceFile file, JobSpec.Invalid statement, String target, List<String> locations) {
+    return new Node(
+        file,
+        target,
+        statement,
+        StatementSummary.ofTables(target, List.of(), new TargetFiles(locations, true, true)));
+  }
+
+  /**
+   * An unclosed quote, or a variable without a value, hides what a file writes. Adds a failed job
+   * for each such table that the run may use, so that its readers are skipped.
+   */
+  private static void addHiddenWriters(
+      ParsedFile file, Set<String> reachedNames, NameDefinitions definitions) {
+    for (Node node : List.copyOf(file.nodes())) {
+      if (node.statement instanceof JobSpec.Invalid(_, String error)) {
+        Set<String> written = new HashSet<>();
+        file.nodes().forEach(writer -> written.addAll(writer.listTargets()));
+        for (ScriptTargets.Target target : file.inferredTargets()) {
+          List<String> names = target.selectNames(reachedNames);
+          boolean hasFiles =
+              !target.locations().isEmpty() || definitions.hasLocations(target.name());
+          for (String name : names.isEmpty() && hasFiles ? List.of(target.name()) : names) {
+            if (written.add(name)) {
+              file.nodes()
+                  .add(
+                      createInvalidWriter(
+                          node.file, new JobSpec.Invalid("", error), name, target.locations()));
+            }
+          }
+        }
+        return;
+      }
+    }
+  }
+
+  private static void addEdges(List<Node> nodes, Map<String, List<String>> earlierViewInputs) {
     Map<String, NavigableMap<Integer, Node>> writersByTable = new HashMap<>();
+    Map<String, List<String>> latestViewInputs = new HashMap<>(earlierViewInputs);
     for (Node node : nodes) {
-      for (String target :
-          Stream.of(node.summary.target(), node.summary.newName())
-              .filter(Objects::nonNull)
-              .distinct()
-              .toList()) {
+      for (String target : node.listTargets()) {
         NavigableMap<Integer, Node> writers =
             writersByTable.computeIfAbsent(target, _ -> new TreeMap<>());
         if (!writers.isEmpty()) {
           writers.lastEntry().getValue().addSuccessor(node);
         }
         writers.put(node.index, node);
-        if (node.summary.createsView()) {
-          viewInputs.put(target, node.summary.inputs());
-        }
       }
+      node.viewInputs = deriveViewInputs(node.summary, latestViewInputs);
+      latestViewInputs.putAll(node.viewInputs);
     }
     for (Node reader : nodes) {
-      for (String input : Catalog.expandViews(reader.summary.inputs(), viewInputs)) {
+      JobSpec expanded =
+          reader
+              .createSpec()
+              .expandViews(
+                  name ->
+                      writersByTable.get(name) instanceof NavigableMap<Integer, Node> writers
+                              && writers.floorEntry(
+                                      writers.containsKey(reader.index)
+                                          ? reader.index - 1
+                                          : findPosition(reader, writers))
+                                  instanceof Map.Entry<Integer, Node> writer
+                          ? writer.getValue().viewInputs.getOrDefault(name, List.of())
+                          : earlierViewInputs.getOrDefault(name, List.of()));
+      for (String input : expanded.inputs()) {
         NavigableMap<Integer, Node> writers = writersByTable.get(input);
-        if (writers != null && !input.equals(reader.summary.target())) {
+        if (writers != null
+            && !writers.containsKey(reader.index)
+            && mayWriteRows(
+                writers.values(),
+                expanded.locks().readScopes().getOrDefault(input, RowScope.ALL))) {
           addReader(reader, writers);
         }
       }
     }
   }
 
-  private static void addReader(Node reader, NavigableMap<Integer, Node> writers) {
-    int position = reader.index;
-    Node firstWriter = writers.firstEntry().getValue();
-    if (position < firstWriter.index && !firstWriter.sourceName.equals(reader.sourceName)) {
-      position =
-          writers.descendingMap().values().stream()
-              .filter(writer -> !writer.summary.isDrop())
-              .mapToInt(writer -> writer.index)
-              .findFirst()
-              .orElse(position);
+  private static boolean mayWriteRows(Collection<Node> writers, RowScope rows) {
+    return writers.size() > MAX_COMPARED_WRITERS
+        || writers.stream().anyMatch(writer -> writer.summary.writeScope().mayOverlap(rows));
+  }
+
+  /** CREATE VIEW IF NOT EXISTS may leave either definition, and a rename moves one. */
+  private static Map<String, List<String>> deriveViewInputs(
+      StatementSummary summary, Map<String, List<String>> viewInputs) {
+    if (!(summary.target() instanceof String target)) {
+      return Map.of();
     }
-    insertAmongWriters(reader, position, writers);
+    Set<String> inputs = new TreeSet<>(summary.createsView() ? summary.inputs() : List.of());
+    if (summary.targetFiles().keepsLocations()) {
+      inputs.addAll(viewInputs.getOrDefault(target, List.of()));
+    }
+    return summary.newName() instanceof String newName && !newName.equals(target)
+        ? Map.of(target, List.of(), newName, List.copyOf(inputs))
+        : Map.of(target, List.copyOf(inputs));
+  }
+
+  private static void addReader(Node reader, NavigableMap<Integer, Node> writers) {
+    insertAmongWriters(reader, findPosition(reader, writers), writers);
+  }
+
+  /** Returns the index up to which {@code writers} precede {@code reader}. */
+  private static int findPosition(Node reader, NavigableMap<Integer, Node> writers) {
+    Node firstWriter = writers.firstEntry().getValue();
+    if (reader.index >= firstWriter.index || firstWriter.file.key().equals(reader.file.key())) {
+      return reader.index;
+    }
+    return writers.descendingMap().values().stream()
+        .filter(writer -> !writer.summary.isDrop())
+        .mapToInt(writer -> writer.index)
+        .findFirst()
+        .orElse(reader.index);
   }
 
   private static void insertAmongWriters(
@@ -316,8 +370,8 @@ public final class JobOrdering {
     }
   }
 
-  /** {@code cycleBreaker} gets nodes that each need the next one, and removes at least one edge. */
-  private static List<Node> sortTopologically(List<Node> nodes, Consumer<List<Node>> cycleBreaker) {
+  /** Fails the jobs on each cycle, and empties the {@code predecessors} of all nodes. */
+  private static List<Node> sortTopologically(List<Node> nodes) {
     SequencedSet<Node> unsorted = new LinkedHashSet<>(nodes);
     Queue<Node> ready = new PriorityQueue<>(Comparator.comparingInt(node -> node.index));
     nodes.stream().filter(node -> node.predecessors.isEmpty()).forEach(ready::add);
@@ -325,7 +379,7 @@ public final class JobOrdering {
     while (!unsorted.isEmpty()) {
       while (ready.isEmpty()) {
         List<Node> cycle = findCycle(unsorted.getFirst());
-        cycleBreaker.accept(cycle);
+        failCycle(cycle);
         cycle.stream().filter(member -> member.predecessors.isEmpty()).forEach(ready::add);
       }
       Node node = ready.remove();
@@ -359,8 +413,14 @@ public final class JobOrdering {
                 .map(member -> member.getName() + " needs ")
                 .collect(Collectors.joining())
             + (cycle.size() > 20 ? "..." : cycle.getFirst().getName());
-    for (Node member : cycle) {
-      member.predecessors.clear();
+    for (int index = 0; index < cycle.size(); index++) {
+      Node member = cycle.get(index);
+      Node predecessor = cycle.get((index + 1) % cycle.size());
+      // The edges in listed order stay, because they also order the jobs around the cycle.
+      if (predecessor.index > member.index) {
+        member.predecessors.remove(predecessor);
+        predecessor.successors.remove(member);
+      }
       if (member.statement instanceof JobSpec.Sql sql) {
         member.statement = new JobSpec.Invalid(sql.text(), error);
       }
@@ -398,10 +458,8 @@ public final class JobOrdering {
     List<JobSpec> specs = new ArrayList<>();
     for (Node node : orderedNodes) {
       specs.add(node.createSpec().expandViews(name -> viewInputs.getOrDefault(name, List.of())));
-      if (node.summary.createsView()) {
-        viewInputs.put(node.getName(), node.summary.inputs());
-      }
+      viewInputs.putAll(node.viewInputs);
     }
-    return specs;
+    return RetrySelection.linkPredecessors(specs);
   }
 }

@@ -32,6 +32,10 @@ public final class NameDefinitions {
     return new HashMap<>(viewInputs);
   }
 
+  boolean hasLocations(String name) {
+    return !locations.getOrDefault(name, List.of()).isEmpty();
+  }
+
   void defineView(String name, List<String> inputs) {
     viewInputs.put(name, inputs);
   }

@@ -50,10 +50,10 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -123,9 +123,8 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public void setDraining(String workerId, boolean draining) {
-    access.commit(new Command.Barrier());
-    checkWorkerExists(workerId);
-    access.commit(
+    changeDraining(
+        workerId,
         draining ? new Command.TryDrain(workerId) : new Command.SetDraining(workerId, false));
     if (draining && !access.callOnLoop(() -> state.getMembers().isDraining(workerId))) {
       String reason =
@@ -143,12 +142,29 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public void forceDrain(String workerId) {
-    checkWorkerExists(workerId);
-    access.commit(new Command.SetDraining(workerId, true));
+    changeDraining(workerId, new Command.SetDraining(workerId, true));
+  }
+
+  private void changeDraining(String workerId, Command change) {
+    new RequestFence(access, state, "drain/" + workerId)
+        .applyOnce(
+            () -> {
+              checkWorkerExists(workerId);
+              return List.of(change);
+            });
   }
 
   @Override
   public void setMemoryBudget(String workerId, MemoryBudget budget) {
+    new RequestFence(access, state, "memory-budget/" + workerId)
+        .applyOnce(
+            () -> {
+              sendMemoryBudget(workerId, budget);
+              return List.of();
+            });
+  }
+
+  private void sendMemoryBudget(String workerId, MemoryBudget budget) {
     checkWorkerExists(workerId);
     access.callOnLoop(
         () -> {
@@ -200,7 +216,8 @@ public final class CoordinatorService implements CoordinatorApi {
   @Override
   public void setQueueWeight(String queue, QueueStatus.Weight weight) {
     QueueStatus.checkName(queue);
-    access.commit(new Command.SetQueueWeight(queue, weight.weight()));
+    new RequestFence(access, state, "queue/" + queue)
+        .applyOnce(() -> List.of(new Command.SetQueueWeight(queue, weight.weight())));
   }
 
   @Override
@@ -262,10 +279,14 @@ public final class CoordinatorService implements CoordinatorApi {
     }
   }
 
+  /** Returns the catalog entry that {@code name} denotes in SQL. */
+  private static String resolveName(String name) {
+    return new TableScope("", Map.of(), Set.of()).resolveName(List.of(name.split("\\.", -1)));
+  }
+
   private TableVersion findTable(String name) {
     return access
-        .readLatest(
-            () -> Optional.ofNullable(state.getCatalog().findTable(name.toLowerCase(Locale.ROOT))))
+        .readLatest(() -> Optional.ofNullable(state.getCatalog().findTable(resolveName(name))))
         .orElseThrow(
             () ->
                 new ApiException(ApiException.Kind.NOT_FOUND, "Table " + name + " does not exist"));
@@ -315,7 +336,7 @@ public final class CoordinatorService implements CoordinatorApi {
   }
 
   private TableInfo addFiles(TableSource source, boolean isImport) {
-    String name = source.name().toLowerCase(Locale.ROOT);
+    String name = resolveName(source.name());
     if (!TABLE_NAME.matcher(name).matches()) {
       throw new ApiException(
           ApiException.Kind.INVALID_REQUEST,
@@ -329,6 +350,7 @@ public final class CoordinatorService implements CoordinatorApi {
     JobSpec job = new JobSpec(name, statement, name, List.of(), 0);
     String options = source.options().isEmpty() ? "" : new TreeMap<>(source.options()).toString();
     submitter.executeJob(
+        submitter.openFence(source.id()),
         source.id(),
         job.describeStatement() + options,
         job,
@@ -354,7 +376,7 @@ public final class CoordinatorService implements CoordinatorApi {
   @Override
   public void exportTable(ExportRequest request) {
     JobSubmitter.checkId(request.id());
-    String name = request.name().toLowerCase(Locale.ROOT);
+    String name = resolveName(request.name());
     Map<String, String> parameters =
         new HashMap<>(Map.of(JobSpec.Export.DIRECTORY, request.directory()));
     if (request.partitioned()) {
@@ -368,6 +390,7 @@ public final class CoordinatorService implements CoordinatorApi {
             List.of(name),
             0);
     submitter.executeJob(
+        submitter.openFence(request.id()),
         request.id(),
         job.describeStatement(),
         job,

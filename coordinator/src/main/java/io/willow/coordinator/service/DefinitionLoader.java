@@ -2,6 +2,7 @@ package io.willow.coordinator.service;
 
 import io.willow.connector.hive.HiveConnector;
 import io.willow.coordinator.planning.NameDefinitions;
+import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
@@ -85,7 +86,6 @@ public final class DefinitionLoader {
   }
 
   private static Definitions findDefinitions(ClusterState state, String name) {
-    List<PendingWrite> writes = new ArrayList<>();
     Set<String> locations = new TreeSet<>();
     if (state.getCatalog().findRecord(name) instanceof TableRecord record) {
       locations.addAll(HiveConnector.listLocations(record));
@@ -94,12 +94,29 @@ public final class DefinitionLoader {
       job.spec().locks().locations().stream()
           .filter(lock -> lock.name().equals(name))
           .forEach(lock -> locations.add(lock.location()));
-      if (job.spec().statement() instanceof JobSpec.Sql(String text)) {
-        writes.add(
-            new PendingWrite(
-                text, state.getJobs().getRun(job).spec().parameters(), job.spec().inputs()));
+    }
+    List<String> storedInputs = new ArrayList<>();
+    List<PendingWrite> writes = new ArrayList<>();
+    for (String source :
+        Catalog.expandViews(List.of(name), target -> listRenameSources(state, target))) {
+      storedInputs.addAll(state.getCatalog().getViewInputs(source));
+      for (Job job : state.getJobs().listUnfinishedWriters(source)) {
+        if (job.spec().statement() instanceof JobSpec.Sql(String text)) {
+          writes.add(
+              new PendingWrite(
+                  text, state.getJobs().getRun(job).spec().parameters(), job.spec().inputs()));
+        }
       }
     }
-    return new Definitions(name, state.getCatalog().getViewInputs(name), writes, locations);
+    return new Definitions(name, storedInputs, writes, locations);
+  }
+
+  /** Returns the names that unfinished jobs rename to {@code name}. */
+  private static List<String> listRenameSources(ClusterState state, String name) {
+    return state.getJobs().listUnfinishedWriters(name).stream()
+        .map(Job::spec)
+        .filter(job -> name.equals(job.locks().secondTarget()))
+        .map(job -> job.listTargets().getFirst())
+        .toList();
   }
 }

@@ -1,5 +1,7 @@
 package io.willow.coordinator.service;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.api.ApiException;
 import io.willow.api.JobDetail;
 import io.willow.api.JobStatus;
@@ -15,6 +17,7 @@ import io.willow.coordinator.state.JobTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 
 /** Reports jobs from their replicated records, their drivers and the history. */
@@ -93,7 +96,7 @@ final class JobReporter {
     return new JobDetail(
         view.createStatus(live),
         progress == null ? view.job().spec().describeStatement() : progress.statement(),
-        view.job().spec().inputs(),
+        view.listDependencies(),
         stages);
   }
 
@@ -113,14 +116,20 @@ final class JobReporter {
   }
 
   JobStatus cancelJob(String idOrName) {
-    long jobId =
-        access
-            .readLatest(() -> findJob(state.getJobs(), idOrName))
-            .orElseThrow(() -> createNotFoundError(idOrName))
-            .job()
-            .id();
-    access.commit(new Command.CancelJob(jobId, "Cancelled by request"));
-    return getJob(Long.toString(jobId)).status();
+    AtomicReference<String> resolved = new AtomicReference<>(idOrName);
+    new RequestFence(access, state, "job/" + idOrName)
+        .applyOnce(
+            () -> {
+              long jobId =
+                  access
+                      .callOnLoop(() -> findJob(state.getJobs(), idOrName))
+                      .orElseThrow(() -> createNotFoundError(idOrName))
+                      .job()
+                      .id();
+              resolved.set(Long.toString(jobId));
+              return List.of(new Command.CancelJob(jobId, JobSubmitter.CANCELLATION_REASON));
+            });
+    return getJob(requireNonNull(resolved.get())).status();
   }
 
   private static Optional<JobView> findJob(JobTable jobs, String idOrName) {

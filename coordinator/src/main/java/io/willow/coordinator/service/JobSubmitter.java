@@ -1,7 +1,5 @@
 package io.willow.coordinator.service;
 
-import static java.util.Objects.requireNonNull;
-
 import io.willow.api.ApiException;
 import io.willow.api.JobState;
 import io.willow.api.RunIds;
@@ -14,6 +12,7 @@ import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.FinishedJob;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.JobTable;
@@ -31,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -41,6 +39,8 @@ public final class JobSubmitter {
   private static final int INTERACTIVE_PRIORITY = 10;
 
   private static final int MAX_ID_LENGTH = 200;
+
+  static final String CANCELLATION_REASON = "Cancelled by request";
 
   /** Below every admission limit, so the leader would admit each ready job. */
   private static final int MAX_IDLE_JOB_COUNT = 64;
@@ -93,9 +93,19 @@ public final class JobSubmitter {
             RunSpec.NO_OWNER,
             new RunSpec.Scheduling(
                 request.queue(), request.deadlineMillis(), request.jobTimeoutMillis()));
-    if (!request.retryFailed() || !tryRetryRun(spec, request)) {
-      submitJobs(spec, request.jobs().size(), () -> orderJobs(request));
+    RequestFence fence = openFence(spec.id());
+    if (request.retryFailed()) {
+      submitOrRetryRun(fence, spec, request);
+    } else {
+      submitJobs(fence, spec, request.jobs().size(), () -> orderJobs(request));
     }
+  }
+
+  /** Call when the request {@code id} arrives. */
+  RequestFence openFence(String id) {
+    RequestFence fence = RequestFence.forRun(access, state, id);
+    fence.readVersions();
+    return fence;
   }
 
   private List<JobSpec> orderJobs(RunRequest request) {
@@ -109,68 +119,84 @@ public final class JobSubmitter {
                 }));
   }
 
-  /** Returns false if there is no finished run to retry. */
-  private boolean tryRetryRun(RunSpec spec, RunRequest request) {
-    record FinishedRun(Run run, RetrySelection selection) {}
+  private void submitOrRetryRun(RequestFence fence, RunSpec spec, RunRequest request) {
+    List<Command> commands = new ArrayList<>();
+    fence.applyOnce(
+        () -> {
+          commands.clear();
+          createNextAttempt(spec, request).ifPresent(commands::add);
+          return List.copyOf(commands);
+        });
+    for (Command command : commands) {
+      int attempt = command instanceof Command.RetryRun retry ? retry.attempt() : 1;
+      if (access.callOnLoop(() -> findRunAttempt(state.getJobs(), spec.id())) < attempt) {
+        fence.recordFailure();
+        throw createQueueFullError(request.jobs().size());
+      }
+    }
+  }
+
+  /** Returns no command if the run is unfinished, or has committed all of {@code request}. */
+  private Optional<Command> createNextAttempt(RunSpec spec, RunRequest request) {
+    record FinishedRun(Run run, List<FinishedJob> jobs) {}
+    JobTable table = state.getJobs();
     FinishedRun finished =
         access
-            .readLatest(
-                () -> {
-                  JobTable jobs = state.getJobs();
-                  return Optional.ofNullable(jobs.findRun(spec.id()))
-                      .filter(Run::isFinished)
-                      .map(run -> new FinishedRun(run, new RetrySelection(run, jobs)));
-                })
+            .callOnLoop(
+                () ->
+                    Optional.ofNullable(table.findRun(spec.id()))
+                        .filter(Run::isFinished)
+                        .map(run -> new FinishedRun(run, FinishedJob.listJobs(run, table))))
             .orElse(null);
     if (finished == null) {
-      return false;
+      return access
+              .callOnLoop(
+                  () -> findRun(table, spec, request.jobs().size(), System.currentTimeMillis()))
+              .isPresent()
+          ? Optional.empty()
+          : Optional.of(new Command.SubmitRun(spec, orderJobs(request)));
     }
-    if (!finished.run().spec().parameters().equals(spec.parameters())) {
+    RunSpec earlier = finished.run().spec();
+    if (!earlier.parameters().equals(spec.parameters())) {
       throw new ApiException(
           ApiException.Kind.CONFLICT,
           "A retry of run "
               + spec.id()
               + " needs the same parameters, "
-              + new TreeMap<>(finished.run().spec().parameters()));
+              + new TreeMap<>(earlier.parameters()));
     }
-    List<JobSpec> jobs = finished.selection().selectJobs(orderJobs(request));
-    if (jobs.isEmpty() && finished.selection().hasEveryJobCommitted()) {
-      return true;
-    }
-    int attempt = finished.run().attempt() + 1;
-    access.commit(new Command.RetryRun(spec, attempt, jobs));
-    if (access.callOnLoop(() -> findRunAttempt(state.getJobs(), spec.id())) < attempt) {
-      throw createQueueFullError(jobs.size());
-    }
-    return true;
+    boolean isSameRequest = earlier.fingerprint() == spec.fingerprint();
+    boolean hasCommitted = finished.jobs().stream().allMatch(FinishedJob::isCommitted);
+    List<JobSpec> jobs =
+        RetrySelection.selectJobs(finished.jobs(), orderJobs(request), isSameRequest);
+    return jobs.isEmpty() && hasCommitted
+        ? Optional.empty()
+        : Optional.of(new Command.RetryRun(spec, finished.run().attempt() + 1, jobs));
   }
 
   private static int findRunAttempt(JobTable jobs, String runId) {
+    return findUnexpiredRun(jobs, runId).map(Run::attempt).orElse(0);
+  }
+
+  private static Optional<Run> findUnexpiredRun(JobTable jobs, String runId) {
     checkNotExpired(jobs, runId);
-    return requireNonNull(jobs.findRun(runId)).attempt();
+    return Optional.ofNullable(jobs.findRun(runId));
   }
 
   void cancelRun(String runId) {
-    List<Run> runs =
-        access.readLatest(
-            () -> {
-              JobTable jobs = state.getJobs();
-              List<Run> unfinished =
-                  jobs.listUnfinishedRuns().stream()
-                      .filter(run -> RunIds.isPartOfRequest(run.spec().id(), runId))
-                      .toList();
-              if (unfinished.isEmpty()
-                  && jobs.findRun(runId) == null
-                  && !jobs.getRetention().isExpired(runId)) {
-                throw new ApiException(
-                    ApiException.Kind.NOT_FOUND, "Run " + runId + " does not exist");
-              }
-              return unfinished;
-            });
-    runs.forEach(
-        run ->
-            access.commit(
-                new Command.CancelRun(run.spec().id(), run.attempt(), "Cancelled by request")));
+    RequestFence fence = RequestFence.forRun(access, state, runId);
+    fence.applyOnce(
+        () -> {
+          if (!isSubmitted(runId)
+              && access.callOnLoop(
+                  () ->
+                      state.getJobs().getRuns().stream()
+                          .noneMatch(run -> run.spec().isPartOfRequest(runId)))) {
+            throw new ApiException(ApiException.Kind.NOT_FOUND, "Run " + runId + " does not exist");
+          }
+          return List.of(
+              fence.createCancellation(), new Command.CancelRequest(runId, CANCELLATION_REASON));
+        });
   }
 
   /**
@@ -179,6 +205,7 @@ public final class JobSubmitter {
    * @param requestText all that the request specifies; another text under the same id is refused
    */
   void executeJob(
+      RequestFence fence,
       String id,
       String requestText,
       JobSpec job,
@@ -193,30 +220,78 @@ public final class JobSubmitter {
             parameters,
             RunSpec.NO_OWNER,
             RunSpec.Scheduling.DEFAULT);
-    long jobId = submitJobs(spec, 1, () -> List.of(definitions.addLocks(job, files)));
+    awaitCommit(id, submitJobs(fence, spec, 1, () -> List.of(definitions.addLocks(job, files))));
+  }
+
+  /**
+   * Releases up to format version 3 logged each statement of a script under its own id and text.
+   * Returns false unless one of them has logged {@code job} as {@code id}, and otherwise throws
+   * unless it commits.
+   */
+  boolean tryResumeEarlierRelease(
+      String id, JobSpec job, Map<String, String> parameters, boolean isRequestId) {
+    JobTable jobs = state.getJobs();
+    Run run =
+        access
+            .callOnLoop(
+                () ->
+                    findUnexpiredRun(jobs, id)
+                        .filter(
+                            found ->
+                                found.jobCount() == 1
+                                    && found.spec().priority() == INTERACTIVE_PRIORITY)
+                        .filter(
+                            found ->
+                                jobs.getJob(found.firstJobId()).spec() instanceof JobSpec logged
+                                    && logged.origin() == null
+                                    && logged.name().equals(job.name())))
+            .orElse(null);
+    if (run == null) {
+      return false;
+    }
+    if (run.spec().fingerprint()
+        == computeFingerprint(Stream.of(job.name(), job.describeStatement()), parameters)) {
+      awaitCommit(id, run.firstJobId());
+      return true;
+    }
+    if (isRequestId) {
+      return false;
+    }
+    throw createUsedIdError(id);
+  }
+
+  private void awaitCommit(String runId, long jobId) {
     JobOutcome outcome =
-        access.waitForValue(() -> Optional.ofNullable(state.getJobs().getJob(jobId).outcome()));
+        access.waitForValue(
+            () -> {
+              checkNotExpired(state.getJobs(), runId);
+              return Optional.ofNullable(state.getJobs().getJob(jobId).outcome());
+            });
     if (outcome.state() != JobState.COMMITTED) {
       throw toException(outcome);
     }
   }
 
-  boolean isSubmitted(String runId) {
-    return access.callOnLoop(() -> state.getJobs().findRun(runId) != null);
+  private boolean isSubmitted(String runId) {
+    return access.callOnLoop(
+        () ->
+            state.getJobs().findRun(runId) != null
+                || state.getJobs().getRetention().isExpired(runId));
   }
 
   /** Starts a job that this coordinator drives and whose result it streams; returns its id. */
-  long submitQuery(JobSpec job, Map<String, String> parameters) {
-    return submitQuery(RunIds.generateId(), job, parameters);
+  long submitQuery(String requestId, JobSpec job, Map<String, String> parameters) {
+    return submitQuery(openFence(requestId), requestId, job, parameters);
   }
 
   /** As above, for a job that cancelling {@code requestId} ends. */
-  long submitQuery(String requestId, JobSpec job, Map<String, String> parameters) {
+  long submitQuery(
+      RequestFence fence, String requestId, JobSpec job, Map<String, String> parameters) {
     // A query has no effect, so each delivery attempt is a run of its own.
 
     RunSpec spec =
         new RunSpec(
-            RunIds.deriveId(requestId, UUID.randomUUID().toString()),
+            RunIds.generateQueryId(requestId),
             0,
             0,
             INTERACTIVE_PRIORITY,
@@ -224,7 +299,7 @@ public final class JobSubmitter {
             ownSessionId,
             RunSpec.Scheduling.DEFAULT);
     try {
-      return submitJobs(spec, 1, () -> List.of(job));
+      return submitJobs(fence, spec, 1, () -> List.of(job));
     } catch (ApiException e) {
       access.executeOnLoop(() -> cancelIfSubmitted(spec.id()));
       throw e;
@@ -250,33 +325,70 @@ public final class JobSubmitter {
           ApiException.Kind.INVALID_REQUEST,
           "id must have 1 to %d characters, but has %d".formatted(MAX_ID_LENGTH, id.length()));
     }
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(id)) {
+      throw new ApiException(
+          ApiException.Kind.INVALID_REQUEST, "id must not contain an unpaired surrogate");
+    }
+    if (RunIds.isWriteId(id)) {
+      throw new ApiException(
+          ApiException.Kind.INVALID_REQUEST,
+          "id '" + id + "' ends with #write-N, which is reserved for the statements of scripts");
+    }
   }
 
-  private long submitJobs(RunSpec spec, int jobCount, Supplier<List<JobSpec>> jobs) {
+  private long submitJobs(
+      RequestFence fence, RunSpec spec, int jobCount, Supplier<List<JobSpec>> jobs) {
     Supplier<Optional<Run>> lookup =
         () -> findRun(state.getJobs(), spec, jobCount, System.currentTimeMillis());
-    return access
-        .callOnLoop(lookup)
-        // A coordinator that is catching up may still hold a run that has expired.
-        .flatMap(_ -> access.readLatest(lookup))
-        .or(() -> commitSubmission(spec, jobs, lookup))
-        .orElseThrow(() -> createQueueFullError(jobCount))
-        .firstJobId();
+    try {
+      Optional<Run> run =
+          access
+              .callOnLoop(lookup)
+              // A coordinator that is catching up may still hold a run that has expired.
+              .flatMap(_ -> access.readLatest(lookup))
+              .or(() -> commitSubmission(fence, spec, jobs, lookup));
+      if (run.isEmpty()) {
+        fence.checkGuard(spec);
+        throw createQueueFullError(jobCount);
+      }
+      return run.get().firstJobId();
+    } catch (ApiException refusal) {
+      if (spec.hasOwner()
+          || refusal.getKind() == ApiException.Kind.UNAVAILABLE
+          || tryFailBefore(fence, spec.id())) {
+        throw refusal;
+      }
+      return access.callOnLoop(lookup).orElseThrow(() -> refusal).firstJobId();
+    }
+  }
+
+  /**
+   * Makes the request's failure final. Returns false if a copy of it has submitted {@code runId}.
+   */
+  boolean tryFailBefore(RequestFence fence, String runId) {
+    if (!isSubmitted(runId)) {
+      fence.recordFailure();
+    }
+    return !isSubmitted(runId);
   }
 
   /** Usually takes one log entry, which also admits a single job to a cluster with few others. */
   private Optional<Run> commitSubmission(
-      RunSpec spec, Supplier<List<JobSpec>> jobs, Supplier<Optional<Run>> lookup) {
+      RequestFence fence,
+      RunSpec spec,
+      Supplier<List<JobSpec>> jobs,
+      Supplier<Optional<Run>> lookup) {
     if (spec.hasOwner()) {
-      access.commit(new Command.SubmitRun(spec, jobs.get()));
+      access.commit(fence.guardSubmission(spec, new Command.SubmitRun(spec, jobs.get())));
       return access.callOnLoop(lookup);
     }
     long nextJobId = access.callOnLoop(state.getJobs()::getNextJobId);
     List<JobSpec> ordered = jobs.get();
+    Command submission =
+        fence.guardSubmission(spec, new Command.TrySubmitRun(spec, ordered, nextJobId));
     access.commit(
         () -> {
-          List<Command> commands =
-              new ArrayList<>(List.of(new Command.TrySubmitRun(spec, ordered, nextJobId)));
+          List<Command> commands = new ArrayList<>(List.of(submission));
           if (ordered.size() == 1
               && access.findLeaderId() instanceof String leaderId
               && state.getMembers().findCoordinator(leaderId)
@@ -290,7 +402,7 @@ public final class JobSubmitter {
         .or(
             () -> {
               // The local state now has every job that was submitted before this request.
-              access.commit(new Command.SubmitRun(spec, jobs.get()));
+              access.commit(fence.guardSubmission(spec, new Command.SubmitRun(spec, jobs.get())));
               return access.callOnLoop(lookup);
             });
   }
@@ -298,8 +410,10 @@ public final class JobSubmitter {
   private static void checkNotExpired(JobTable jobs, String runId) {
     if (jobs.findRun(runId) == null && jobs.getRetention().isExpired(runId)) {
       throw new ApiException(
-          ApiException.Kind.CONFLICT,
-          "Run " + runId + " has already finished, and its report has expired");
+          ApiException.Kind.EXPIRED,
+          "Run "
+              + runId
+              + " has already finished, and its report has expired, so it is unknown whether it committed");
     }
   }
 
@@ -315,14 +429,18 @@ public final class JobSubmitter {
               .formatted(RunRetention.MAX_CHOSEN_IDS, RunRetention.CHOSEN_ID_RETENTION.toDays()));
     }
     if (run != null && run.spec().fingerprint() != spec.fingerprint()) {
-      throw new ApiException(
-          ApiException.Kind.CONFLICT,
-          "Run id " + spec.id() + " was already used for different statements or parameters");
+      throw createUsedIdError(spec.id());
     }
     if (run == null && !jobs.canQueueJobs(jobCount)) {
       throw createQueueFullError(jobCount);
     }
     return Optional.ofNullable(run);
+  }
+
+  private static ApiException createUsedIdError(String id) {
+    return new ApiException(
+        ApiException.Kind.CONFLICT,
+        "Run id " + id + " was already used for different statements or parameters");
   }
 
   private static ApiException createQueueFullError(int jobCount) {

@@ -9,6 +9,7 @@ import io.willow.coordinator.state.JobTable;
 import io.willow.coordinator.state.Run;
 import io.willow.scheduler.AdmissionQueue;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +17,28 @@ import org.jspecify.annotations.Nullable;
  * jobs are built off the event loop.
  *
  * @param blocker an earlier job for which the queued job waits
+ * @param predecessor the job of the file's preceding statement
  */
-record JobView(Job job, Run run, @Nullable Job blocker) {
+record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecessor) {
   static JobView of(JobTable jobs, Job job) {
     return new JobView(
-        job, jobs.getRun(job), job.getState() == JobState.QUEUED ? jobs.findBlocker(job) : null);
+        job,
+        jobs.getRun(job),
+        job.getState() == JobState.QUEUED ? jobs.findBlocker(job) : null,
+        jobs.findJob(job.getPredecessorId()));
   }
 
   static List<JobView> listRunJobs(JobTable jobs, Run run) {
     return run.getJobIds().mapToObj(jobId -> of(jobs, jobs.getJob(jobId))).toList();
+  }
+
+  /** Returns the tables that the job reads, and the name of its file's preceding job. */
+  List<String> listDependencies() {
+    return Stream.concat(
+            job.spec().inputs().stream(),
+            Stream.ofNullable(predecessor).map(earlier -> earlier.spec().name()))
+        .distinct()
+        .toList();
   }
 
   JobOutcome.Counters getCounters(@Nullable JobProgress progress) {

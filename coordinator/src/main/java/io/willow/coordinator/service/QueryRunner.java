@@ -27,7 +27,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -67,26 +66,33 @@ final class QueryRunner {
    */
   QueryResult executeQuery(QueryRequest request) {
     JobSubmitter.checkId(request.id());
+    RequestFence fence = submitter.openFence(request.id());
     List<Script.Job> statements = Script.splitJobs(request.sql(), request.parameters());
     int writeCount = 0;
+    boolean isResuming = true;
     for (int index = 0; ; index++) {
       String sql = statements.get(index).sql();
       StatementSummary summary = summarizeStatement(sql, request.parameters());
       JobSpec job = createJob(sql, summary);
       boolean isLast = index == statements.size() - 1;
-      String writeId =
-          writeCount == 0 ? request.id() : RunIds.deriveId(request.id(), "write-" + writeCount);
+      String writeId = RunIds.deriveWriteId(request.id(), writeCount);
       if (job.target() != null) {
-        submitter.executeJob(
-            writeId, request.sql(), job, summary.targetFiles(), request.parameters());
+        String earlierId = isLast ? request.id() : request.id() + "#" + index;
+        isResuming =
+            isResuming
+                && submitter.tryResumeEarlierRelease(earlierId, job, request.parameters(), isLast);
+        if (!isResuming) {
+          submitter.executeJob(
+              fence, writeId, request.sql(), job, summary.targetFiles(), request.parameters());
+        }
         writeCount++;
         if (isLast) {
           return new QueryResult(List.of(), InputStream.nullInputStream());
         }
       } else if (isLast) {
-        return executeSelect(request, job);
+        return executeSelect(fence, request, job);
       } else {
-        discardResult(request, job, writeId);
+        discardResult(fence, request, job, writeId);
       }
     }
   }
@@ -105,15 +111,18 @@ final class QueryRunner {
         : new SessionState(null, true);
   }
 
-  private void discardResult(QueryRequest request, JobSpec job, String nextWriteId) {
-    try (QueryResult result = executeSelect(request, job)) {
+  private void discardResult(
+      RequestFence fence, QueryRequest request, JobSpec job, String nextWriteId) {
+    try (QueryResult result = executeSelect(fence, request, job)) {
       result.rows().transferTo(OutputStream.nullOutputStream());
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new ApiException(
+          ApiException.Kind.UNAVAILABLE, "The result of a query was lost: " + e.getMessage(), e);
     } catch (ApiException e) {
       // A repeated request runs its queries again, on tables that its later statements may have
       // changed or dropped. A submitted later statement proves that the query once succeeded.
-      if (!submitter.isSubmitted(nextWriteId)) {
+      if (e.getKind() == ApiException.Kind.UNAVAILABLE
+          || submitter.tryFailBefore(fence, nextWriteId)) {
         throw e;
       }
     }
@@ -126,7 +135,8 @@ final class QueryRunner {
         summary.target(),
         summary.inputs(),
         0,
-        JobOrdering.createLocks(summary));
+        JobOrdering.createLocks(summary),
+        new JobSpec.Origin("", 0, 0));
   }
 
   private static StatementSummary summarizeStatement(String sql, Map<String, String> parameters) {
@@ -137,18 +147,19 @@ final class QueryRunner {
     }
   }
 
-  private QueryResult executeSelect(QueryRequest request, JobSpec job) {
-    return executeSelect(request, job, 1);
+  private QueryResult executeSelect(RequestFence fence, QueryRequest request, JobSpec job) {
+    return executeSelect(fence, request, job, 1);
   }
 
-  private QueryResult executeSelect(QueryRequest request, JobSpec job, int attempt) {
+  private QueryResult executeSelect(
+      RequestFence fence, QueryRequest request, JobSpec job, int attempt) {
     QuerySession session =
         new QuerySession(
             access,
             state,
             proposer,
             drivers,
-            submitter.submitQuery(request.id(), job, request.parameters()));
+            submitter.submitQuery(fence, request.id(), job, request.parameters()));
     boolean isStreaming = false;
     try {
       PreparedJob.Result result = session.awaitOutput().result();
@@ -180,7 +191,7 @@ final class QueryRunner {
         session.close();
       }
     }
-    return executeSelect(request, job, attempt + 1);
+    return executeSelect(fence, request, job, attempt + 1);
   }
 
   private static QueryResult createTextResult(String text) {

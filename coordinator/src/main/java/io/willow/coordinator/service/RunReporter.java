@@ -55,10 +55,8 @@ final class RunReporter {
   }
 
   RunReport getRun(String runId, long waitMillis) {
-    if (access.callOnLoop(() -> findRun(runId).filter(run -> !run.isFinished()).isEmpty())) {
-      // Another coordinator may already have confirmed the run's submission or its retry.
-      access.commit(new Command.Barrier());
-    }
+    // Another coordinator may already have confirmed the run's submission or its retry.
+    access.commit(new Command.Barrier());
     if (!access.waitUntil(() -> findRun(runId).map(Run::isFinished).orElse(true), waitMillis)) {
       // Another coordinator may already have reported the run as finished.
       access.commit(new Command.Barrier());

@@ -94,8 +94,9 @@ record RunView(Run run, List<JobView> jobs, WorkerTelemetry.RunUsage usage, Live
       List<Integer> predecessors =
           Stream.concat(
                   view.job().spec().inputs().stream().map(writerIndexes::get),
-                  Stream.ofNullable(view.blocker())
-                      .map(blocker -> indexesByJobId.get(blocker.id())))
+                  Stream.of(view.blocker(), view.predecessor())
+                      .filter(Objects::nonNull)
+                      .map(earlier -> indexesByJobId.get(earlier.id())))
               .filter(Objects::nonNull)
               .toList();
       indexesByJobId.put(view.job().id(), inputs.size());
@@ -126,15 +127,18 @@ record RunView(Run run, List<JobView> jobs, WorkerTelemetry.RunUsage usage, Live
             .map(JobView::job)
             .filter(job -> job.startedAtMillis() > 0)
             .toList();
+    Map<Long, Job> startedById = started.stream().collect(Collectors.toMap(Job::id, job -> job));
     for (Job job : started) {
-      Stream.concat(job.spec().inputs().stream(), Stream.ofNullable(job.spec().target()))
-          .map(
-              table ->
-                  writersByEnd
-                      .getOrDefault(table, Collections.emptyNavigableMap())
-                      .floorEntry(job.startedAtMillis() + CLOCK_SKEW_MILLIS))
-          .filter(Objects::nonNull)
-          .map(Map.Entry::getValue)
+      Stream<Job> writers =
+          Stream.concat(job.spec().inputs().stream(), Stream.ofNullable(job.spec().target()))
+              .map(
+                  table ->
+                      writersByEnd
+                          .getOrDefault(table, Collections.emptyNavigableMap())
+                          .floorEntry(job.startedAtMillis() + CLOCK_SKEW_MILLIS))
+              .filter(Objects::nonNull)
+              .map(Map.Entry::getValue);
+      Stream.concat(writers, Stream.ofNullable(startedById.get(job.getPredecessorId())))
           .max(byEnd)
           .ifPresent(writer -> predecessors.put(job.id(), writer));
       if (job.spec().target() != null && job.outcome() != null) {

@@ -135,6 +135,19 @@ public final class ClusterState {
           members.confirmInventory(confirm.workerId(), confirm.incarnation());
       case Command.RetryRun retry -> jobs.retryRun(retry, timeMillis);
       case Command.CancelRun cancel -> cancelRun(cancel, timeMillis);
+      case Command.CancelRequest cancel ->
+          jobs.listUnfinishedRuns().stream()
+              .filter(run -> run.spec().isPartOfRequest(cancel.requestId()))
+              .forEach(
+                  run ->
+                      applyCommand(
+                          new Command.CancelRun(run.spec().id(), run.attempt(), cancel.reason()),
+                          timeMillis));
+      case Command.CompareAndSet change -> {
+        if (jobs.getFences().compareAndSet(change.expected(), change.updates())) {
+          change.commands().forEach(guarded -> applyCommand(guarded, timeMillis));
+        }
+      }
       case Command.SetQueueWeight set -> jobs.getQueues().setWeight(set.queue(), set.weight());
       case Command.AssignDriver assign -> jobs.assignDriver(assign, timeMillis);
       case Command.FixLayout fix -> jobs.fixLayout(fix);

@@ -48,6 +48,17 @@ public sealed interface Command {
   /** Cancels every unfinished job of one attempt of a run. */
   record CancelRun(String runId, int attempt, String reason) implements Command {}
 
+  /** Cancels the current attempt of the run {@code requestId}, or the runs of that script. */
+  record CancelRequest(String requestId, String reason) implements Command {}
+
+  /**
+   * Writes {@code updates} to the {@link FenceTable} and applies {@code commands}, if its registers
+   * have the {@code expected} values.
+   */
+  record CompareAndSet(
+      Map<String, Long> expected, Map<String, Long> updates, List<Command> commands)
+      implements Command {}
+
   /** Follows the replica updates from a worker's first listing since its start or disk fault. */
   record ConfirmInventory(String workerId, long incarnation) implements Command {}
 

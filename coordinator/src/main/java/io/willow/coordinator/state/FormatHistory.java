@@ -50,7 +50,10 @@ final class FormatHistory {
           List.of(new RecordMigration<>(JobSpec.Locks.class, LocksV5.class, LocksV5::migrate)),
           List.of(
               new RecordMigration<>(Members.Snapshot.class, MembersV6.class, MembersV6::migrate),
-              new RecordMigration<>(WorkerInfo.class, WorkerInfoV6.class, WorkerInfoV6::migrate)));
+              new RecordMigration<>(WorkerInfo.class, WorkerInfoV6.class, WorkerInfoV6::migrate),
+              new RecordMigration<>(JobSpec.class, JobSpecV6.class, JobSpecV6::migrate),
+              new RecordMigration<>(
+                  JobTable.Snapshot.class, JobTableV6.class, JobTableV6::migrate)));
 
   static final int CURRENT_VERSION = CHANGES.size() + 1;
 
@@ -156,6 +159,7 @@ final class FormatHistory {
               finishedRunIds,
               ExpiredRunIds.createSegments(requireNonNull(idsByIsGenerated.get(false)), timeMillis),
               ExpiredRunIds.createSegments(requireNonNull(idsByIsGenerated.get(true)), timeMillis)),
+          Map.of(),
           Map.of());
     }
   }
@@ -235,6 +239,29 @@ final class FormatHistory {
           poolBytes,
           pageBytes,
           maxMinimumBytes);
+    }
+  }
+
+  private record JobSpecV6(
+      String name,
+      JobSpec.Statement statement,
+      @Nullable String target,
+      List<String> inputs,
+      long downstreamBytes,
+      JobSpec.Locks locks) {
+    JobSpec migrate() {
+      return new JobSpec(name, statement, target, inputs, downstreamBytes, locks);
+    }
+  }
+
+  private record JobTableV6(
+      long nextJobId,
+      List<Run> runs,
+      List<Job> jobs,
+      RunRetention.Snapshot retention,
+      Map<String, Integer> queueWeights) {
+    JobTable.Snapshot migrate() {
+      return new JobTable.Snapshot(nextJobId, runs, jobs, retention, queueWeights, Map.of());
     }
   }
 

@@ -40,6 +40,13 @@ public record Job(
     return execution == null ? JobState.QUEUED : JobState.RUNNING;
   }
 
+  /** Returns the id of the job of the file's preceding statement, which must commit first, or 0. */
+  public long getPredecessorId() {
+    return spec.origin() instanceof JobSpec.Origin origin && origin.predecessorDistance() > 0
+        ? id - origin.predecessorDistance()
+        : 0;
+  }
+
   Job withExecution(Execution newExecution) {
     return new Job(id, runId, spec, newExecution, null, startedAtMillis, 0);
   }

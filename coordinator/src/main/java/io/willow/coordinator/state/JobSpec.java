@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param target the lower-case name of the table that the job writes, if any
  * @param inputs the lower-case names of the tables that the job reads
  * @param downstreamBytes the estimated work on the longest chain of jobs that wait for this one
+ * @param origin null unless the job is from a script, and before format version 7
  */
 public record JobSpec(
     String name,
@@ -22,7 +23,17 @@ public record JobSpec(
     @Nullable String target,
     List<String> inputs,
     long downstreamBytes,
-    Locks locks) {
+    Locks locks,
+    @Nullable Origin origin) {
+  /**
+   * The statement's identity in its run.
+   *
+   * @param fileKey distinguishes the run's files, and stays the same in a retry
+   * @param predecessorDistance how many job ids earlier the attempt has the preceding statement of
+   *     the file, or 0
+   */
+  public record Origin(String fileKey, long statementHash, int predecessorDistance) {}
+
   /**
    * Narrows and extends what the job locks.
    *
@@ -65,6 +76,20 @@ public record JobSpec(
       List<String> inputs,
       long downstreamBytes) {
     this(name, statement, target, inputs, downstreamBytes, Locks.WHOLE_TABLES);
+  }
+
+  public JobSpec(
+      String name,
+      Statement statement,
+      @Nullable String target,
+      List<String> inputs,
+      long downstreamBytes,
+      Locks locks) {
+    this(name, statement, target, inputs, downstreamBytes, locks, null);
+  }
+
+  public JobSpec withOrigin(Origin newOrigin) {
+    return new JobSpec(name, statement, target, inputs, downstreamBytes, locks, newOrigin);
   }
 
   /** Returns the names that the job locks for writing. */
@@ -116,7 +141,8 @@ public record JobSpec(
         target,
         List.copyOf(Catalog.expandViews(inputs, viewInputs)),
         downstreamBytes,
-        new Locks(scopes, locks.writeScope(), locks.secondTarget(), locks.locations()));
+        new Locks(scopes, locks.writeScope(), locks.secondTarget(), locks.locations()),
+        origin);
   }
 
   public JobSpec withLocationLocks(List<LocationLock> locations) {
@@ -126,7 +152,8 @@ public record JobSpec(
         target,
         inputs,
         downstreamBytes,
-        new Locks(locks.readScopes(), locks.writeScope(), locks.secondTarget(), locations));
+        new Locks(locks.readScopes(), locks.writeScope(), locks.secondTarget(), locations),
+        origin);
   }
 
   public String describeStatement() {

@@ -34,7 +34,8 @@ public final class JobTable {
       List<Run> runs,
       List<Job> jobs,
       RunRetention.Snapshot retention,
-      Map<String, Integer> queueWeights) {}
+      Map<String, Integer> queueWeights,
+      Map<Long, Long> fences) {}
 
   private final Catalog catalog;
   private final StateListener listener;
@@ -42,6 +43,7 @@ public final class JobTable {
   private final Map<String, Run> runs = new LinkedHashMap<>();
   private final RunRetention retention = new RunRetention();
   private final QueueTable queues = new QueueTable();
+  private final FenceTable fences = new FenceTable();
   private final Set<String> unfinishedRunIds = new TreeSet<>();
 
   private TableLocks locks = new TableLocks();
@@ -91,6 +93,10 @@ public final class JobTable {
     return queues;
   }
 
+  public FenceTable getFences() {
+    return fences;
+  }
+
   public long getNextJobId() {
     return nextJobId;
   }
@@ -119,6 +125,10 @@ public final class JobTable {
 
   /** Returns an earlier job for which the queued {@code job} waits, or null. */
   public @Nullable Job findBlocker(Job job) {
+    if (findJob(job.getPredecessorId()) instanceof Job predecessor
+        && predecessor.outcome() == null) {
+      return predecessor;
+    }
     // A query reads the current snapshot instead of waiting for queued writers.
     Long blockerId = getRun(job).spec().hasOwner() ? null : locks.findBlocker(job);
     return blockerId == null ? null : getJob(blockerId);
@@ -170,7 +180,8 @@ public final class JobTable {
         || !canQueueJobs(command.jobs().size())) {
       return;
     }
-    List<RetrySelection.CommittedJob> committed = new RetrySelection(run, this).getCommittedJobs();
+    List<FinishedJob> committed =
+        FinishedJob.listJobs(run, this).stream().filter(FinishedJob::isCommitted).toList();
     run.getJobIds()
         .filter(jobId -> getJob(jobId).getState() != JobState.COMMITTED)
         .forEach(jobs::remove);
@@ -181,7 +192,7 @@ public final class JobTable {
   private void startAttempt(
       RunSpec spec,
       int attempt,
-      List<RetrySelection.CommittedJob> committed,
+      List<FinishedJob> committed,
       List<JobSpec> jobSpecs,
       long timeMillis) {
     Run run =
@@ -193,10 +204,10 @@ public final class JobTable {
             timeMillis,
             timeMillis,
             attempt,
-            committed.stream().map(RetrySelection.CommittedJob::id).toList(),
+            committed.stream().map(FinishedJob::id).toList(),
             Stream.concat(
-                    committed.stream().map(RetrySelection.CommittedJob::hash),
-                    jobSpecs.stream().map(RetrySelection::hashStatement))
+                    committed.stream().map(FinishedJob::textHash),
+                    jobSpecs.stream().map(job -> FinishedJob.hashText(job.describeStatement())))
                 .toList());
     runs.put(spec.id(), run);
     unfinishedRunIds.add(spec.id());
@@ -209,6 +220,14 @@ public final class JobTable {
       finishRun(run);
     }
     List<Long> jobIds = run.getAttemptJobIds().boxed().toList();
+    if (spec.scheduling().isPastDeadline(timeMillis)) {
+      JobOutcome outcome =
+          JobOutcome.ofError(JobState.CANCELLED, spec.scheduling().formatDeadlineError());
+      // Jobs without an origin are from an earlier release's log, which may go on to commit them.
+      jobIds.reversed().stream()
+          .filter(jobId -> getJob(jobId).spec().origin() != null)
+          .forEach(jobId -> endJob(jobId, outcome, timeMillis));
+    }
     for (long jobId : jobIds) {
       if (getJob(jobId).spec().statement() instanceof JobSpec.Invalid invalid) {
         endJob(jobId, JobOutcome.ofError(JobState.FAILED, invalid.error()), timeMillis);
@@ -377,7 +396,8 @@ public final class JobTable {
         0,
         spec.locks().secondTarget() instanceof String name
             ? new JobSpec.Locks(Map.of(), RowScope.ALL, name, List.of())
-            : JobSpec.Locks.WHOLE_TABLES);
+            : JobSpec.Locks.WHOLE_TABLES,
+        spec.origin());
   }
 
   private void finishRun(Run run) {
@@ -427,7 +447,8 @@ public final class JobTable {
         List.copyOf(runs.values()),
         List.copyOf(jobs.values()),
         retention.createSnapshot(),
-        queues.createSnapshot());
+        queues.createSnapshot(),
+        fences.createSnapshot());
   }
 
   void restoreSnapshot(Snapshot snapshot) {
@@ -436,6 +457,7 @@ public final class JobTable {
     unfinishedRunIds.clear();
     retention.restoreExpiredIds(snapshot.retention());
     queues.restoreWeights(snapshot.queueWeights());
+    fences.restoreSnapshot(snapshot.fences());
     locks = new TableLocks();
     unfinishedJobCount = 0;
     runningJobIds.clear();

@@ -2,6 +2,7 @@ package io.willow.coordinator.state;
 
 import io.willow.api.QueueStatus;
 import io.willow.api.RunIds;
+import java.time.Instant;
 import java.util.Map;
 
 /**
@@ -32,6 +33,14 @@ public record RunSpec(
   /** The queue and the time limits of {@link io.willow.api.RunRequest}. */
   public record Scheduling(String queue, long deadlineMillis, long jobTimeoutMillis) {
     public static final Scheduling DEFAULT = new Scheduling(QueueStatus.DEFAULT_NAME, 0, 0);
+
+    boolean isPastDeadline(long timeMillis) {
+      return deadlineMillis > 0 && deadlineMillis <= timeMillis;
+    }
+
+    public String formatDeadlineError() {
+      return "The run passed its deadline " + Instant.ofEpochMilli(deadlineMillis);
+    }
   }
 
   /** Returns the settings of a run that no user has submitted. */
@@ -42,6 +51,16 @@ public record RunSpec(
   /** Returns whether the run is a query, or a statement whose id its user never sees. */
   public boolean isInteractive() {
     return hasOwner() || RunIds.isGenerated(id);
+  }
+
+  /**
+   * Returns whether this is the run {@code requestId}, or a statement of the script with that id.
+   */
+  public boolean isPartOfRequest(String requestId) {
+    String parentId = hasOwner() ? RunIds.removeSuffix(id) : id;
+    return id.equals(requestId)
+        || parentId.equals(requestId)
+        || (RunIds.isWriteId(parentId) && RunIds.removeSuffix(parentId).equals(requestId));
   }
 
   public boolean hasOwner() {

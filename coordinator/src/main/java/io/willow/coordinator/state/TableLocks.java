@@ -38,7 +38,13 @@ final class TableLocks {
   /** The jobs to check again when a job releases a lock. Each waiting job is in one of the sets. */
   private final Map<Long, Set<Long>> waiters = new HashMap<>();
 
+  /** The job of the same file's next statement, by the id of its predecessor. */
+  private final Map<Long, Long> nextStatementIds = new HashMap<>();
+
   void enqueueJob(Job job) {
+    if (job.getPredecessorId() != 0) {
+      nextStatementIds.put(job.getPredecessorId(), job.id());
+    }
     for (String input : job.spec().inputs()) {
       readers.computeIfAbsent(input, _ -> new TreeMap<>()).put(job.id(), getReadScope(job, input));
     }
@@ -116,10 +122,14 @@ final class TableLocks {
     waiters.computeIfAbsent(blockerId, _ -> new TreeSet<>()).add(jobId);
   }
 
-  /** Returns the later jobs that use rows of {@code job}, up to one that writes all of them. */
+  /**
+   * Returns the file's next statement, and the later jobs that use rows of {@code job}, up to one
+   * that writes all of them.
+   */
   List<Long> findSuccessors(Job job) {
     RowScope scope = job.spec().locks().writeScope();
     List<Long> successors = new ArrayList<>();
+    Stream.ofNullable(nextStatementIds.get(job.id())).forEach(successors::add);
     for (String target : job.spec().listTargets()) {
       long endId = Long.MAX_VALUE;
       for (Map.Entry<Long, RowScope> writer :
@@ -160,6 +170,7 @@ final class TableLocks {
 
   /** Releases every lock and returns the jobs that may have become ready. */
   List<Long> releaseAllLocks(Job job) {
+    nextStatementIds.remove(job.getPredecessorId());
     job.spec().listTargets().forEach(target -> dequeue(writers, target, job.id()));
     releaseLocations(job, true);
     return releaseReadLocks(job);

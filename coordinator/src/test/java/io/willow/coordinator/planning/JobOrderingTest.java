@@ -9,6 +9,9 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobOrderingTest {
   @Test
@@ -28,7 +31,7 @@ class JobOrderingTest {
   void statementsOfOneFileKeepTheirOrder() {
     List<String> statements =
         List.of("CREATE TABLE backup AS SELECT * FROM t", "CREATE OR REPLACE TABLE t AS SELECT 1");
-    assertThat(orderJobs(statements, _ -> "script"))
+    assertThat(orderJobs(List.of(String.join(";", statements)), _ -> "script"))
         .extracting(JobSpec::name)
         .containsExactly("backup", "t");
   }
@@ -120,7 +123,7 @@ class JobOrderingTest {
   }
 
   @Test
-  void orderByLocationYieldsToOrderByName() {
+  void cycleThroughALocationFails() {
     List<String> statements =
         List.of(
             "CREATE TABLE report AS SELECT * FROM parquet.`/d/t`",
@@ -128,9 +131,99 @@ class JobOrderingTest {
             "CREATE TABLE t LOCATION '/d/t' AS SELECT * FROM staged");
 
     assertThat(orderJobs(statements, index -> "file" + index))
+        .filteredOn(job -> job.statement() instanceof JobSpec.Invalid)
+        .extracting(JobSpec::name)
+        .containsExactlyInAnyOrder("staged", "t");
+  }
+
+  @Test
+  void filesWithEqualNamesAreDistinct() {
+    assertThat(
+            orderJobs(
+                List.of("CREATE TABLE r AS TABLE t", "INSERT OVERWRITE t SELECT 1"), _ -> "orders"))
+        .extracting(JobSpec::name)
+        .containsExactly("t", "r");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          sales.daily | USE sales; INSERT OVERWRITE daily SELEC 1
+          sales.daily | SET db=sales; INSERT OVERWRITE ${db}.daily SELECT :missing
+          sales.daily | INSERT OVERWRITE ${missing}.daily SELECT 1
+          sales.daily | USE ${missing}; INSERT OVERWRITE daily SELECT 1
+          daily       | INSERT OVERWRITE default.daily SELECT 1,, 2
+          daily       | DROP TABLE scratch; /* /data/*/part */ INSERT OVERWRITE daily SELECT 1
+          daily       | INSERT INTO scratch SELECT 'a; INSERT OVERWRITE daily SELECT 1
+          """)
+  void readerFollowsInvalidWriter(String table, String writer) {
+    assertThat(orderFiles("CREATE TABLE r AS TABLE " + table, writer))
+        .extracting(JobSpec::target)
+        .containsSubsequence(table, "r");
+  }
+
+  @Test
+  void readerLocksTheTablesOfARenamedView() {
+    assertThat(
+            orderFiles("ALTER VIEW stored_view RENAME TO v", "CREATE TABLE r AS TABLE v")
+                .getLast()
+                .inputs())
+        .contains("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE r AS TABLE stored_view; CREATE OR REPLACE VIEW stored_view AS TABLE r",
+        "CREATE VIEW IF NOT EXISTS stored_view AS SELECT 1; CREATE TABLE r AS TABLE stored_view",
+        "ALTER VIEW stored_view RENAME TO v; CREATE TABLE r AS TABLE v"
+      })
+  void readerOfChangedViewFollowsTheWriterOfItsTable(String script) {
+    assertThat(orderFiles(script, "INSERT OVERWRITE t SELECT 1"))
+        .extracting(JobSpec::name)
+        .containsSubsequence("t", "r");
+  }
+
+  @Test
+  void statementLocksNoTableOfItsPredecessor() {
+    assertThat(
+            orderFiles("INSERT INTO audit SELECT 1; CREATE TABLE r AS TABLE t").getLast().inputs())
+        .containsExactly("t");
+  }
+
+  @Test
+  void readerOfAnotherPartitionFormsNoCycle() {
+    assertThat(
+            orderFiles(
+                "INSERT OVERWRITE a PARTITION (p = 2) SELECT v FROM b WHERE p = 1",
+                "INSERT OVERWRITE b PARTITION (p = 2) SELECT v FROM a WHERE p = 2"))
         .allMatch(job -> job.statement() instanceof JobSpec.Sql)
         .extracting(JobSpec::name)
-        .containsExactly("staged", "t", "report");
+        .containsExactly("a", "b");
+  }
+
+  @Test
+  void writersAroundAFailedCycleKeepTheirOrder() {
+    String first = "INSERT OVERWRITE target PARTITION (p = 1) SELECT v FROM input";
+    String second = "INSERT OVERWRITE target PARTITION (p = 1) VALUES (2)";
+    assertThat(
+            orderFiles(
+                "INSERT INTO report SELECT v FROM b",
+                first,
+                "INSERT INTO a SELECT v FROM b; INSERT INTO target PARTITION (p = 2) SELECT v FROM a",
+                "INSERT INTO b SELECT v FROM target WHERE p = 2",
+                second,
+                "INSERT INTO input SELECT v FROM c",
+                "INSERT INTO c SELECT v FROM input"))
+        .extracting(JobSpec::describeStatement)
+        .containsSubsequence(first, second);
+  }
+
+  private static List<JobSpec> orderFiles(String... scripts) {
+    return orderJobs(List.of(scripts), index -> "file" + index);
   }
 
   private static List<JobSpec> orderJobs(List<String> statements, IntFunction<String> sourceName) {

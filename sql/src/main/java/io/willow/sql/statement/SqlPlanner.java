@@ -56,7 +56,9 @@ public final class SqlPlanner {
           new TargetFiles(List.copyOf(add.locations().values()), true, false);
       case Statement.ChangeTable(_, TableChange.SetLocation(String location)) ->
           new TargetFiles(List.of(location), true, false);
-      case Statement.Drop _, Statement.CreateView _ -> TargetFiles.NONE;
+      case Statement.CreateView view ->
+          new TargetFiles(List.of(), view.ifExists() == IfExists.KEEP, false);
+      case Statement.Drop _ -> TargetFiles.NONE;
       default -> new TargetFiles(List.of(), true, false);
     };
   }

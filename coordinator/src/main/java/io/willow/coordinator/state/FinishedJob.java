@@ -1,0 +1,36 @@
+package io.willow.coordinator.state;
+
+import io.willow.api.JobState;
+import io.willow.sql.parser.Script;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * A job of a finished run, as a retry sees it.
+ *
+ * @param textHash the only identity of a job without an {@link JobSpec.Origin}
+ */
+public record FinishedJob(long id, JobSpec spec, boolean isCommitted, long textHash) {
+  private static final Pattern WHITESPACE = Pattern.compile("\\s+");
+
+  public static List<FinishedJob> listJobs(Run run, JobTable jobs) {
+    List<FinishedJob> finished = new ArrayList<>();
+    for (long jobId : run.getJobIds().toArray()) {
+      Job job = jobs.getJob(jobId);
+      long textHash =
+          run.statementHashes().isEmpty()
+              ? hashText(job.spec().describeStatement())
+              : run.statementHashes().get(finished.size());
+      finished.add(
+          new FinishedJob(jobId, job.spec(), job.getState() == JobState.COMMITTED, textHash));
+    }
+    return finished;
+  }
+
+  /** Ignores the padding of a job's text. The values are stored, so this must never change. */
+  static long hashText(String text) {
+    return TextHash.computeHash(
+        WHITESPACE.matcher(Script.removePositionMarkers(text)).replaceAll(" ").strip());
+  }
+}

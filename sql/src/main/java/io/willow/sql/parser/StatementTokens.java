@@ -1,0 +1,41 @@
+package io.willow.sql.parser;
+
+import io.willow.columnar.WillowException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.antlr.v4.runtime.Token;
+
+/** Compares statements regardless of their layout. */
+public final class StatementTokens {
+  private static final Pattern SETTING = Pattern.compile("(?i)SET\\s++[^\\s=]++\\s*+=");
+
+  private StatementTokens() {}
+
+  /**
+   * Returns a text that is equal for scripts that differ only in comments, final semicolons and
+   * whitespace between tokens. Its hashes are stored, so it must not change.
+   */
+  public static String normalizeScript(String script) {
+    StringBuilder normalized = new StringBuilder();
+    try {
+      for (Script.Part part : Script.splitStatements(script)) {
+        for (Token token : new SourceText(part.text()).readTokens()) {
+          if (!SourceText.isComment(token)) {
+            normalized
+                .append(part.text(), token.getStartIndex(), token.getStopIndex() + 1)
+                .append(' ');
+          }
+        }
+        // The value of a setting is text, in which whitespace counts.
+        Matcher setting = SETTING.matcher(part.text());
+        if (setting.lookingAt()) {
+          normalized.append(part.text().substring(setting.end()).strip());
+        }
+        normalized.append(';');
+      }
+    } catch (WillowException invalid) {
+      return script;
+    }
+    return normalized.toString();
+  }
+}

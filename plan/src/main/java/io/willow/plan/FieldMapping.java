@@ -19,11 +19,14 @@ public record FieldMapping(
     int id, List<String> names, boolean isRequired, List<FieldMapping> children) {
   public static final int NO_ID = -1;
 
+  /** Separates the names of a struct and its field. A dot can be part of either name. */
+  public static final String PATH_SEPARATOR = "\0";
+
   private static final FieldMapping UNMAPPED = new FieldMapping(NO_ID, List.of(), false, List.of());
 
   /**
    * Returns a mapping for each of {@code columns}, given one for each column of {@code table}. A
-   * struct field, which a scan names as {@code column.field}, gets names with dots too.
+   * struct field, which a scan names as {@code column.field}, gets paths as its names.
    */
   public static List<FieldMapping> selectColumns(
       Schema table, List<FieldMapping> mappings, Schema columns) {
@@ -47,7 +50,7 @@ public record FieldMapping(
               instanceof FieldMapping child) {
         List<String> paths =
             mappings.get(index).names.stream()
-                .flatMap(parent -> child.names.stream().map(name -> parent + "." + name))
+                .flatMap(parent -> child.names.stream().map(name -> parent + PATH_SEPARATOR + name))
                 .toList();
         return new FieldMapping(child.id, paths, child.isRequired, child.children);
       }

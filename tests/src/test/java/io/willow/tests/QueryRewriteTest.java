@@ -113,6 +113,27 @@ class QueryRewriteTest {
   }
 
   @Test
+  void rowsCompareAsAWholeUnderAnyAndAll() {
+    assertThat(
+            CLUSTER.queryRows(
+                """
+        WITH t (a, b) AS (VALUES (1, 9), (2, 1), (2, 2))
+        SELECT (a, b) >= ALL (SELECT * FROM t), (a, b) <> ANY (SELECT 2L, 2) FROM t ORDER BY a, b
+        """))
+        .containsExactly(
+            List.of("false", "true"), List.of("false", "true"), List.of("true", "false"));
+  }
+
+  @Test
+  void sessionWindowWithGroupingSetsIsRefused() {
+    assertThatThrownBy(
+            () ->
+                CLUSTER.queryRows(
+                    "SELECT count(*) FROM zones GROUP BY session_window(timestamp_seconds(zone_id), '1 second'), ROLLUP (region)"))
+        .hasMessageContaining("session_window with grouping sets is not supported");
+  }
+
+  @Test
   void outerRangeJoinTellsNegativeZeroFromZero() {
     CLUSTER.queryRows(
         "CREATE TABLE zeros AS SELECT id, CAST(IF(id % 2 = 0, '-0.0', '0.0') AS DOUBLE) AS zero"

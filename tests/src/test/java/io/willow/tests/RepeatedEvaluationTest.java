@@ -1,6 +1,7 @@
 package io.willow.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,10 +9,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query that is evaluated more than once has the same ties, and its own random values. */
 class RepeatedEvaluationTest {
   private static final TestCluster CLUSTER = TestCluster.getShared();
+  private static final String NUMBERED =
+      "SELECT *, row_number() OVER (PARTITION BY k ORDER BY g) AS n FROM tied_values";
 
   @BeforeAll
   static void createTable() {
@@ -41,6 +45,57 @@ class RepeatedEvaluationTest {
             + kind
             + " keyed_rows AS SELECT uuid() AS u FROM tied_values; SELECT count(DISTINCT u) FROM (TABLE keyed_rows UNION ALL TABLE keyed_rows)",
         "2000");
+  }
+
+  @Test
+  void cachedTableHasTheSameRowsInEachStatement() {
+    assertRow(
+        """
+        CACHE TABLE firsts AS SELECT * FROM (%s) WHERE n = 1;
+        CREATE TABLE cached_ids AS SELECT id FROM firsts;
+        CREATE TABLE cached_values AS SELECT v, id FROM firsts;
+        SELECT count(*) FROM cached_ids JOIN cached_values USING (id)
+        """
+            .formatted(NUMBERED),
+        "10");
+  }
+
+  @Test
+  void cachedTableRefusesTheUuidsOfAStoredView() {
+    CLUSTER.queryRows("CREATE VIEW stored_uuids AS SELECT uuid() AS u FROM tied_values");
+
+    assertThatThrownBy(() -> CLUSTER.queryRows("CACHE TABLE c AS TABLE stored_uuids; TABLE c"))
+        .hasMessageContaining("CACHE TABLE with uuid()");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM (%s) INSERT INTO kept_rows SELECT v, id WHERE n = 1 INSERT INTO other_rows SELECT id WHERE n > 1",
+        "WITH c AS (%s) FROM tied_values INSERT INTO kept_rows SELECT v, id WHERE v IN (SELECT v FROM c WHERE n = 1) INSERT INTO other_rows SELECT id WHERE id IN (SELECT id FROM c WHERE n > 1)"
+      })
+  void multiInsertSendsEachTiedRowToOneTarget(String statement) {
+    CLUSTER.queryRows(
+        "CREATE OR REPLACE TABLE kept_rows (v BIGINT, id BIGINT); CREATE OR REPLACE TABLE other_rows (id BIGINT); "
+            + statement.formatted(NUMBERED));
+
+    assertRow(
+        "SELECT count(*), count(DISTINCT id) FROM (SELECT id FROM kept_rows UNION ALL TABLE other_rows)",
+        "1000",
+        "1000");
+  }
+
+  @Test
+  @ExpectedToFail("Each branch of a multi-insert is a job with its own start time")
+  void branchesOfAMultiInsertHaveOneCurrentTimestamp() {
+    assertRow(
+        """
+        CREATE TABLE first_times (t TIMESTAMP);
+        CREATE TABLE second_times (t TIMESTAMP);
+        FROM (SELECT now() AS t) INSERT INTO first_times SELECT t INSERT INTO second_times SELECT t;
+        SELECT count(*) FROM first_times JOIN second_times USING (t)
+        """,
+        "1");
   }
 
   @Test

@@ -67,6 +67,29 @@ class RowChangeTest {
   }
 
   @Test
+  void replaceWhereAssignsStructFieldsByPosition() {
+    assertThat(
+            cluster.queryRows(
+                """
+        CREATE TABLE replaced_structs (s STRUCT<a: INT, b: INT>);
+        INSERT INTO replaced_structs REPLACE WHERE true SELECT named_struct('b', 7, 'a', 8);
+        SELECT s.a, s.b FROM replaced_structs
+        """))
+        .containsExactly(List.of("7", "8"));
+  }
+
+  @Test
+  void windowOverTheTargetIsRefused() {
+    cluster.queryRows("CREATE TABLE windowed_rows AS SELECT id, id AS n FROM range(10)");
+
+    assertThatThrownBy(
+            () ->
+                cluster.queryRows(
+                    "MERGE INTO windowed_rows t USING (SELECT 0 AS id) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET n = count(*) OVER ()"))
+        .hasMessageContaining("window function is not allowed");
+  }
+
+  @Test
   void mergeAppliesTheFirstClauseThatHolds() {
     createTable("merged_rows");
 

@@ -1,5 +1,6 @@
 package io.willow.tests;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Column declarations, ALTER TABLE, history, SHOW and DESCRIBE on a cluster. */
@@ -92,6 +94,61 @@ class TableDefinitionTest {
         .isEqualTo("[[1, a , null, null], [2, b , null, new]]");
     assertThat(queryText("DESCRIBE altered"))
         .startsWith("[[id, bigint, null], [label, char(2), null], [tag, varchar(1), one letter]");
+  }
+
+  @Test
+  void viewWithARepeatedColumnNameKeepsItsColumns() {
+    assertThat(
+            cluster.queryRows(
+                """
+        CREATE TABLE moved_orders AS SELECT 1 AS id, 200 AS amount;
+        CREATE VIEW noted_orders (a, b, c, d) AS SELECT * FROM moved_orders, (SELECT 2 AS id, 3 AS note);
+        ALTER TABLE moved_orders ALTER COLUMN amount FIRST;
+        TABLE noted_orders
+        """))
+        .containsExactly(List.of("1", "200", "2", "3"));
+  }
+
+  @Test
+  void addedColumnDoesNotReadAColumnWithANumberedName() {
+    long versionId =
+        Long.parseLong(
+            cluster
+                .queryRows(
+                    "CREATE TABLE version_probe (n INT); SELECT snapshot_id FROM version_probe.snapshots")
+                .getFirst()
+                .getFirst());
+    String columns =
+        LongStream.range(versionId, versionId + 50)
+            .mapToObj("7 AS score_%d_0"::formatted)
+            .collect(joining(", "));
+
+    assertThat(
+            cluster.queryRows(
+                "CREATE TABLE numbered_scores AS SELECT "
+                    + columns
+                    + "; ALTER TABLE numbered_scores ADD COLUMNS (score INT); SELECT count(score) FROM numbered_scores"))
+        .containsExactly(List.of("0"));
+  }
+
+  @Test
+  void structFieldDoesNotReadADroppedColumnWithADotInItsName() {
+    assertThat(
+            cluster.queryRows(
+                """
+        CREATE TABLE dotted_names AS SELECT named_struct('id', 1, 'age', 5) AS account, 2 AS `account.id`;
+        ALTER TABLE dotted_names DROP COLUMN `account.id`;
+        SELECT account.id FROM dotted_names
+        """))
+        .containsExactly(List.of("1"));
+  }
+
+  @Test
+  void fieldOfAMapKeyCannotBeDropped() {
+    cluster.queryRows(
+        "CREATE TABLE struct_keys AS SELECT map(named_struct('a', 1, 'b', 2), 3) AS m");
+
+    assertRefused("ALTER TABLE struct_keys DROP COLUMN m.key.b", "could become equal");
   }
 
   @Test

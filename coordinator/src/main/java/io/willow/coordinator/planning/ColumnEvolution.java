@@ -1,5 +1,7 @@
 package io.willow.coordinator.planning;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
@@ -13,6 +15,7 @@ import io.willow.spi.TableChange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -28,7 +31,14 @@ final class ColumnEvolution {
   /** {@code versionId} is that of the version that is changed. */
   ColumnEvolution(TableDefinition.Managed table, long versionId) {
     this.table = table;
-    nameSuffix = "_" + versionId + "_";
+    // The files may have dropped columns whose names are unknown here, so a search for an unused
+    // name is impossible. The digest keeps the name from being one that a user chose.
+    nameSuffix =
+        "_"
+            + UUID.nameUUIDFromBytes((versionId + " " + table.schema()).getBytes(UTF_8))
+                .toString()
+                .replace("-", "")
+            + "_";
   }
 
   TableDefinition.Managed applyChanges(List<TableChange.ColumnChange> changes) {
@@ -92,6 +102,11 @@ final class ColumnEvolution {
               && depth == change.path().size() - 2
               && !(change instanceof TableChange.WidenColumn))) {
         throw createError(change, name + " is not a struct");
+      }
+      if (field.type().kind() == TypeKind.MAP
+          && change instanceof TableChange.DropColumn
+          && new Schema(field.type().children()).indexOf(change.path().get(depth + 1)) == 0) {
+        throw createError(change, "the keys of the map " + name + " could become equal");
       }
       FieldMapping mapping = mappings.get(index);
       Columns children =

@@ -9,6 +9,8 @@ import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.memory.Scratch;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** Folds arrays. Step {@code i} merges element {@code i} of all rows that have one. */
 record ReduceNode(Node array, Node initialState, Lambda merge) implements Node {
@@ -22,6 +24,8 @@ record ReduceNode(Node array, Node initialState, Lambda merge) implements Node {
     long byteOffsets = scratch.allocateZeroed(4L * batch.rowLimit());
     long selection = scratch.allocate(4L * batch.rowCount());
     Batch rows = batch.withColumns(merge.capture(batch));
+    long firstMark = scratch.mark();
+    long compactionBytes = scratch.availableBytes() / 2;
     while (true) {
       long mark = scratch.mark();
       Vector elements =
@@ -36,8 +40,24 @@ record ReduceNode(Node array, Node initialState, Lambda merge) implements Node {
       // A view may refer to bytes that this step allocated.
       if (states.physicalType() != PhysicalType.VIEW) {
         scratch.release(mark);
+      } else if (scratch.availableBytes() < compactionBytes) {
+        compactStates(states, batch, firstMark, scratch);
+        compactionBytes = scratch.availableBytes() / 2;
       }
     }
+  }
+
+  /** Releases everything above {@code mark} but the bytes of the current states. */
+  private static void compactStates(Vector states, Batch batch, long mark, Scratch scratch) {
+    Map<Long, byte[]> bytesByView = new LinkedHashMap<>();
+    for (int index = 0; index < batch.rowCount(); index++) {
+      long view = states.valueAddress(batch.rowAt(index));
+      if (!states.isNull(batch.rowAt(index)) && !StringView.isInline(view)) {
+        bytesByView.put(view, StringView.toBytes(view));
+      }
+    }
+    scratch.release(mark);
+    bytesByView.forEach((view, bytes) -> StringView.set(view, bytes, scratch));
   }
 
   /** Lists in {@code selection} the rows that have another element, and returns their count. */

@@ -7,6 +7,7 @@ import io.willow.columnar.TypeKind;
 import io.willow.memory.NativeMemory;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -63,15 +64,14 @@ final class ArrayFunctions {
           edit((call, elements) -> retainByMembership(elements, call.getElements(1), false));
       case SORT_ARRAY ->
           edit(
-              (call, elements) ->
-                  elements.sort(
-                      call.getBoolean(1, true)
-                          ? elements::compare
-                          : (first, second) -> elements.compare(second, first)));
-      case ARRAY_SORT ->
-          edit(
-              (_, elements) ->
-                  elements.sort((left, right) -> compareNullsLast(elements, left, right)));
+              (call, elements) -> {
+                IntBinaryOperator order = createElementOrder(call, elements);
+                elements.sort(
+                    call.getBoolean(1, true)
+                        ? order
+                        : (first, second) -> order.applyAsInt(second, first));
+              });
+      case ARRAY_SORT -> edit(ArrayFunctions::sortNullsLast);
       case FILTER -> edit(ArrayFunctions::retainFlagged);
       case ARRAYS_ZIP -> ArrayFunctions::zipToStructs;
       case ARRAY_REPEAT -> RowFunction.nullAware(ArrayFunctions::repeatElement);
@@ -93,6 +93,8 @@ final class ArrayFunctions {
     return call -> {
       Elements elements = call.getElements(0);
       editor.accept(call, elements);
+      // The editor may have written sort keys.
+      call.getWriter().truncate(0);
       elements.writeAll(call.getWriter());
       call.setWritten();
     };
@@ -131,6 +133,11 @@ final class ArrayFunctions {
   }
 
   private static void normalizeZeros(Invocation call) {
+    writeNormalized(call);
+    call.setWritten();
+  }
+
+  private static void writeNormalized(Invocation call) {
     ByteWriter writer = call.getWriter();
     writer.writeView(call.getAddress(0));
     long position = writer.address();
@@ -139,7 +146,6 @@ final class ArrayFunctions {
           NestedEncoding.normalizeZeros(
               NestedEncoding.getElementType(call.getType(0), index), position);
     }
-    call.setWritten();
   }
 
   private static int countElements(Invocation call) {
@@ -237,9 +243,25 @@ final class ArrayFunctions {
     elements.removeDuplicates();
   }
 
-  private static int compareNullsLast(Elements elements, int left, int right) {
-    int order = Boolean.compare(elements.isNull(left), elements.isNull(right));
-    return order != 0 ? order : elements.compare(left, right);
+  /** Inside a nested element, -0.0 must equal 0.0, so that the later parts decide. */
+  private static IntBinaryOperator createElementOrder(Invocation call, Elements elements) {
+    DataType type = call.getType(0).elementType();
+    if (!type.isNested() || !type.containsType(DataType::isFloatingPoint)) {
+      return elements::compare;
+    }
+    writeNormalized(call);
+    Elements keys = call.getWrittenElements();
+    return (left, right) ->
+        keys.compare(elements.getInsertionIndex(left), elements.getInsertionIndex(right));
+  }
+
+  private static void sortNullsLast(Invocation call, Elements elements) {
+    IntBinaryOperator valueOrder = createElementOrder(call, elements);
+    elements.sort(
+        (left, right) -> {
+          int order = Boolean.compare(elements.isNull(left), elements.isNull(right));
+          return order != 0 ? order : valueOrder.applyAsInt(left, right);
+        });
   }
 
   private static void retainSlice(Invocation call, Elements elements) {

@@ -48,16 +48,12 @@ final class RangeBoundFinder {
       if (batch.firstRowIndex() + row == partitionStart || position < partitionStart) {
         position = partitionStart;
       }
-      long previousPosition = position;
+      // As in Spark, a bound never moves back, although adding months or days is not monotonic.
+
       while (position < partitionEnd && precedesBound(position, boundaries, row)) {
         position++;
       }
-      // Adding months to timestamps is not monotonic at the end of a month.
-      while (position <= previousPosition
-          && position > partitionStart
-          && !precedesBound(position - 1, boundaries, row)) {
-        position--;
-      }
+
       LongArrays.set(bounds, row, position);
     }
   }

@@ -52,7 +52,9 @@ public final class FieldResolver {
 
   private static @Nullable ColumnNode findByName(
       Map<Object, ColumnNode> index, Field field, FieldMapping mapping) {
-    return (mapping.names().isEmpty() ? List.of(field.name()) : mapping.names())
+    return (mapping.names().isEmpty()
+            ? List.of(field.name(), field.name().replace(".", FieldMapping.PATH_SEPARATOR))
+            : mapping.names())
         .stream()
             .map(name -> index.get(name.toLowerCase(Locale.ROOT)))
             .filter(Objects::nonNull)
@@ -68,7 +70,7 @@ public final class FieldResolver {
         index.put(hasIds ? node.fieldId() : path, node);
       }
       if (node instanceof Group group && group.type().kind() == TypeKind.STRUCT) {
-        indexNodes(group.children(), path + ".", index);
+        indexNodes(group.children(), path + FieldMapping.PATH_SEPARATOR, index);
       }
     }
   }

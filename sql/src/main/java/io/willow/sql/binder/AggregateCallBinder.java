@@ -272,13 +272,35 @@ final class AggregateCallBinder {
   private Expression bindOrderedPercentile(SortKey key, List<Expression> fractions) {
     Expression value =
         key.column().type().isNumeric() ? createCast(key.column(), DataType.DOUBLE) : key.column();
-    UnaryOperator<Expression> orient =
-        number ->
-            key.descending()
-                ? FunctionCalls.createSignChange(ScalarFunction.NEGATE, List.of(number))
-                : number;
-    return orient.apply(
-        bindValues(Lists.concat(List.of(orient.apply(value)), fractions), List.of()));
+    UnaryOperator<Expression> percentile =
+        number -> bindValues(Lists.concat(List.of(number), fractions), List.of());
+    if (!key.descending()) {
+      return percentile.apply(value);
+    }
+    UnaryOperator<Expression> negate =
+        number -> FunctionCalls.createSignChange(ScalarFunction.NEGATE, List.of(number));
+    Function<Expression, Expression> descending = negate.andThen(percentile).andThen(negate);
+    if (!key.column().type().isFloatingPoint()) {
+      return descending.apply(value);
+    }
+    // A negated NaN is still the greatest value, so infinity takes its position.
+    Literal nan = new Literal(Double.NaN, DataType.DOUBLE);
+    Expression isNan = createCall(ScalarFunction.EQUAL, value, nan);
+    Expression readsNan =
+        createCall(
+            ScalarFunction.GREATER_THAN,
+            descending.apply(createCast(isNan, DataType.DOUBLE)),
+            new Literal(0.0, DataType.DOUBLE));
+    return createCall(
+        ScalarFunction.IF,
+        readsNan,
+        nan,
+        descending.apply(
+            createCall(
+                ScalarFunction.IF,
+                isNan,
+                new Literal(Double.POSITIVE_INFINITY, DataType.DOUBLE),
+                value)));
   }
 
   /** A window counts each value. The least value wins a tie, or the greatest with DESC. */

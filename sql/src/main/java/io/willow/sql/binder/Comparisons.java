@@ -14,7 +14,7 @@ import java.util.List;
 /**
  * Binds comparisons, whose implicit casts differ from those of other functions outside ANSI mode.
  */
-final class Comparisons {
+public final class Comparisons {
   private Comparisons() {}
 
   static Expression createComparison(ScalarFunction function, Expression left, Expression right) {
@@ -34,7 +34,7 @@ final class Comparisons {
   /**
    * Prepares a value to be compared, grouped or sorted: operators compare nested values as bytes.
    */
-  static Expression normalizeKey(Expression value) {
+  public static Expression normalizeKey(Expression value) {
     boolean isNormalized =
         value instanceof Call call && call.function() == ScalarFunction.NORMALIZE_ZEROS;
     return !isNormalized

@@ -69,6 +69,7 @@ final class ExpressionBinder {
   final NameResolver names = new NameResolver(this);
   final HigherOrderFunctions lambdas = new HigherOrderFunctions(this);
   final TimeWindows timeWindows = new TimeWindows(this);
+  final Negations negations = new Negations(this);
 
   /** Replaced while the body of a macro is bound. */
   Environment environment;
@@ -131,9 +132,9 @@ final class ExpressionBinder {
     relation = aggregate;
     grouping = newGrouping;
     assignedColumns.clear();
-    boundValues
-        .values()
-        .removeIf(value -> !readsOnly(value, findColumns(newGrouping.keys().keySet().stream())));
+    Set<ColumnReference> keyInputs = findColumns(newGrouping.keys().keySet().stream());
+    boundValues.values().removeIf(value -> !readsOnly(value, keyInputs));
+    negations.retainResults(keyInputs);
   }
 
   void addFilter(Expression predicate) {
@@ -277,7 +278,7 @@ final class ExpressionBinder {
           ColumnValues.assignValue(
               bindOperand(assignment.value()),
               assignment.column(),
-              /* byName= */ true,
+              assignment.byName(),
               environment.getSettings());
       case MetadataColumn column ->
           rememberValue(node, ScanMetadata.bindColumn(column.field(), this));

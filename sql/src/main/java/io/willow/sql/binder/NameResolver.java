@@ -32,6 +32,7 @@ final class NameResolver {
   private final ExpressionBinder binder;
   private final Map<String, ExpressionNode> aliases = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final List<ColumnName> correlatedNames = new ArrayList<>();
+  private List<NamedColumn> outputs = List.of();
   private boolean prefersAliases;
 
   NameResolver(ExpressionBinder binder) {
@@ -65,7 +66,8 @@ final class NameResolver {
     return aliases.containsKey(name.parts().getFirst());
   }
 
-  void enterOrderBy(Select select) {
+  void enterOrderBy(Select select, List<NamedColumn> selectOutputs) {
+    outputs = selectOutputs;
     prefersAliases = true;
     for (ExpressionNode item : select.items()) {
       if (item instanceof ColumnName name && !name.isSimple()) {
@@ -83,7 +85,7 @@ final class NameResolver {
             && definition.span().end() <= identifier.span().start();
     return (followsAlias && !isTableQualified(names) && (prefersAliases || !hasUsableColumn(names))
             ? bindAlias(names)
-            : binder.scope.findColumn(names))
+            : findOutput(names).or(() -> binder.scope.findColumn(names)))
         .or(() -> findOuterColumn(identifier))
         .or(() -> mayBeString ? Optional.of(createString(names.getFirst())) : bindAlias(names))
         .or(
@@ -171,6 +173,19 @@ final class NameResolver {
                 prefix ->
                     binder.scope.columns().stream()
                         .anyMatch(column -> column.matchesQualifier(prefix)));
+  }
+
+  /** Finds, for ORDER BY, an output that a generator, a star or a cast has named. */
+  private Optional<Expression> findOutput(List<String> names) {
+    List<NamedColumn> matches =
+        Lists.filter(outputs, output -> output.name().equalsIgnoreCase(names.getFirst()));
+    return prefersAliases
+            && matches.size() == 1
+            && !isTableQualified(names)
+            && (names.size() == 1
+                || NestedValues.hasField(matches.getFirst().value().type(), names.get(1)))
+        ? new Scope(matches).findColumn(names)
+        : Optional.empty();
   }
 
   private boolean hasUsableColumn(List<String> names) {

@@ -56,10 +56,7 @@ record Operators(ExpressionBinder binder) {
           createCall(
               ScalarFunction.IN,
               Lists.map(padComparands(bindOperands(operands)), Comparisons::normalizeKey));
-      case NOT ->
-          containsMembership(operands.getFirst())
-              ? bindNegation(operands.getFirst())
-              : createCall(ScalarFunction.NOT, bindOperands(operands));
+      case NOT -> bindNegation(operands.getFirst());
       case CONCAT -> FunctionCalls.createConcatenation(bindOperands(operands));
       case RLIKE -> createCall(ScalarFunction.REGEXP_LIKE, bindOperands(operands));
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
@@ -89,7 +86,7 @@ record Operators(ExpressionBinder binder) {
   /** Spark moves NOT down to each IN subquery, and then takes an unknown IN or NOT IN as false. */
   private Expression bindNegation(ExpressionNode node) {
     if (!containsMembership(node)) {
-      return createCall(ScalarFunction.NOT, binder.bindOperand(node));
+      return binder.negations.negateCondition(binder.bindOperand(node));
     }
     if (!(node instanceof Operation operation)) {
       return new SubqueryBinder(binder).bindNonMembership((ExpressionNode.Subquery) node);
@@ -107,7 +104,10 @@ record Operators(ExpressionBinder binder) {
   }
 
   private Expression createComparison(ScalarFunction function, List<Expression> values) {
-    return Comparisons.createPaddedComparison(function, values, binder.environment);
+    return binder
+        .negations
+        .tryNegateComparand(function, values)
+        .orElseGet(() -> Comparisons.createPaddedComparison(function, values, binder.environment));
   }
 
   private List<Expression> padComparands(List<Expression> operands) {

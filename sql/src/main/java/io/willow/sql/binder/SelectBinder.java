@@ -56,7 +56,7 @@ final class SelectBinder {
       throw Errors.createInvalid("The select list matches no column");
     }
     Expression qualify = select.qualify() == null ? null : binder.bindPredicate(select.qualify());
-    binder.names.enterOrderBy(select);
+    binder.names.enterOrderBy(select, outputs);
     if (qualify != null) {
       // Every window sees the rows that QUALIFY rejects.
       order.stream()

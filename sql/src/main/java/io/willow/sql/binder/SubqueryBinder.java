@@ -19,6 +19,7 @@ import io.willow.sql.logical.Decorrelator;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
+import io.willow.sql.logical.Membership;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Join;
@@ -26,6 +27,7 @@ import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.AnyComparison;
 import io.willow.sql.syntax.ExpressionNode.Exists;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Operation;
 import io.willow.sql.syntax.ExpressionNode.ScalarSubquery;
 import io.willow.sql.syntax.ExpressionNode.Subquery;
@@ -68,11 +70,21 @@ record SubqueryBinder(ExpressionBinder binder) {
   Expression bindNonMembership(Subquery call) {
     BoundQuery subquery = bindSubquery(call.query());
     List<Expression> comparisons = bindComparisons(call, subquery);
-    Expression anyTrue = addMarkJoin(subquery.relation(), comparisons);
-    return createCall(
-        ScalarFunction.AND,
-        createCall(ScalarFunction.NOT, anyTrue),
-        createCall(ScalarFunction.NOT, addUnknownTest(subquery.relation(), comparisons)));
+    return negateMembership(
+        new Membership(
+            subquery.relation(), comparisons, addMarkJoin(subquery.relation(), comparisons)));
+  }
+
+  Expression negateMembership(Membership membership) {
+    Expression negation =
+        createCall(
+            ScalarFunction.AND,
+            createCall(ScalarFunction.NOT, membership.mark()),
+            createCall(
+                ScalarFunction.NOT,
+                addUnknownTest(membership.subquery(), membership.comparisons())));
+    binder.environment.allocator().setMembership(negation, membership);
+    return negation;
   }
 
   Expression bindValue(Subquery subquery) {
@@ -84,11 +96,17 @@ record SubqueryBinder(ExpressionBinder binder) {
   private Expression bindPredicate(Subquery call) {
     BoundQuery subquery = bindSubquery(call.query());
     List<Expression> comparisons = bindComparisons(call, subquery);
-    Expression anyTrue = addMarkJoin(subquery.relation(), comparisons);
+    ColumnReference anyTrue = addMarkJoin(subquery.relation(), comparisons);
     if (call instanceof Exists
         || (isMembership(call)
             && !(((Call) comparisons.getFirst()).arguments().getFirst() instanceof Literal literal
                 && literal.value() == null))) {
+      if (isMembership(call)) {
+        binder
+            .environment
+            .allocator()
+            .setMembership(anyTrue, new Membership(subquery.relation(), comparisons, anyTrue));
+      }
       return anyTrue;
     }
     return new Call(
@@ -150,6 +168,10 @@ record SubqueryBinder(ExpressionBinder binder) {
       throw Errors.createInvalid(
           "A scalar subquery must have one column, got " + subquery.columns().size());
     }
+    if (findRandomItem(query) instanceof ExpressionNode item) {
+      // Spark inlines such a subquery, so each outer row has its own value.
+      return binder.bindOperand(item);
+    }
     Expression value = subquery.columns().getFirst().value();
     Expression overAggregate = value;
     Relation relation = subquery.relation();
@@ -189,6 +211,25 @@ record SubqueryBinder(ExpressionBinder binder) {
             result.type()));
   }
 
+  /** Returns the expression of a subquery that consists of one expression with a random value. */
+  private static @Nullable ExpressionNode findRandomItem(QueryNode query) {
+    if (!(query instanceof QueryNode.Select select) || select.listChildren().size() != 1) {
+      return null;
+    }
+    ExpressionNode item = select.items().getFirst().stripAlias();
+    return item.streamOwnNodes()
+                .anyMatch(node -> node instanceof FunctionCall call && call.isRandom())
+            && item.streamOwnNodes()
+                .noneMatch(
+                    node ->
+                        node instanceof ExpressionNode.Over
+                            || Generators.isGenerator(node)
+                            || (node instanceof FunctionCall call
+                                && AggregateCallBinder.isAggregate(call)))
+        ? item
+        : null;
+  }
+
   private Expression joinAggregate(Aggregate aggregate, Expression value) {
     Relation outer = binder.getRelation();
     Decorrelator.Result groups =
@@ -221,6 +262,16 @@ record SubqueryBinder(ExpressionBinder binder) {
           "The subquery has " + subquery.columns().size() + " columns, expected " + values.size());
     }
     ScalarFunction comparison = Operators.getFunction(any.comparison());
+    if (values.size() > 1 && !isMembership(any)) {
+      // Only an equality of rows is a conjunction over their columns.
+      List<String> names =
+          IntStream.range(0, values.size()).mapToObj(index -> "col" + index).toList();
+      return List.of(
+          Comparisons.createComparison(
+              comparison,
+              NestedValues.createStruct(names, values),
+              NestedValues.createStruct(names, Lists.map(subquery.columns(), NamedColumn::value))));
+    }
     return IntStream.range(0, values.size())
         .mapToObj(
             index ->

@@ -216,6 +216,6 @@ record TableBinder(Environment environment) {
             query
                 .getSettings()
                 .createDialect(environment.context().getStartTime())
-                .runInScope(() -> QueryBinder.bindQuery(query.getRoot(), viewEnvironment)));
+                .runInScope(() -> ViewOutputs.bindView(viewEnvironment)));
   }
 }

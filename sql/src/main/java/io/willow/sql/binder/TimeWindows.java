@@ -4,7 +4,7 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createLong;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.AggregateCall;
+import io.willow.columnar.IntervalUnits;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
@@ -19,6 +19,7 @@ import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.parser.IntervalLiteral;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import java.util.HashMap;
 import java.util.List;
@@ -102,48 +103,63 @@ final class TimeWindows {
       throw Errors.createInvalid("The gap of session_window must be positive");
     }
     ColumnReference time = binder.assignColumn(requireTime(arguments.getFirst()));
-    ColumnReference previousTime =
+    Expression rowEnd =
+        createEnd(time, getWindowType(arguments.getFirst()), arguments.getLast(), keys);
+    ColumnReference previousEnd =
         addOrderedWindow(
             new WindowCall(
                 WindowCall.Function.LAG, List.of(0), 1, null, false, UP_TO_PEERS, time.type()),
-            time,
+            binder.assignColumn(rowEnd),
             keys,
             time);
-    Expression continuesSession =
-        createCall(
-            ScalarFunction.LESS_THAN_OR_EQUAL, subtract(time, previousTime), createLong(gap));
-    ColumnReference timeIfFirst =
-        binder.assignColumn(
-            createCall(ScalarFunction.IF, continuesSession, Expressions.UNTYPED_NULL, time));
-    AggregateCall latest =
-        Measure.create(AggregateFunction.MAX, timeIfFirst).toCall(List.of(timeIfFirst));
+    Expression continuesSession = createCall(ScalarFunction.LESS_THAN_OR_EQUAL, time, previousEnd);
     ColumnReference start =
-        addOrderedWindow(
-            new WindowCall(
-                WindowCall.Function.AGGREGATE,
-                List.of(),
-                0,
-                latest,
-                false,
-                UP_TO_PEERS,
-                time.type()),
-            timeIfFirst,
+        addRunningMaximum(
+            createCall(ScalarFunction.IF, continuesSession, Expressions.UNTYPED_NULL, time),
             keys,
             time);
-    ColumnReference lastTime = binder.environment.allocator().createColumn(time.type());
+    ColumnReference end = binder.environment.allocator().createColumn(time.type());
     binder.setRelation(
         Relation.Window.createPartitionAggregate(
             binder.getRelation(),
             Lists.concat(keys, List.of(start)),
             List.of(),
-            Measure.create(AggregateFunction.MAX, time),
-            lastTime));
+            Measure.create(AggregateFunction.MAX, binder.assignColumn(rowEnd)),
+            end));
     sessionsByArguments.put(
-        arguments,
-        createWindow(
-            getWindowType(arguments.getFirst()),
-            start,
-            Arithmetic.createOperation(ScalarFunction.ADD, lastTime, createLong(gap))));
+        arguments, createWindow(getWindowType(arguments.getFirst()), start, end));
+  }
+
+  /** Returns when the session ends if no row follows. The days of {@code gap} are calendar days. */
+  private Expression createEnd(
+      ColumnReference time, DataType type, Expression gap, List<ColumnReference> keys) {
+    Expression interval =
+        Intervals.isInterval(gap)
+            ? gap
+            : IntervalLiteral.createCalendarInterval(
+                IntervalUnits.parseAmounts(FunctionCalls.requireConstantString(gap)));
+    if (Intervals.splitParts(interval).days().equals(Intervals.ZERO)) {
+      return Arithmetic.createOperation(
+          ScalarFunction.ADD, time, createLong(Intervals.requireMicroseconds(gap)));
+    }
+    // In the hour that a time zone repeats, a later row can end earlier.
+    return addRunningMaximum(
+        Expressions.reinterpret(
+            Arithmetic.createOperation(
+                ScalarFunction.ADD, Expressions.reinterpret(time, type), interval),
+            DataType.BIGINT),
+        keys,
+        time);
+  }
+
+  private ColumnReference addRunningMaximum(
+      Expression value, List<ColumnReference> keys, ColumnReference time) {
+    ColumnReference operand = binder.assignColumn(value);
+    return addOrderedWindow(
+        Measure.create(AggregateFunction.MAX, operand).toWindowCall(UP_TO_PEERS),
+        operand,
+        keys,
+        time);
   }
 
   private ColumnReference addOrderedWindow(

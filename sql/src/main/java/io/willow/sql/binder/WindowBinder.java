@@ -29,6 +29,7 @@ import io.willow.sql.syntax.WindowDefinition.FrameBound;
 import io.willow.sql.syntax.WindowDefinition.FrameClause;
 import io.willow.sql.syntax.WindowDefinition.Reference;
 import io.willow.sql.syntax.WindowDefinition.Specification;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -72,7 +73,10 @@ final class WindowBinder {
     Specification window = resolveWindow(over.window(), new HashSet<>());
     List<ColumnReference> partitionKeys =
         Lists.map(window.partitionKeys(), key -> binder.assignKey(binder.bindExpression(key)));
-    List<SortKey> orderKeys = new OrderByBinder(binder, List.of()).bindItems(window.order());
+    List<SortKey> orderKeys =
+        Lists.map(
+            new OrderByBinder(binder, List.of()).bindItems(window.order()),
+            key -> widenKey(key, window.frame()));
     List<ColumnReference> operands = new ArrayList<>();
     Frame frame = bindFrame(window.frame(), orderKeys, operands);
     if (frame.start().kind() == BoundKind.UNBOUNDED_FOLLOWING
@@ -236,6 +240,45 @@ final class WindowBinder {
         (window.frame() == null ? base : window).frame());
   }
 
+  /**
+   * A boundary has the type of its key. If the frame excludes the current row, a boundary outside a
+   * decimal type cannot be clamped, since that would include the rows with the extreme value.
+   */
+  private SortKey widenKey(SortKey key, @Nullable FrameClause frame) {
+    DataType type = key.column().type();
+    int precision = DataType.MAX_DECIMAL_PRECISION - 1;
+    return frame != null
+            && !frame.rows()
+            && type.isDecimal()
+            && type.precision() < precision
+            && (frame.start().kind() == BoundKind.FOLLOWING
+                || frame.end().kind() == BoundKind.PRECEDING)
+        ? new SortKey(
+            binder.assignColumn(
+                createCast(key.column(), DataType.decimal(precision, type.scale()))),
+            key.descending(),
+            key.nullsFirst())
+        : key;
+  }
+
+  private static Expression clampBoundary(Expression boundary, DataType keyType) {
+    if (!keyType.isDecimal()) {
+      return createCast(boundary, keyType);
+    }
+    BigDecimal limit =
+        BigDecimal.TEN
+            .pow(keyType.precision())
+            .subtract(BigDecimal.ONE)
+            .movePointLeft(keyType.scale());
+    Literal maximum = new Literal(limit, keyType);
+    Literal minimum = new Literal(limit.negate(), keyType);
+    return Operators.createCase(
+        List.of(
+            createCall(ScalarFunction.GREATER_THAN, boundary, maximum),
+            createCall(ScalarFunction.LESS_THAN, boundary, minimum)),
+        List.of(maximum, minimum, createCast(boundary, keyType)));
+  }
+
   private Frame bindFrame(
       @Nullable FrameClause clause, List<SortKey> orderKeys, List<ColumnReference> operands) {
     if (clause == null) {
@@ -296,7 +339,7 @@ final class WindowBinder {
       throw Errors.createInvalid(
           "The RANGE offset is finer than the ORDER BY key's type " + keyType);
     }
-    return new Bound(kind, 0, addOperand(createCast(boundary, keyType), operands));
+    return new Bound(kind, 0, addOperand(clampBoundary(boundary, keyType), operands));
   }
 
   private WindowCall bindCall(

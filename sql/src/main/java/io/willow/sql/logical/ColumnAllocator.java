@@ -24,6 +24,7 @@ public final class ColumnAllocator {
   private final Map<ColumnReference, ColumnRules.StringLength> stringLengths = new HashMap<>();
   private final Map<Integer, Integer> extraCopiesByOriginalId = new HashMap<>();
   private final Map<ColumnReference, Integer> sharedQueryEndIds = new HashMap<>();
+  private final Map<Expression, Membership> memberships = new HashMap<>();
   private int definitionDepth;
   private int columnCount;
 
@@ -63,6 +64,19 @@ public final class ColumnAllocator {
 
   public ColumnRules.@Nullable StringLength findStringLength(Expression value) {
     return value instanceof ColumnReference column ? stringLengths.get(column) : null;
+  }
+
+  /** Records that {@code value} is the result of {@code membership} or of its NOT IN. */
+  public void setMembership(Expression value, Membership membership) {
+    memberships.put(value, membership);
+  }
+
+  public @Nullable Membership findMembership(Expression value) {
+    return memberships.get(value);
+  }
+
+  public boolean hasMemberships() {
+    return !memberships.isEmpty();
   }
 
   /** Binds a reference to a CTE or view. Each creates corresponding columns in the same order. */

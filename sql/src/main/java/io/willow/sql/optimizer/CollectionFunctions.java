@@ -20,6 +20,7 @@ import io.willow.plan.WindowCall;
 import io.willow.plan.WindowCall.Bound;
 import io.willow.plan.WindowCall.BoundKind;
 import io.willow.plan.WindowCall.Frame;
+import io.willow.sql.binder.Comparisons;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
@@ -78,15 +79,14 @@ final class CollectionFunctions {
 
   private static @Nullable Expression rewriteArrayCall(Call call, CollectionSource source) {
     Measure measure = source.getMeasure();
-    SortKey ascending = SortKey.createAscending(source.getValue());
     Measure result =
         switch (call.function()) {
-          case ARRAY_SORT -> reorder(source, List.of(ascending));
+          case ARRAY_SORT -> sortElements(source, true);
           case SORT_ARRAY ->
               call.arguments().size() == 1
-                  ? reorder(source, List.of(ascending))
+                  ? sortElements(source, true)
                   : call.arguments().getLast() instanceof Literal(Boolean isAscending, _)
-                      ? reorder(source, List.of(isAscending ? ascending : ascending.reverse()))
+                      ? sortElements(source, isAscending)
                       : null;
           case REVERSE -> reorder(source, Lists.map(measure.listTotalOrder(), SortKey::reverse));
           case ARRAY_DISTINCT ->
@@ -110,6 +110,12 @@ final class CollectionFunctions {
 
   private static boolean isOrderedByValue(CollectionSource source) {
     return source.getMeasure().listTotalOrder().getFirst().column().equals(source.getValue());
+  }
+
+  private static Measure sortElements(CollectionSource source, boolean isAscending) {
+    SortKey key =
+        SortKey.createAscending(source.addInputColumn(Comparisons.normalizeKey(source.getValue())));
+    return reorder(source, List.of(isAscending ? key : key.reverse()));
   }
 
   private static Measure reorder(CollectionSource source, List<SortKey> order) {

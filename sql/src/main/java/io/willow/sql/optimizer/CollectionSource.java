@@ -14,6 +14,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.Infallibility;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.WindowCall;
 import io.willow.plan.WindowCall.Frame;
@@ -281,12 +282,27 @@ final class CollectionSource {
         windows.put(column, addInputWindow(count, order, WindowCall.WHOLE_PARTITION));
       }
     }
-    return substitute(inlined, windows);
+    return suppressErrors(substitute(inlined, windows));
   }
 
-  /**
-   * Returns whether {@code expression} may be evaluated for rows that a condition guards it from.
-   */
+  /** Makes index arithmetic give NULL where it would fail, so that it needs no guard. */
+  static Expression suppressErrors(Expression expression) {
+    if (!(expression instanceof Call call) || Infallibility.isInfallible(call)) {
+      return expression;
+    }
+    Call result =
+        new Call(
+            call.function(),
+            Lists.map(call.arguments(), CollectionSource::suppressErrors),
+            call.type());
+    return switch (call.function()) {
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE, ROUND, CAST ->
+          Expressions.returnNullOnError(result);
+      default -> result;
+    };
+  }
+
+  /** Returns whether {@link #suppressErrors} covers every error of {@code expression}. */
   static boolean isIndexArithmetic(Expression expression) {
     return !(expression instanceof Call call)
         || (call.arguments().stream().allMatch(CollectionSource::isIndexArithmetic)

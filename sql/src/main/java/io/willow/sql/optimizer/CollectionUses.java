@@ -173,7 +173,9 @@ final class CollectionUses {
     ColumnReference element = allocator.createColumn(value.type());
     ColumnReference mark = allocator.createColumn(DataType.BOOLEAN);
     List<Expression> conjuncts =
-        new ArrayList<>(List.of(createCall(ScalarFunction.EQUAL, value, element)));
+        new ArrayList<>(
+            List.of(
+                createCall(ScalarFunction.EQUAL, CollectionSource.suppressErrors(value), element)));
     Relation elements =
         source.selectElements(source.getMeasure(), Map.of(element, source.getValue()), conjuncts);
     input = new Join(JoinType.MARK, commit(source), elements, conjuncts, mark);
@@ -208,7 +210,10 @@ final class CollectionUses {
       ColumnReference elementIndex = allocator.createColumn(DataType.BIGINT);
       ColumnReference joined = allocator.createColumn(call.type());
       List<Expression> conjuncts =
-          new ArrayList<>(List.of(createCall(ScalarFunction.EQUAL, index, elementIndex)));
+          new ArrayList<>(
+              List.of(
+                  createCall(
+                      ScalarFunction.EQUAL, CollectionSource.suppressErrors(index), elementIndex)));
       Relation elements = selectIndexedElements(source, elementIndex, joined, conjuncts);
       input = new Join(JoinType.PROBE_OUTER, commit(source), elements, conjuncts);
       element = joined;

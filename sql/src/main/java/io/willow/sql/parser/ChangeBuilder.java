@@ -24,7 +24,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.IdentifierListContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.IdentifierReferenceContext;
 import org.apache.spark.sql.catalyst.parser.SqlBaseParser.InsertIntoReplaceWhereContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.MultipartIdentifierContext;
 import org.jspecify.annotations.Nullable;
 
 /** Builds INSERT, DELETE, UPDATE and MERGE. */
@@ -81,6 +84,9 @@ final class ChangeBuilder {
 
   private Statement buildInsert(InsertIntoContext tree, QueryNode body) {
     ParsedQuery query = session.wrapQuery(queries.addCommonTables(statement.ctes(), body), context);
+    if (tree.getParent() instanceof MultiInsertQueryBodyContext) {
+      query = query.toMultiJob();
+    }
     if (tree.getToken(DIRECTORY, 0) != null) {
       return buildDirectoryWrite(tree, query);
     }

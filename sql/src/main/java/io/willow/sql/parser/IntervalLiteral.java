@@ -39,10 +39,7 @@ public final class IntervalLiteral {
     try {
       IntervalUnits units = IntervalUnits.parseAmounts(text);
       if (units.startField().countsMonths() != units.endField().countsMonths()) {
-        return new Call(
-            ScalarFunction.MAKE_STRUCT,
-            Lists.map(units.listParts(), Expressions::createLong),
-            TypeCoercion.CALENDAR_INTERVAL);
+        return createCalendarInterval(units);
       }
       return createLiteral(
           DataType.interval(units.startField(), units.endField()),
@@ -52,6 +49,13 @@ public final class IntervalLiteral {
     } catch (IllegalArgumentException | ArithmeticException failure) {
       throw createError(failure);
     }
+  }
+
+  public static Expression createCalendarInterval(IntervalUnits units) {
+    return new Call(
+        ScalarFunction.MAKE_STRUCT,
+        Lists.map(units.listParts(), Expressions::createLong),
+        TypeCoercion.CALENDAR_INTERVAL);
   }
 
   private static Literal createLiteral(DataType type, long amount) {

@@ -12,6 +12,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.IdentifierReferenceContext;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the statements that start no job: they change the session, or Willow needs none. */
@@ -113,11 +114,9 @@ record SessionStatements(ParseContext context, Session session) {
     }
     if (getViews().get(name) instanceof ParsedQuery query && query.isNondeterministic()) {
       throw context.createError(
-          ErrorCode.UNSUPPORTED,
-          tree.identifierReference(),
-          "CACHE TABLE with uuid(), or rand() or TABLESAMPLE without a seed, is not supported: each"
-              + " statement would get different values. Use CREATE TABLE AS");
+          ErrorCode.UNSUPPORTED, tree.identifierReference(), ParsedQuery.CACHED_RANDOM_ERROR);
     }
+    getViews().computeIfPresent(name, (_, query) -> query.toCached());
   }
 
   private void createView(CreateViewContext tree) {

@@ -18,6 +18,7 @@ import io.willow.sql.PlannedStatement.IfExists;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.binder.NamedColumn;
+import io.willow.sql.binder.ViewOutputs;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.SessionSettings;
@@ -179,7 +180,13 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
                   index -> TableScope.quoteName(queryNames.get(index)) + " AS " + names.get(index))
               .collect(Collectors.joining(", ", "SELECT ", subquery));
     } else if (!view.columns().isEmpty()) {
-      text = "SELECT *" + subquery + " AS v(" + String.join(", ", names) + ")";
+      text =
+          (view.query().hasStar() ? ViewOutputs.formatSetting(queryNames) : "")
+              + "SELECT *"
+              + subquery
+              + " AS v("
+              + String.join(", ", names)
+              + ")";
     }
     return new PlannedStatement.CreateView(view.prefix() + text, schema, view.ifExists());
   }

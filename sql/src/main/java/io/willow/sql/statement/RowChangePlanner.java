@@ -69,6 +69,7 @@ final class RowChangePlanner {
   }
 
   PlannedStatement planChange() {
+    clauses.refuseWindows();
     if (isInsertOnly()) {
       return new PlannedStatement.Insert(planRows(change.target()), /* overwrite= */ false, null);
     }

@@ -36,12 +36,36 @@ import io.willow.sql.syntax.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Expresses WHEN clauses as a SELECT of the target's columns. The first clause that holds applies.
  */
 record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Span span) {
+  /** A window would see whichever other rows the affected files have. */
+  void refuseWindows() {
+    Stream.of(change.matched(), change.notMatchedBySource())
+        .flatMap(List::stream)
+        .flatMap(
+            clause ->
+                Stream.concat(
+                    Stream.ofNullable(clause.condition()),
+                    clause.assignments().stream().map(SetItem::value)))
+        .flatMap(ExpressionNode::streamOwnNodes)
+        .filter(ExpressionNode.Over.class::isInstance)
+        .findFirst()
+        .ifPresent(
+            window -> {
+              throw change
+                  .operands()
+                  .createError(
+                      ErrorCode.INVALID_QUERY,
+                      window,
+                      "A window function is not allowed in the clauses of UPDATE, DELETE or MERGE; compute it in a subquery");
+            });
+  }
+
   ExpressionNode createAnyCondition(List<RowClause> clauses) {
     return new Operation(
         span, Operator.OR, Lists.map(clauses, clause -> createCondition(clause, null)));
@@ -196,7 +220,9 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
             ErrorCode.INVALID_QUERY, "The column " + field.name() + " is assigned twice");
       }
       ExpressionNode value = remainders.getFirst().value();
-      return new Assignment(value.span(), value, field);
+      // REPLACE WHERE, whose source has no condition, assigns struct fields as INSERT does.
+      boolean byName = change.source() == null || change.source().condition() != null;
+      return new Assignment(value.span(), value, field, byName);
     }
     if (field.type().kind() != TypeKind.STRUCT) {
       throw new WillowException(

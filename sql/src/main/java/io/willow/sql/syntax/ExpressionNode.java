@@ -123,7 +123,8 @@ public sealed interface ExpressionNode extends Node {
   }
 
   /** The value of {@code column = value} in UPDATE or MERGE. */
-  record Assignment(Span span, ExpressionNode value, Field column) implements ExpressionNode {
+  record Assignment(Span span, ExpressionNode value, Field column, boolean byName)
+      implements ExpressionNode {
     @Override
     public List<Node> listChildren() {
       return List.of(value);

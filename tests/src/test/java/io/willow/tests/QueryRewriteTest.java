@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compares the queries of rewritten-queries.sql with DuckDB, on tables that are large enough for
@@ -122,6 +123,15 @@ class QueryRewriteTest {
         """))
         .containsExactly(
             List.of("false", "true"), List.of("false", "true"), List.of("true", "false"));
+  }
+
+  @Test
+  @ExpectedToFail("A key of grouping sets is not recognized with a reordered IN list")
+  void equivalentGroupingKeyIsNullInSubtotals() {
+    assertThat(
+            CLUSTER.queryRows(
+                "SELECT count(a) FROM (SELECT id IN (1, 2) AS a FROM range(1) GROUP BY ROLLUP (id, id IN (2, 1)))"))
+        .containsExactly(List.of("1"));
   }
 
   @Test

@@ -53,7 +53,7 @@ record AggregationBinder(ExpressionBinder binder) {
     }
     for (ExpressionNode item : listGroupItems(select)) {
       sets =
-          multiplySets(sets, binder.environment.locateErrors(item, () -> bindSets(item, select)));
+          multiplySets(sets, binder.environment.locateErrors(item, () -> bindItem(item, select)));
     }
     sets.forEach(set -> set.forEach(key -> keys.put(key, assignKey(key))));
 
@@ -151,6 +151,14 @@ record AggregationBinder(ExpressionBinder binder) {
                     : new ExpressionNode.Cast(
                         item.span(), item, DataType.INTEGER, /* isTry= */ false))
         .toList();
+  }
+
+  /** As in Spark, an alias outside ROLLUP, CUBE and GROUPING SETS stands for its expression. */
+  private List<List<GroupingKey>> bindItem(ExpressionNode item, Select select) {
+    List<List<GroupingKey>> sets = bindSets(item, select);
+    return item instanceof GroupingSets
+        ? sets
+        : List.of(Lists.map(sets.getFirst(), GroupingKey::stripAlias));
   }
 
   private List<List<GroupingKey>> bindSets(ExpressionNode item, Select select) {

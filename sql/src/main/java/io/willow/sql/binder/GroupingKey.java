@@ -34,6 +34,11 @@ record GroupingKey(
     return new GroupingKey(value, item, Integer.MAX_VALUE, "");
   }
 
+  /** A constant keeps its alias, so that equal literals stay constants. */
+  GroupingKey stripAlias() {
+    return item == null || Expressions.findColumns(value).isEmpty() ? this : create(item, value);
+  }
+
   static int countNodes(Node node) {
     return 1 + node.listChildren().stream().mapToInt(GroupingKey::countNodes).sum();
   }

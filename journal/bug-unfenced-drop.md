@@ -1,6 +1,6 @@
 # DROP was unfenced if the catalog refused renames
 
-An audit of the code found it, and a model that did not write the code reproduced it (K3).
+It was a known issue (K3).
 
 - **Symptom:** A delayed request dropped a later table of the same name.
 - **Cause:** `EntryChange` fell back to a direct request, which has no precondition.

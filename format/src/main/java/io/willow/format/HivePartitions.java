@@ -17,6 +17,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -112,7 +113,14 @@ public final class HivePartitions {
         case VARCHAR -> text;
         case DATE -> LocalDate.parse(text);
         case TIMESTAMP, TIMESTAMP_NTZ -> LocalDateTime.parse(text.replace(' ', 'T'));
-        case BINARY, INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME, ARRAY, STRUCT, MAP, UNREADABLE ->
+        case BINARY -> {
+          // Only Iceberg tables have such partitions, whose text is a SQL constant.
+          if (!text.matches("X'(\\p{XDigit}{2})*+'")) {
+            throw newUnsupportedTypeError();
+          }
+          yield HexFormat.of().parseHex(text, 2, text.length() - 1);
+        }
+        case INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME, ARRAY, STRUCT, MAP, UNREADABLE ->
             throw newUnsupportedTypeError();
       };
     } catch (NumberFormatException | DateTimeException e) {

@@ -17,6 +17,12 @@ public interface CommitLog {
   String UNFENCED = "unfenced";
 
   /**
+   * The key of an intent that is one atomic request, so that a cancelled job may leave it
+   * unsettled.
+   */
+  String ATOMIC = "atomic";
+
+  /**
    * Logs that the job may change something outside the cluster from now on. It can then no longer
    * be cancelled, and a later driver first passes {@code intent}, which must be small, to {@link
    * Connector#recoverCommit}. Calling it again confirms that this is still the job's driver.
@@ -35,7 +41,10 @@ public interface CommitLog {
    */
   boolean trySwapRecord(@Nullable TableRecord expected, @Nullable TableRecord replacement);
 
-  /** Waits for the running jobs that may read files of the target which this job removes. */
+  /**
+   * Waits for the running jobs that may read files of the target which this job removes, or until
+   * {@link #isCancelled}.
+   */
   void awaitReaders();
 
   /**
@@ -54,5 +63,10 @@ public interface CommitLog {
   /** Returns the entries that the other running jobs have pinned. */
   default List<TableRecord> listPinnedRecords() {
     return List.of();
+  }
+
+  /** Returns whether the job was cancelled during its pending commit. */
+  default boolean isCancelled() {
+    return false;
   }
 }

@@ -51,7 +51,25 @@ public final class DriverLog {
   }
 
   public CompletableFuture<Boolean> clearAttempt() {
-    return propose(new Command.SetPendingCommit(job.id(), epoch, null), () -> true);
+    return propose(
+        new Command.SetPendingCommit(job.id(), epoch, null),
+        () -> {
+          if (findCancellation() instanceof String reason) {
+            loop.execute(() -> proposer.propose(new Command.CancelJob(job.id(), reason)));
+          }
+          return true;
+        });
+  }
+
+  public CompletableFuture<Boolean> isCancelled() {
+    return CompletableFuture.supplyAsync(() -> findCancellation() != null, loop);
+  }
+
+  /**
+   * Returns the reason of a cancellation that met the pending commit. Confined to the event loop.
+   */
+  @Nullable String findCancellation() {
+    return state.getCatalog().findDeferredCancellation(job.id());
   }
 
   public CompletableFuture<Optional<TableRecord>> readRecord() {
@@ -109,7 +127,7 @@ public final class DriverLog {
   /**
    * Completes once the other jobs that are running now and use the target have ended. A later job
    * that writes is exempt: it runs only if it reads none of the rows that this one changes, and its
-   * commit may be waiting for this one.
+   * commit may be waiting for this one. A cancellation of this job ends the wait too.
    */
   public CompletableFuture<Boolean> awaitReaders() {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
@@ -120,9 +138,10 @@ public final class DriverLog {
               pollReaders(
                   this::usesTarget,
                   reader ->
-                      state.getCatalog().findPendingCommit(reader.id())
-                              instanceof PendingCommit commit
-                          && !commit.isUnfenced(),
+                      findCancellation() != null
+                          || (state.getCatalog().findPendingCommit(reader.id())
+                                  instanceof PendingCommit commit
+                              && !commit.isUnfenced()),
                   () -> result.complete(true));
               return true;
             })

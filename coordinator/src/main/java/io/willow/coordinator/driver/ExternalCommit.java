@@ -6,6 +6,7 @@ import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.rpc.control.WrittenBlock;
+import io.willow.spi.CommitLog;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,11 +30,15 @@ final class ExternalCommit {
   /** A recovery that finds the outcome unknown is repeated for at least 7 s. */
   private static final int MAX_UNKNOWN_OUTCOMES = 6;
 
+  /** How long a cancelled job still tries to learn the outcome of an atomic attempt. */
+  private static final long CANCELLATION_TIMEOUT_MILLIS = 10_000;
+
   private final EventLoop loop;
   private final JobPreparer preparer;
   private final Job job;
   private final DriverLog log;
   private @Nullable String waitReason;
+  private long millisSinceCancellation;
   private int attemptCount;
   private int unknownOutcomeCount;
   private long retryMillis = MIN_RETRY_MILLIS;
@@ -79,7 +84,9 @@ final class ExternalCommit {
                 () -> {
                   if (failure instanceof UncheckedIOException && attemptCount < MAX_ATTEMPTS) {
                     scheduleRetry(
-                        failure, () -> startAttempt(committer, files, onCommitted, onFailure));
+                        failure,
+                        () -> startAttempt(committer, files, onCommitted, onFailure),
+                        onFailure);
                   } else {
                     onFailure.accept(failure);
                   }
@@ -112,7 +119,7 @@ final class ExternalCommit {
                 && ++unknownOutcomeCount >= MAX_UNKNOWN_OUTCOMES) {
               onUnknown.accept(failure);
             } else {
-              scheduleRetry(failure, repeat);
+              scheduleRetry(failure, repeat, onUnknown);
             }
           };
       handleResult(
@@ -130,7 +137,16 @@ final class ExternalCommit {
     }
   }
 
-  private void scheduleRetry(Throwable failure, Runnable action) {
+  private void scheduleRetry(Throwable failure, Runnable action, Consumer<Throwable> onUnknown) {
+    if (log.findCancellation() instanceof String reason
+        && log.findPendingCommit() instanceof PendingCommit pending
+        && pending.intent().containsKey(CommitLog.ATOMIC)) {
+      if (millisSinceCancellation >= CANCELLATION_TIMEOUT_MILLIS) {
+        onUnknown.accept(new WillowException(ErrorCode.COMMIT_OUTCOME_UNKNOWN, reason, failure));
+        return;
+      }
+      millisSinceCancellation += retryMillis;
+    }
     waitReason = "Retrying the commit after: " + failure.getMessage();
     loop.schedule(retryMillis, () -> runIfCurrentDriver(action));
     retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);

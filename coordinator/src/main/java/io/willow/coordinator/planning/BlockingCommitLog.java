@@ -54,4 +54,9 @@ record BlockingCommitLog(DriverLog log) implements CommitLog {
   public List<TableRecord> listPinnedRecords() {
     return ThreadEventLoop.joinUnwrapped(log.listPinnedRecords());
   }
+
+  @Override
+  public boolean isCancelled() {
+    return ThreadEventLoop.joinUnwrapped(log.isCancelled());
+  }
 }

@@ -1,6 +1,8 @@
 package io.willow.coordinator.planning;
 
+import java.lang.management.ManagementFactory;
 import java.util.Comparator;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -11,6 +13,10 @@ import java.util.function.Supplier;
 final class PlannerPool implements AutoCloseable {
   /** Preparation also waits for footers, so there are more threads than small hosts have cores. */
   private static final int THREAD_COUNT = 8;
+
+  private static final int MAX_THREAD_COUNT = 256;
+  private static final long STALL_INTERVAL_MILLIS = 1000;
+  private static final long MAX_STALLED_CPU_NANOS = 10_000_000;
 
   /** After a failover every running job is planned again, which must not delay a new statement. */
   private record QueuedPreparation(int priority, long sequence, Runnable action)
@@ -45,7 +51,41 @@ final class PlannerPool implements AutoCloseable {
   }
 
   void execute(int priority, Runnable action) {
-    executor.execute(new QueuedPreparation(priority, nextSequence.getAndIncrement(), action));
+    executor.execute(
+        new QueuedPreparation(
+            priority, nextSequence.getAndIncrement(), () -> runMonitored(action)));
+  }
+
+  /** A preparation that waits for unresponsive storage must not delay those of other jobs. */
+  private void runMonitored(Runnable action) {
+    CountDownLatch finished = new CountDownLatch(1);
+    Thread planner = Thread.currentThread();
+    Thread.startVirtualThread(() -> replaceWhileStalled(planner, finished));
+    try {
+      action.run();
+    } finally {
+      finished.countDown();
+    }
+  }
+
+  private void replaceWhileStalled(Thread planner, CountDownLatch finished) {
+    int spareCount = 0;
+    try {
+      long cpuNanos = -1;
+      while (!finished.await(STALL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+        long previousNanos = cpuNanos;
+        cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(planner.threadId());
+        boolean isStalled = previousNanos >= 0 && cpuNanos - previousNanos < MAX_STALLED_CPU_NANOS;
+        int neededCount =
+            isStalled && executor.getCorePoolSize() - spareCount < MAX_THREAD_COUNT ? 1 : 0;
+        changeThreadCount(neededCount - spareCount);
+        spareCount = neededCount;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      changeThreadCount(-spareCount);
+    }
   }
 
   /** Another thread takes the place of the caller while it waits in {@code wait}. */

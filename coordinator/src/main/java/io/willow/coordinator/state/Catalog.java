@@ -48,6 +48,12 @@ public final class Catalog {
 
   private final Map<Long, PendingCommit> pendingCommits = new TreeMap<>();
 
+  /**
+   * The reasons of the cancellations that met a pending commit. Only drivers read them, and a
+   * snapshot omits them.
+   */
+  private final Map<Long, String> deferredCancellations = new HashMap<>();
+
   Catalog(StateListener listener) {
     this.listener = listener;
     blocks = new BlockCatalog(listener);
@@ -156,6 +162,16 @@ public final class Catalog {
 
   void removePendingCommit(long jobId) {
     pendingCommits.remove(jobId);
+    deferredCancellations.remove(jobId);
+  }
+
+  void recordCancellation(long jobId, String reason) {
+    deferredCancellations.compute(
+        jobId, (_, _) -> pendingCommits.containsKey(jobId) ? reason : null);
+  }
+
+  public @Nullable String findDeferredCancellation(long jobId) {
+    return deferredCancellations.get(jobId);
   }
 
   void swapRecord(String name, Command.SwapRecord swap, long timeMillis) {

@@ -170,9 +170,11 @@ public final class ClusterState {
         }
       }
 
-      case Command.CancelJob cancel ->
-          jobs.endJob(
-              cancel.jobId(), JobOutcome.ofError(JobState.CANCELLED, cancel.reason()), timeMillis);
+      case Command.CancelJob cancel -> {
+        catalog.recordCancellation(cancel.jobId(), cancel.reason());
+        jobs.endJob(
+            cancel.jobId(), JobOutcome.ofError(JobState.CANCELLED, cancel.reason()), timeMillis);
+      }
       case Command.UpdateReplicas update -> {
         update
             .added()

@@ -143,6 +143,10 @@ final class FunctionCalls {
         yield createString(
             JsonSchemaInference.inferSchema(requireConstantString(arguments.getFirst())));
       }
+      case "current_catalog" -> {
+        Errors.checkArgumentCount(name, arguments, 0, 0);
+        yield createString(environment.source().getScope().getCatalog());
+      }
       case "current_database", "current_schema" -> {
         if (environment.enclosingViews().stream()
             .map(Environment.ViewReference::name)

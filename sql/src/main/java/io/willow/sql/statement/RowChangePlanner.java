@@ -71,7 +71,10 @@ final class RowChangePlanner {
   PlannedStatement planChange() {
     clauses.refuseWindows();
     if (isInsertOnly()) {
-      return new PlannedStatement.Insert(planRows(change.target()), /* overwrite= */ false, null);
+      JobPlan rows = planRows(change.target());
+      return InsertPlanner.isIceberg(table)
+          ? new PlannedStatement.InsertUnmatched(rows)
+          : new PlannedStatement.Insert(rows, /* overwrite= */ false, null);
     }
     // Reports the errors of the second query before the first one runs.
     new JobPlanner(context).bindQuery(createRowQuery(change.target()));

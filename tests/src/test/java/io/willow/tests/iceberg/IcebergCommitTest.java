@@ -3,9 +3,11 @@ package io.willow.tests.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.tests.TestCluster;
 import io.willow.tests.iceberg.RestCatalogServer.GatewayException;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -20,6 +22,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
@@ -268,7 +271,6 @@ class IcebergCommitTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail("A MERGE that only inserts is planned as an append")
   void mergeThatOnlyInsertsConflictsWithAnAppend() throws IOException {
     execute("CREATE TABLE lake.db.merged AS SELECT 2 AS id");
     Table table = server.loadTable("merged");
@@ -294,5 +296,119 @@ class IcebergCommitTest extends IcebergFixture {
                 .commitTransaction());
     assertFails("INSERT INTO lake.db.retyped VALUES (1)", "column id changed");
     assertRows("TABLE lake.db.retyped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void expiryKeepsAConcurrentlyCreatedTag(int formatVersion) {
+    String name = "late_tag_" + formatVersion;
+    execute(
+        "CREATE TABLE lake.db.%s TBLPROPERTIES ('format-version' = '%d') AS SELECT 1 AS id"
+            .formatted(name, formatVersion));
+    long snapshotId = server.loadTable(name).currentSnapshot().snapshotId();
+    execute("INSERT OVERWRITE lake.db." + name + " VALUES (2)");
+    runBeforeCommit(
+        name,
+        () -> server.loadTable(name).manageSnapshots().createTag("kept", snapshotId).commit());
+    execute(
+        "CALL lake.system.expire_snapshots('db." + name + "', now())",
+        "INSERT INTO lake.db." + name + " VALUES (3)");
+    assertRows("SELECT * FROM lake.db." + name + " VERSION AS OF 'kept'", "1");
+    assertRows("TABLE lake.db." + name, "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void dropFailsIfAnyRequestIsNotAllowed(int refusedRequest) {
+    String table = "lake.db.undroppable_" + refusedRequest;
+    execute("CREATE TABLE " + table + " AS SELECT 1 AS id");
+    AtomicInteger requestCount = new AtomicInteger();
+    server.interceptEveryCommit(
+        request -> {
+          if (requestCount.incrementAndGet() == refusedRequest) {
+            throw new GatewayException(405);
+          }
+          return request.get();
+        });
+    assertFails("DROP TABLE " + table, "405");
+    assertRows("TABLE " + table, "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cancellationDuringACommitEndsTheJob(boolean isCatalogAvailable) {
+    String name = "cancelled_" + isCatalogAvailable;
+    execute("CREATE TABLE lake.db." + name + " (id INT)");
+    CompletableFuture<String> runId = new CompletableFuture<>();
+    server.interceptNextCommit(
+        name,
+        _ -> {
+          cluster.getClient().cancelRun(runId.join());
+          throw new GatewayException(504);
+        });
+    if (!isCatalogAvailable) {
+      server.interceptEveryCommit(
+          _ -> {
+            throw new GatewayException(504);
+          });
+    }
+    runId.complete(cluster.submitJobs(List.of("INSERT INTO lake.db." + name + " VALUES (1)")));
+    String error = String.valueOf(cluster.awaitRun(runId.join()).jobs().getFirst().error());
+    assertThat(error).containsIgnoringCase("cancelled");
+    assertThat(error.contains("unknown")).isEqualTo(!isCatalogAvailable);
+    assertRows("TABLE lake.db." + name);
+  }
+
+  @Test
+  @ExpectedToFail("No request can fence the creation of a table")
+  void lateCreationDoesNotRecreateADroppedTable() {
+    Supplier<Object> request =
+        delayRequest("recreated", "CREATE TABLE lake.db.recreated AS SELECT 1 AS id");
+    execute("DROP TABLE lake.db.recreated");
+    assertThatThrownBy(request::get).isInstanceOf(RuntimeException.class);
+  }
+
+  @Test
+  @ExpectedToFail("A rename passes through a temporary name")
+  void renameIsAtomicForOtherEngines() {
+    execute("CREATE TABLE lake.db.atomic_old (id INT)");
+    CompletableFuture<Boolean> hasName = new CompletableFuture<>();
+    loseReplyAfter(
+        "atomic_old",
+        () ->
+            hasName.complete(
+                Stream.of("atomic_old", "atomic_new")
+                    .anyMatch(name -> server.getBackend().tableExists(createIdentifier(name)))));
+    execute("ALTER TABLE lake.db.atomic_old RENAME TO lake.db.atomic_new");
+    assertThat(hasName).isCompletedWithValue(true);
+  }
+
+  @Test
+  @ExpectedToFail("The log pins no snapshot of a REST catalog's table")
+  void jobKeepsItsInputSnapshotAcrossAFailover() {
+    execute("CREATE TABLE lake.db.input AS SELECT 1 AS id", "CREATE TABLE lake.db.output (id INT)");
+    CompletableFuture<Boolean> killed = new CompletableFuture<>();
+    CompletableFuture<String> runId = new CompletableFuture<>();
+    server.interceptNextCommit(
+        "output",
+        _ -> {
+          runId.join();
+          server
+              .loadTable("input")
+              .newDelete()
+              .deleteFromRowFilter(Expressions.alwaysTrue())
+              .commit();
+          for (ProcessHandle coordinator : cluster.listProcesses("coordinator")) {
+            coordinator.destroyForcibly();
+            coordinator.onExit().join();
+          }
+          killed.complete(true);
+          throw new IOException("The request is lost");
+        });
+    runId.complete(cluster.submitJobs(List.of("INSERT INTO lake.db.output TABLE lake.db.input")));
+    TestCluster.waitUntil("the coordinator is killed", killed::isDone);
+    cluster.runCommand("cluster", "up");
+    cluster.awaitRun(runId.join());
+    assertRows("TABLE lake.db.output", "1");
   }
 }

@@ -8,6 +8,7 @@ import io.willow.api.RunReport;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -29,6 +30,7 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.deletes.BaseDVFileWriter;
@@ -42,6 +44,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Iceberg tables on a real cluster. Iceberg's library and DuckDB play the other engine. */
 class IcebergTest extends IcebergFixture {
@@ -455,6 +458,11 @@ class IcebergTest extends IcebergFixture {
                   .toList());
       TestCluster.waitUntil("all jobs wait for the catalog", () -> waitingCount.get() == 8);
       assertRows("SELECT 1", "1");
+      execute(
+          "CREATE TABLE not_stalled USING iceberg LOCATION '"
+              + cluster.getFilesDirectory().resolve("not_stalled")
+              + "' AS SELECT 1 AS id");
+      assertRows("TABLE not_stalled", "1");
       assertThat(waitingCount).as("requests, none of which has timed out").hasValue(8);
     } finally {
       server.setLoadListener(() -> {});
@@ -602,6 +610,25 @@ class IcebergTest extends IcebergFixture {
   }
 
   @Test
+  void cancelledExpiryStopsWaitingAndKeepsTheReadersFiles() throws Exception {
+    execute("CREATE TABLE lake.db.impeded AS SELECT id FROM range(2000000)");
+    Path location = Path.of(server.loadTable("impeded").location());
+    long fileCount = countDataFiles(location);
+    try (QueryResult reader =
+        cluster.getClient().executeQuery("SELECT id, repeat('x', 50) FROM lake.db.impeded")) {
+      execute("TRUNCATE TABLE lake.db.impeded");
+      String runId =
+          cluster.submitJobs(List.of("CALL lake.system.expire_snapshots('db.impeded', now())"));
+      TestCluster.waitUntil(
+          "the snapshot has expired", () -> server.loadTable("impeded").history().size() == 1);
+      cluster.getClient().cancelRun(runId);
+      assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.error() == null);
+      assertThat(countDataFiles(location)).isEqualTo(fileCount);
+      reader.rows().transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
+  @Test
   void expiryWaitsForARunningReader() throws Exception {
     execute("CREATE TABLE lake.db.expiring AS SELECT id FROM range(2000000)");
     Path location = Path.of(server.loadTable("expiring").location());
@@ -658,6 +685,7 @@ class IcebergTest extends IcebergFixture {
         "CREATE TABLE db.used AS SELECT 'managed' AS v",
         "USE lake.db; CREATE OR REPLACE TABLE db.used AS SELECT 'lake' AS v");
     assertRows("TABLE db.used", "managed");
+    assertRows("USE lake.db; SELECT current_catalog()", "lake");
     assertRows("USE lake.other; USE db; TABLE used", "lake");
     assertRows("USE lake.db; USE spark_catalog.db; TABLE db.used", "managed");
     assertFails("USE lake; USE db; DROP TABLE used", "USE lake.DATABASE");
@@ -900,5 +928,59 @@ class IcebergTest extends IcebergFixture {
     }
     assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.error() == null);
     assertThat(countDataFiles(location)).isEqualTo(2);
+  }
+
+  @Test
+  void fileThatIsListedTwiceIsReadTwice() throws IOException {
+    execute("CREATE TABLE lake.db.listed_twice AS SELECT 1 AS id");
+    Table table = server.loadTable("listed_twice");
+    table.newFastAppend().appendFile(listFiles(table).getFirst()).commit();
+    assertRows("TABLE lake.db.listed_twice", "1", "1");
+  }
+
+  @Test
+  void readsABinaryPartitionColumnThatTheFileLacks() throws IOException {
+    execute(
+        "CREATE TABLE lake.db.narrow AS SELECT 1 AS id",
+        "CREATE TABLE lake.db.binary_key (id INT, p BINARY)");
+    Table table = server.loadTable("binary_key");
+    table.updateSpec().addField("p").commit();
+    DataFile file = listFiles(server.loadTable("narrow")).getFirst();
+    PartitionData partition = new PartitionData(table.spec().partitionType());
+    partition.set(0, ByteBuffer.wrap(new byte[] {0x41}));
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(file.location())
+                .withFileSizeInBytes(file.fileSizeInBytes())
+                .withRecordCount(1)
+                .withPartition(partition)
+                .build())
+        .commit();
+    assertRows("SELECT hex(p) FROM lake.db.binary_key", "41");
+    for (String condition :
+        List.of(
+            "p = X'41'",
+            "p IN (X'41', X'42')",
+            "p <=> X'41'",
+            "p <> X'42'",
+            "p < X'FF'",
+            "CAST(p AS STRING) = 'A'",
+            "length(p) = 1")) {
+      assertRows("SELECT id FROM lake.db.binary_key WHERE " + condition, "1");
+      assertRows("SELECT id FROM lake.db.binary_key WHERE NOT (" + condition + ")");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("NOT NULL of a struct field is parsed and dropped")
+  void refusesNullInANotNullStructField() {
+    assertThatThrownBy(
+            () ->
+                execute(
+                    "CREATE TABLE lake.db.nested_rule (s STRUCT<a: INT NOT NULL>)",
+                    "INSERT INTO lake.db.nested_rule SELECT named_struct('a', CAST(NULL AS INT))"))
+        .hasMessageContaining("NULL");
   }
 }

@@ -22,6 +22,7 @@ import io.willow.spi.TableRecord;
 import io.willow.spi.WriteMode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.ZoneId;
 import java.util.HashSet;
@@ -371,6 +372,9 @@ final class DirectoryWrite implements ExternalTransaction {
         // Running jobs may have listed these files. The attempt keeps other writers from waiting
         // here for this one.
         commitLog.awaitReaders();
+        if (commitLog.isCancelled()) {
+          throw new InterruptedIOException("The job was cancelled before its commit");
+        }
       }
       if (log.tryCommit(version, job.id(), added, removed)) {
         return;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
+import java.util.Set;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpResponse;
 import org.apache.hc.core5.http.ClassicHttpRequest;
@@ -20,6 +21,7 @@ import org.apache.hc.core5.http.io.entity.HttpEntityWrapper;
 import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
 import org.apache.hc.core5.io.CloseMode;
+import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.responses.ErrorResponseParser;
 
@@ -29,6 +31,10 @@ import org.apache.iceberg.rest.responses.ErrorResponseParser;
  * would also take a gateway's 404 for a missing table.
  */
 final class CatalogTransport extends CloseableHttpClient {
+  /** The library reports these statuses like a lost connection, after which a retry may succeed. */
+  private static final Set<Integer> UNMAPPED_REFUSALS =
+      Set.of(402, 405, 406, 410, 411, 413, 414, 415, 422, 431, 451);
+
   private final CloseableHttpClient delegate;
 
   private CatalogTransport(CloseableHttpClient delegate) {
@@ -66,17 +72,25 @@ final class CatalogTransport extends CloseableHttpClient {
         && !hasCatalogError(response)) {
       response.setCode(HttpStatus.SC_SERVICE_UNAVAILABLE);
     }
+    if (!Method.isSafe(request.getMethod()) && UNMAPPED_REFUSALS.contains(response.getCode())) {
+      try (response) {
+        throw new BadRequestException("HTTP status %d: %s", response.getCode(), readBody(response));
+      }
+    }
     return CloseableHttpResponse.adapt(response);
   }
 
-  private static boolean hasCatalogError(ClassicHttpResponse response) throws IOException {
+  private static String readBody(ClassicHttpResponse response) throws IOException {
     if (response.getEntity() == null) {
-      return false;
+      return "";
     }
     response.setEntity(new BufferedHttpEntity(response.getEntity()));
+    return new String(EntityUtils.toByteArray(response.getEntity()), UTF_8);
+  }
+
+  private static boolean hasCatalogError(ClassicHttpResponse response) throws IOException {
     try {
-      ErrorResponseParser.fromJson(
-          new String(EntityUtils.toByteArray(response.getEntity()), UTF_8));
+      ErrorResponseParser.fromJson(readBody(response));
       return true;
     } catch (UncheckedIOException | IllegalArgumentException _) {
       return false;

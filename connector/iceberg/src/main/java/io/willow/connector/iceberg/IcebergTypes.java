@@ -213,6 +213,7 @@ final class IcebergTypes {
       case TIMESTAMP -> HivePartitions.formatValue(DateTimeUtil.timestampFromMicros((Long) value));
       case STRING ->
           value.toString().equals(ScanSplit.NULL_PARTITION_VALUE) ? null : value.toString();
+      case BINARY, FIXED -> value instanceof ByteBuffer ? formatConstant(type, value) : null;
       default -> null;
     };
   }

@@ -19,6 +19,7 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdatePartitionSpec;
 import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.exceptions.ValidationException;
@@ -198,15 +199,23 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
   private void expireSnapshots(BaseTable table, TableChange.ExpireSnapshots expire, CommitLog log)
       throws IOException {
     Set<String> paths = ConcurrentHashMap.newKeySet();
+    TableMetadata base = table.operations().current();
     table
         .expireSnapshots()
         .expireOlderThan(expire.olderThan().toEpochMilli())
         .retainLast(FenceSnapshot.addFenceCount(table, expire.retainedCount()))
         .deleteWith(paths::add)
         .commit();
-    if (!paths.isEmpty()) {
-      log.awaitReaders();
-      new FileCleanup(handle.getIo(), log).deleteExpiredFiles(table.operations().current(), paths);
+    if (paths.isEmpty()) {
+      return;
+    }
+    if (handle instanceof RestTableHandle rest) {
+      LostReferences.restoreReferences(rest, base, table.operations().current());
+    }
+    TableMetadata remaining = table.operations().refresh();
+    log.awaitReaders();
+    if (!log.isCancelled()) {
+      new FileCleanup(handle.getIo(), log).deleteExpiredFiles(remaining, paths);
     }
   }
 

@@ -49,6 +49,7 @@ record RestTableHandle(String getName, JobContext getJob, StoreFileIo getIo, Res
     if (requireNonNullElse(base, updated).uuid() instanceof String uuid) {
       intent.put(TABLE_UUID, uuid);
     }
+    intent.put(CommitLog.ATOMIC, "true");
     if (base == null) {
       intent.put(CommitLog.UNFENCED, "true");
     } else if (base.lastColumnId() == updated.lastColumnId()) {

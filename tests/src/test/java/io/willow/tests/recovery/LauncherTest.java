@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts, stops and supervises nodes after faults and after an operator's mistakes. */
 class LauncherTest {
@@ -208,6 +209,20 @@ class LauncherTest {
       cluster.runCommand("cluster", "restart-node", "worker-1");
       cluster.queryRows(CREATE_TABLE);
       assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a worker joins with other allowed paths than the coordinators have")
+  void workerWithOtherAllowedPathsIsRefusedOrFailsNoJob() throws IOException {
+    try (TestCluster cluster = startCluster("--workers=0")) {
+      Path file =
+          Files.writeString(cluster.getFilesDirectory().resolve("rows.json"), "{\"id\": 7}");
+      if (cluster.tryCommand("cluster", "up", "--workers=1", "--allow-path", directory).exitCode()
+          == 0) {
+        assertThat(cluster.queryRows("SELECT id FROM json.`" + file + "`"))
+            .containsExactly(List.of("7"));
+      }
     }
   }
 }

@@ -116,9 +116,10 @@ class ReplicaPlacementTest {
           "worker-1 is idle",
           () -> getLoad(cluster).runningTaskCount() + getLoad(cluster).queuedTaskCount() == 0);
       // The new budget identifies a heartbeat from after the last task's end.
-      cluster.getClient().setMemoryBudget("worker-1", new MemoryBudget(12_345_344L));
+      long oldLimitBytes = getLoad(cluster).limitBytes();
+      cluster.getClient().setMemoryBudget("worker-1", new MemoryBudget(oldLimitBytes / 2));
       TestCluster.waitUntil(
-          "worker-1 has sent a heartbeat", () -> getLoad(cluster).limitBytes() <= 12_345_344);
+          "worker-1 has sent a heartbeat", () -> getLoad(cluster).limitBytes() < oldLimitBytes);
       assertThat(getLoad(cluster).drained()).isFalse();
 
       cluster.getClient().cancelRun(runId);

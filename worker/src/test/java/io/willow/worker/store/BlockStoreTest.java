@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockStoreTest {
   private static final BlockId BLOCK_ID = new BlockId(new TaskAttemptId(7, 1, 2, 3), 0);
@@ -267,6 +268,44 @@ class BlockStoreTest {
         assertThat(takeListing(events)).isEmpty();
       }
     }
+  }
+
+  private static void failRead(DataNode node, String message) {
+    assertThatThrownBy(
+            () ->
+                node.blocks
+                    .getDirectory()
+                    .readBlock(
+                        BLOCK_ID,
+                        _ -> {
+                          throw new IOException(message);
+                        }))
+        .isInstanceOf(IOException.class);
+  }
+
+  private static List<BlockId> listBlocks(DataNode node) throws InterruptedException {
+    BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();
+    try (BlockMaintenance maintenance =
+        new BlockMaintenance(node.blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
+      maintenance.startListing(1, events::add);
+      return takeListing(events);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("one I/O error quarantines an intact copy, and nothing verifies it again")
+  void listsAnIntactCopyAfterATransientReadError() throws Exception {
+    writeBlock(generateBytes(100), () -> {});
+    failRead(nodes.getFirst(), "Input/output error");
+    assertThat(listBlocks(nodes.getFirst())).containsExactly(BLOCK_ID);
+  }
+
+  @Test
+  @ExpectedToFail("only checksum failures and EIO are reported")
+  void reportsACopyWhoseInodeIsDamaged() throws IOException {
+    writeBlock(generateBytes(100), () -> {});
+    failRead(nodes.getFirst(), "Bad message");
+    assertThat(nodes.getFirst().corruptBlocks).containsExactly(BLOCK_ID);
   }
 
   private void flipBit(Path file, int offset) throws IOException {

@@ -1,5 +1,6 @@
 package io.willow.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
@@ -85,7 +86,10 @@ final class AotCacheCommand implements Callable<Integer> {
     Path scriptFile = directory.resolve(TRAINING_SCRIPT);
     try (InputStream script =
         requireNonNull(AotCacheCommand.class.getResourceAsStream(TRAINING_SCRIPT))) {
-      Files.copy(script, scriptFile);
+      // A location must be absolute, and a parameter cannot hold a path.
+      Files.writeString(
+          scriptFile,
+          new String(script.readAllBytes(), UTF_8).replace("${directory}", directory.toString()));
     }
     Path outputFile = directory.resolve("training.log");
     ProcessBuilder builder =
@@ -94,7 +98,6 @@ final class AotCacheCommand implements Callable<Integer> {
                 "run",
                 scriptFile.toString(),
                 "--cluster=" + directory,
-                "--param=directory=" + directory,
                 "--report=" + directory.resolve("report.json"))
             .redirectErrorStream(true)
             .redirectOutput(outputFile.toFile());

@@ -107,7 +107,6 @@ SELECT COUNT(*) AS n, SUM(b.int_value) AS total FROM (SELECT * FROM facts WHERE 
 FULL JOIN (SELECT * FROM facts WHERE id < 60000) b ON b.id BETWEEN a.id + a.int_key % 5 AND a.id + 3;
 
 -- These link the coordinator's code for directory tables and for common shapes of reports.
--- The location is relative to the working directory of the leader, in the cluster directory.
 CREATE TABLE outside PARTITIONED BY (flag) LOCATION '${directory}/outside' AS
 SELECT id, int_key, decimal_value, date_value, label, flag FROM facts WHERE id < 20000;
 

@@ -33,12 +33,14 @@ paths:
     parameters:
       - { name: id, in: path, required: true, schema: { type: string } }
     put:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
       summary: Start draining a worker. Answers 409 if one of several hosts, or one of several workers, would remain.
       responses:
         "200":
           description: Success.
         default: { $ref: "#/components/responses/Error" }
     delete:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
       summary: Stop draining a worker.
       responses:
         "200":
@@ -48,6 +50,7 @@ paths:
     parameters:
       - { name: id, in: path, required: true, schema: { type: string } }
     put:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
       summary: Start draining a worker, even if only one host or one worker remains.
       responses:
         "200":
@@ -57,6 +60,7 @@ paths:
     parameters:
       - { name: id, in: path, required: true, schema: { type: string } }
     put:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
       summary: Limit the memory that a worker grants, until it restarts. The pool size or more removes the limit.
       requestBody:
         required: true
@@ -81,6 +85,7 @@ paths:
               schema: { type: array, items: { $ref: "#/components/schemas/RunSummary" } }
         default: { $ref: "#/components/responses/Error" }
     post:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
       summary: Submit jobs. The id is an idempotency key. With retry_failed, a finished run with that id runs the jobs again that it has not committed.
       requestBody:
         required: true
@@ -105,6 +110,7 @@ paths:
               schema: { $ref: "#/components/schemas/RunReport" }
         default: { $ref: "#/components/responses/Error" }
     delete:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
       summary: Cancel the unfinished jobs of a run, or of the script whose request had this id.
       responses:
         "200":
@@ -136,6 +142,7 @@ paths:
     parameters:
       - { name: name, in: path, required: true, schema: { type: string } }
     put:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
       summary: Set a queue's weight, from 1 to 1000.
       requestBody:
         required: true
@@ -171,6 +178,7 @@ paths:
               schema: { $ref: "#/components/schemas/JobDetail" }
         default: { $ref: "#/components/responses/Error" }
     delete:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
       summary: Cancel a job.
       responses:
         "200":
@@ -181,6 +189,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/queries:
     post:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
       summary: Run statements in order, and stream the result of the last.
       requestBody:
         required: true
@@ -230,6 +239,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/attachments:
     post:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
       summary: Attach files as a table.
       requestBody:
         required: true
@@ -245,6 +255,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/imports:
     post:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
       summary: Copy files into the replicated store.
       requestBody:
         required: true
@@ -260,6 +271,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/exports:
     post:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
       summary: Write a table as Parquet files.
       requestBody:
         required: true
@@ -292,6 +304,12 @@ paths:
           description: Prometheus text format.
         default: { $ref: "#/components/responses/Error" }
 components:
+  parameters:
+    CallId:
+      name: X-Willow-Call-Id
+      in: header
+      description: A value that is new for each call, such as a UUID, and the same when the call is repeated. Once one copy of the call is answered, no other takes effect. Without it, close a request's connection before repeating it.
+      schema: { type: string }
   securitySchemes:
     token: { type: http, scheme: bearer }
   responses:

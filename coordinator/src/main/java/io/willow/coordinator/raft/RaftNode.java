@@ -99,7 +99,7 @@ public final class RaftNode implements AutoCloseable {
         while (failure == null) {
           sleepUnlessClosed(CHECK_INTERVAL);
           failure = member.findFailure();
-          member.checkLogProgress();
+          member.checkWriteProgress();
         }
         LOG.error("{} reopens its log once its disk accepts writes: {}", options.nodeId(), failure);
         consumer.onLeaderChanged();

@@ -76,10 +76,9 @@ final class RatisMember implements AutoCloseable {
   private volatile RaftServer.@Nullable Division division;
   private volatile long rejoinedAtNanos = System.nanoTime();
   private volatile @Nullable String rejoinWaitReason = "Loading its log";
-  private volatile boolean hasVoteWriteFailed;
   private volatile boolean isLogStalled;
-  private long lastFlushIndex;
-  private long flushWaitNanos;
+  private final WriteProgress logProgress = new WriteProgress();
+  private final WriteProgress voteProgress = new WriteProgress();
 
   /** {@code consumedIndex} is the last index that {@code consumer} has from any member. */
   RatisMember(
@@ -119,9 +118,7 @@ final class RatisMember implements AutoCloseable {
   void start() throws IOException {
     directory.prepareFiles();
     server.start();
-    RaftServer.Division started = server.getDivision(GROUP_ID);
-    division = started;
-    executor.execute(() -> monitorVoteWrites(started));
+    division = server.getDivision(GROUP_ID);
     executor.execute(this::recover);
   }
 
@@ -145,24 +142,6 @@ final class RatisMember implements AutoCloseable {
       }
     } catch (IOException e) {
       LOG.warn("Cannot complete the recovery of the log of {}", options.nodeId(), e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  /** After a failed write of its vote, Ratis remains a candidate that never asks for votes. */
-  private void monitorVoteWrites(RaftServer.Division current) {
-    try {
-      while (!hasVoteWriteFailed) {
-        Thread.sleep(RaftNode.CHECK_INTERVAL);
-        // Ratis changes and stores the term under this lock.
-        synchronized (current) {
-          hasVoteWriteFailed =
-              current.getRaftLog().loadMetadata().getTerm() < current.getInfo().getCurrentTerm();
-        }
-      }
-    } catch (IOException e) {
-      hasVoteWriteFailed = true;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -432,26 +411,26 @@ final class RatisMember implements AutoCloseable {
     if (stateMachine.getLogFailure() instanceof Throwable failure) {
       return failure.toString();
     }
-    if (hasVoteWriteFailed) {
+    // After a failed write of its vote, Ratis remains a candidate that never asks for votes. A
+    // candidate writes outside the server's lock, so only time tells that from a pending write.
+    if (voteProgress.isStalled()) {
       return "the term and vote were not stored";
     }
     RaftServer.Division current = division;
     return current == null || current.getInfo().isAlive() ? null : "the Raft server has stopped";
   }
 
-  /** Call every {@link RaftNode#CHECK_INTERVAL}. Counting calls ignores pauses of the process. */
-  void checkLogProgress() {
-    RaftLog log = requireNonNull(division).getRaftLog();
-    long flushIndex = log.getFlushIndex();
-    boolean isWaiting;
+  /** Call every {@link RaftNode#CHECK_INTERVAL}, on the thread that calls {@link #findFailure}. */
+  void checkWriteProgress() throws IOException {
+    RaftServer.Division current = requireNonNull(division);
     try {
-      isWaiting = flushIndex == lastFlushIndex && flushIndex < log.getNextIndex() - 1;
+      RaftLog log = current.getRaftLog();
+      voteProgress.recordCheck(log.loadMetadata().getTerm(), current.getInfo().getCurrentTerm());
+      logProgress.recordCheck(log.getFlushIndex(), log.getNextIndex() - 1);
     } catch (IllegalStateException closed) {
       return; // Ratis has stopped itself, which findFailure reports.
     }
-    lastFlushIndex = flushIndex;
-    flushWaitNanos = isWaiting ? flushWaitNanos + RaftNode.CHECK_INTERVAL.toNanos() : 0;
-    isLogStalled = flushWaitNanos >= FollowerProgress.STALL_TIMEOUT_NANOS;
+    isLogStalled = logProgress.isStalled();
   }
 
   @Override

@@ -397,6 +397,27 @@ class RaftNodeTest {
     assertThat(members.values()).allMatch(member -> member.state().values.contains("first"));
   }
 
+  /** A member that reopens its log needs both peers, so it could not replace a failed leader. */
+  @Test
+  void pendingVoteWriteIsNotTakenForAFailedOne() throws Exception {
+    onlyCandidateId = "none";
+    startAllMembers();
+    // Opening a FIFO for writing blocks until a reader opens it.
+    Path fifo = findFiles("a", "current").getFirst().resolve("raft-meta.tmp");
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+    waitUntil(() -> !hasWaitReason(""));
+    onlyCandidateId = "a";
+    waitUntil(() -> getStatus(members.get("a").node()).term() > 0);
+    try {
+      for (int round = 0; round < 10; round++) {
+        Thread.sleep(RaftNode.CHECK_INTERVAL);
+        assertThat(hasWaitReason("Cannot write")).isFalse();
+      }
+    } finally {
+      Files.readAllBytes(fifo);
+    }
+  }
+
   @Test
   void leaderWhoseLogStallsIsReplaced() throws Exception {
     CompletableFuture<Boolean> writePermit = new CompletableFuture<>();
@@ -545,8 +566,12 @@ class RaftNodeTest {
   }
 
   private static long getLastIndex(RaftNode node) throws IOException {
-    byte[] status = node.handleRequest(new RaftRequest(RaftRequest.Kind.GET_STATUS, new byte[0]));
-    return PeerStatus.decode(status).lastEntry().getIndex();
+    return getStatus(node).lastEntry().getIndex();
+  }
+
+  private static PeerStatus getStatus(RaftNode node) throws IOException {
+    return PeerStatus.decode(
+        node.handleRequest(new RaftRequest(RaftRequest.Kind.GET_STATUS, new byte[0])));
   }
 
   private static byte[] encodeValue(String value, int paddingLength) {

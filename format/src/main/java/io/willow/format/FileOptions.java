@@ -6,6 +6,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.DataFile;
+import io.willow.plan.TableOptions;
 import java.nio.charset.Charset;
 import java.util.Collections;
 import java.util.HashMap;
@@ -141,25 +142,6 @@ public record FileOptions(SortedMap<String, String> values) {
           entry("modifiedbefore", ""),
           entry("modifiedafter", ""));
 
-  private static final Map<String, String> SPARK_ALIASES =
-      Map.of(
-          "codec",
-          "compression",
-          "delimiter",
-          "sep",
-          "charset",
-          "encoding",
-          "serialization.encoding",
-          "encoding",
-          "line.delim",
-          "linesep",
-          "colelction.delim",
-          "collection.delim",
-          "spark.sql.parquet.binaryasstring",
-          "binaryasstring",
-          "spark.sql.parquet.mergeschema",
-          "mergeschema");
-
   /** Allows one more extension, that of a codec. */
   private static final Pattern TEXT_EXTENSION =
       Pattern.compile("(?i)\\.(?:([ctp]sv|tab|tbl|txt)|jsonl?|ndjson)(?:\\.(?!parq)\\w+)?$");
@@ -195,8 +177,7 @@ public record FileOptions(SortedMap<String, String> values) {
     new TreeMap<>(options)
         .forEach(
             (name, value) -> {
-              String lowerName = name.toLowerCase(Locale.ROOT);
-              String key = SPARK_ALIASES.getOrDefault(lowerName, lowerName);
+              String key = TableOptions.getCanonicalName(name);
               String pattern = SPARK_OPTIONS.getOrDefault(key, COMMON_OPTIONS.get(key));
               if (pattern != null) {
                 values.put(key, validateValue(key, value, pattern));

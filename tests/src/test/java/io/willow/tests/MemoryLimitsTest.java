@@ -167,7 +167,7 @@ class MemoryLimitsTest {
   @Test
   void jobThatCannotFitIsRefusedBeforeAnyTaskStarts() {
     // One partition key keeps all the sorts in one task.
-    String windows = joinColumns("rank() OVER (PARTITION BY i ORDER BY c%1$d) AS r%1$d", 150);
+    String windows = joinColumns("rank() OVER (PARTITION BY i ORDER BY c%1$d) AS r%1$d", 140);
     var job =
         cluster
             .runJobs("CREATE TABLE refused AS SELECT " + windows + " FROM many_columns")

@@ -1,7 +1,5 @@
 package io.willow.exec.function;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonParser;
@@ -14,7 +12,6 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.NestedEncoding;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of JSON text. Malformed JSON yields NULL. */
@@ -33,9 +30,6 @@ final class JsonFunctions {
                   .maxStringLength(Invocation.MAX_STRING_BYTES)
                   .build())
           .build();
-
-  static final JsonFactory UTF8_FACTORY =
-      FACTORY.rebuild().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
 
   /**
    * Only {@code from_json} accepts NaN without quotes, and rejects unescaped control characters.
@@ -128,9 +122,8 @@ final class JsonFunctions {
       JsonFactory factory, DocumentReader reader, RowFunction ifMalformed) {
     return call -> {
       try (JsonParser parser =
-          // As in Spark, the decoder replaces malformed bytes, which the byte parser would reject.
           factory.createParser(
-              new InputStreamReader(new OffHeapInput(call.getData(0), call.getLength(0)), UTF_8))) {
+              new JsonStrings.DocumentSource(call.getData(0), call.getLength(0)))) {
         if (parser.nextToken() == null) {
           call.setNull();
         } else {

@@ -5,22 +5,12 @@ import java.io.InputStream;
 
 /** Reads a range of off-heap memory, so that a library needs no heap copy of it. */
 final class OffHeapInput extends InputStream {
-  private final long start;
   private final long end;
   private long position;
 
   OffHeapInput(long data, int length) {
-    start = data;
     position = data;
     end = data + length;
-  }
-
-  long startAddress() {
-    return start;
-  }
-
-  long endAddress() {
-    return end;
   }
 
   @Override

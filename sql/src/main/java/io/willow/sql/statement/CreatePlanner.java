@@ -8,6 +8,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.plan.TableOptions;
 import io.willow.plan.TypeCoercion;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableRecord;
@@ -130,12 +131,16 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             && (clauses.format().isEmpty() || clauses.format().equals(source.directoryFormat()));
     Map<String, String> properties = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     properties.putAll(clauses.properties());
+    List<String> declaredOptions =
+        properties.keySet().stream().map(TableOptions::getCanonicalName).toList();
     source
         .properties()
         .forEach(
             (key, value) -> {
               if (key.startsWith(ColumnRules.PROPERTY_PREFIX)
-                  || (inheritsOptions && !UNINHERITED_PROPERTIES.contains(key))
+                  || (inheritsOptions
+                      && !UNINHERITED_PROPERTIES.contains(key)
+                      && !declaredOptions.contains(TableOptions.getCanonicalName(key)))
                   || (clauses.format().isEmpty()
                       && key.equalsIgnoreCase(SessionSettings.OVERWRITE_MODE_PROPERTY))) {
                 properties.putIfAbsent(key, value);

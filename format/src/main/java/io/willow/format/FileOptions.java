@@ -30,6 +30,9 @@ import java.util.regex.Pattern;
 public record FileOptions(SortedMap<String, String> values) {
   public static final String FORMAT = "format";
 
+  /** An option of a scan, with a line for each column that has a DEFAULT. */
+  public static final String COLUMNS_WITH_DEFAULT = "columns-with-default";
+
   /** Present in the options of a table that SQL has defined. */
   public static final String SPARK_DIALECT = "spark-dialect";
 
@@ -306,5 +309,12 @@ public record FileOptions(SortedMap<String, String> values) {
   public static WillowException newOptionError(String name, String value, String remedy) {
     return new WillowException(
         ErrorCode.INVALID_ARGUMENT, "Invalid option " + name + "=" + value + ": " + remedy);
+  }
+
+  public static WillowException newMissingDefaultError(String column) {
+    return new WillowException(
+        ErrorCode.UNSUPPORTED,
+        "Reading the DEFAULT of column %s from files that may lack it is not supported; drop the default and use coalesce"
+            .formatted(column));
   }
 }

@@ -26,7 +26,7 @@ public record FieldMapping(
 
   /**
    * Returns a mapping for each of {@code columns}, given one for each column of {@code table}. A
-   * struct field, which a scan names as {@code column.field}, gets paths as its names.
+   * struct field, which a scan names by its path, gets paths as its names.
    */
   public static List<FieldMapping> selectColumns(
       Schema table, List<FieldMapping> mappings, Schema columns) {
@@ -40,13 +40,15 @@ public record FieldMapping(
     if (schema.indexOf(path) >= 0) {
       return mappings.get(schema.indexOf(path));
     }
-    for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
-      int index = schema.indexOf(path.substring(0, dot));
+    for (int end = path.indexOf(PATH_SEPARATOR);
+        end >= 0;
+        end = path.indexOf(PATH_SEPARATOR, end + 1)) {
+      int index = schema.indexOf(path.substring(0, end));
       if (index >= 0
           && findPath(
                   new Schema(schema.field(index).type().children()),
                   mappings.get(index).children,
-                  path.substring(dot + 1))
+                  path.substring(end + 1))
               instanceof FieldMapping child) {
         List<String> paths =
             mappings.get(index).names.stream()
@@ -56,5 +58,10 @@ public record FieldMapping(
       }
     }
     return null;
+  }
+
+  /** Returns the name of a scanned column or struct field as SQL spells it. */
+  public static String formatPath(String path) {
+    return path.replace(PATH_SEPARATOR, ".");
   }
 }

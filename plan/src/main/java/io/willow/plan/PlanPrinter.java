@@ -42,7 +42,7 @@ public final class PlanPrinter {
       case PlanNode.Scan scan ->
           scan.table()
               + " "
-              + scan.columns().stream().map(Field::name).toList()
+              + scan.columns().stream().map(Field::name).map(FieldMapping::formatPath).toList()
               + (scan.filters().isEmpty() ? "" : " filters=" + formatExpressions(scan.filters()))
               + (scan.sampled() ? " sampled" : "");
       case PlanNode.Exchange exchange ->

@@ -1,7 +1,9 @@
 package io.willow.spi;
 
+import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.plan.Expression;
+import io.willow.plan.ScalarFunction;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -22,4 +24,20 @@ public record ScanRequest(
     Predicate<String> fileFilter,
     long targetSplitBytes) {
   public static final Predicate<String> ALL_FILES = _ -> true;
+
+  /** Returns whether a filter accepts only listed constants as values of {@code column}. */
+  public boolean hasEqualityFilter(Field column) {
+    Expression reference =
+        new Expression.ColumnReference(columns.indexOf(column.name()), column.type());
+    return filters.stream()
+        .anyMatch(
+            filter ->
+                filter instanceof Expression.Call call
+                    && (call.function() == ScalarFunction.EQUAL
+                        || call.function() == ScalarFunction.IN)
+                    && call.arguments().stream()
+                        .filter(argument -> !(argument instanceof Expression.Literal))
+                        .toList()
+                        .equals(List.of(reference)));
+  }
 }

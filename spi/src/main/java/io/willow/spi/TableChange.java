@@ -19,8 +19,15 @@ public sealed interface TableChange {
       implements TableChange {}
 
   /** {@code locations} is keyed by the values of a partition, as in {@link WriteMode.Overwrite}. */
-  record AddPartitions(Map<Map<String, String>, String> locations, boolean keepsExisting)
+  record AddPartitions(Map<Map<String, String>, String> locations, ExistingPartition ifExists)
       implements TableChange {}
+
+  /** The effect of ADD PARTITION, ADD IF NOT EXISTS PARTITION and SET LOCATION, respectively. */
+  enum ExistingPartition {
+    FAIL,
+    KEEP,
+    REPLACE
+  }
 
   /** Sets {@code updates} and removes {@code removals}. */
   record AlterProperties(Map<String, String> updates, Set<String> removals)

@@ -46,7 +46,8 @@ public sealed interface PlannedStatement {
   record DeletePartitions(Map<String, @Nullable String> values) implements PlannedStatement {}
 
   /** {@code locations} is keyed by all values of a partition, as text. */
-  record AddPartitions(Map<Map<String, @Nullable String>, String> locations, boolean keepsExisting)
+  record AddPartitions(
+      Map<Map<String, @Nullable String>, String> locations, TableChange.ExistingPartition ifExists)
       implements PlannedStatement {}
 
   /**

@@ -188,7 +188,7 @@ final class JobPreparation {
   private PreparedJob prepareAddPartitions(PlannedStatement.AddPartitions add) {
     Map<Map<String, String>, String> locations = new LinkedHashMap<>();
     add.locations().forEach((values, location) -> locations.put(normalizeValues(values), location));
-    return statements.changeTable(new TableChange.AddPartitions(locations, add.keepsExisting()));
+    return statements.changeTable(new TableChange.AddPartitions(locations, add.ifExists()));
   }
 
   private boolean isDirectoryTable() {

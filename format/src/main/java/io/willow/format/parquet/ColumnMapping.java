@@ -9,6 +9,7 @@ import io.willow.format.ColumnStatistics;
 import io.willow.format.HivePartitions;
 import io.willow.format.TypeMerger;
 import io.willow.plan.DataFile;
+import io.willow.plan.FieldMapping;
 import io.willow.plan.MetadataColumns;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -57,22 +58,26 @@ public record ColumnMapping(List<Source> sources) {
         throw new WillowException(
             ErrorCode.SCHEMA_MISMATCH,
             "Column %s is %s in %s, but %s in the table"
-                .formatted(column.name(), node.type(), file.location(), column.type()));
+                .formatted(
+                    FieldMapping.formatPath(column.name()),
+                    node.type(),
+                    file.location(),
+                    column.type()));
       }
     }
     return new ColumnMapping(sources);
   }
 
-  /** {@code name} is that of a column, or the path of a struct field with dots. */
+  /** {@code name} is that of a column, or the path of a struct field. */
   private static @Nullable ColumnNode findNode(Map<String, ColumnNode> columns, String name) {
-    int dot = name.lastIndexOf('.');
-    if (dot < 0
+    int end = name.lastIndexOf(FieldMapping.PATH_SEPARATOR);
+    if (end < 0
         || columns.containsKey(name)
-        || !(findNode(columns, name.substring(0, dot)) instanceof ColumnNode.Group parent)
+        || !(findNode(columns, name.substring(0, end)) instanceof ColumnNode.Group parent)
         || parent.type().kind() != TypeKind.STRUCT) {
       return columns.get(name);
     }
-    int index = new Schema(parent.type().children()).indexOf(name.substring(dot + 1));
+    int index = new Schema(parent.type().children()).indexOf(name.substring(end + 1));
     return index < 0 ? null : parent.children().get(index);
   }
 

@@ -52,9 +52,7 @@ public final class FieldResolver {
 
   private static @Nullable ColumnNode findByName(
       Map<Object, ColumnNode> index, Field field, FieldMapping mapping) {
-    return (mapping.names().isEmpty()
-            ? List.of(field.name(), field.name().replace(".", FieldMapping.PATH_SEPARATOR))
-            : mapping.names())
+    return (mapping.names().isEmpty() ? List.of(field.name()) : mapping.names())
         .stream()
             .map(name -> index.get(name.toLowerCase(Locale.ROOT)))
             .filter(Objects::nonNull)

@@ -24,6 +24,8 @@ import io.willow.plan.DataFile;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,15 +49,34 @@ public final class FileCatalog {
 
   private static final Duration ATTACHED_FOOTER_IDLE_TIMEOUT = Duration.ofDays(2);
 
+  /**
+   * The version of a local file is its modification time, which archives and copies preserve. The
+   * inode and the change time are not part of it, because hosts can disagree on them.
+   */
+  private record FooterKey(DataFile file, Map<String, Object> inode) {
+    static FooterKey of(DataFile file) {
+      if (file.version().isEmpty() || !file.location().startsWith("/")) {
+        return new FooterKey(file, Map.of());
+      }
+      try {
+        return new FooterKey(
+            file, Files.readAttributes(Path.of(file.location()), "unix:ino,ctime"));
+      } catch (IOException _) {
+        // Opening the file reports the cause.
+        return new FooterKey(file, Map.of());
+      }
+    }
+  }
+
   private final FileOpener opener;
-  private final Cache<DataFile, Footer> footers =
+  private final Cache<FooterKey, Footer> footers =
       Caffeine.newBuilder()
           .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
-          .weigher((DataFile _, Footer footer) -> footer.estimateHeapBytes())
+          .weigher((FooterKey _, Footer footer) -> footer.estimateHeapBytes())
           .expireAfter(
               Expiry.accessing(
-                  (DataFile file, Footer _) ->
-                      file.version().isEmpty()
+                  (FooterKey key, Footer _) ->
+                      key.file.version().isEmpty()
                           ? STORED_FOOTER_IDLE_TIMEOUT
                           : ATTACHED_FOOTER_IDLE_TIMEOUT))
           .build();
@@ -211,10 +232,11 @@ public final class FileCatalog {
 
   private Footer getFooter(DataFile file) {
     // Loading inside the cache would block the readers of other files in the same hash bucket.
-    Footer footer = footers.getIfPresent(file);
+    FooterKey key = FooterKey.of(file);
+    Footer footer = footers.getIfPresent(key);
     if (footer == null) {
       footer = readFooter(file);
-      footers.put(file, footer);
+      footers.put(key, footer);
     }
     return footer;
   }

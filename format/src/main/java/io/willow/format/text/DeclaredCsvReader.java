@@ -1,7 +1,9 @@
 package io.willow.format.text;
 
 import io.willow.columnar.Schema;
+import io.willow.format.FileOptions;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a CSV file as Spark does: by position, and converting only the scanned columns. */
@@ -12,6 +14,7 @@ final class DeclaredCsvReader implements RecordReader {
   private final Schema columns;
   private final int[] fieldIndexes;
   private final String nullText;
+  private final List<String> columnsWithDefault;
 
   /** Spark checks the number of fields only if it reads all of them; otherwise this is -1. */
   private final long expectedFieldCount;
@@ -23,6 +26,8 @@ final class DeclaredCsvReader implements RecordReader {
     columns = scan.columns();
     fieldIndexes = scan.getFieldIndexes();
     nullText = scan.options().get("nullvalue").orElse("");
+    columnsWithDefault =
+        scan.options().get(FileOptions.COLUMNS_WITH_DEFAULT).orElse("").lines().toList();
     expectedFieldCount =
         scan.format().readsAllFields()
             ? Arrays.stream(fieldIndexes).filter(index -> index >= 0).count()
@@ -46,6 +51,9 @@ final class DeclaredCsvReader implements RecordReader {
     }
     for (int column = 0; column < fieldIndexes.length; column++) {
       int index = fieldIndexes[column];
+      if (index >= fields.length && columnsWithDefault.contains(columns.field(column).name())) {
+        throw FileOptions.newMissingDefaultError(columns.field(column).name());
+      }
       String text = index < 0 || index >= fields.length ? null : fields[index];
       if (text != null && !text.equals(nullText)) {
         row[column] = values.tryParse(columns.field(column).type(), text);

@@ -8,9 +8,11 @@ import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.format.MalformedDataException;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class JsonRecordReader implements RecordReader {
   /** An option of a table whose schema comes from a part of its records. */
   static final String REJECTS_UNKNOWN_KEYS = "rejects-unknown-keys";
+
+  private static final int EXACT_DOUBLE_DIGITS = 15;
 
   private static final Map<String, Double> NON_FINITE_VALUES =
       Map.of(
@@ -50,6 +54,9 @@ final class JsonRecordReader implements RecordReader {
   private final DataType rowType;
   private final IdentityHashMap<DataType, Map<String, Integer>> fieldIndexes =
       new IdentityHashMap<>();
+
+  /** The table's column that is being read. */
+  private Field column = new Field("", DataType.VARCHAR);
 
   JsonRecordReader(TextFile file, TextInput input, TextScan scan, Set<String> partitionKeys)
       throws IOException {
@@ -75,7 +82,8 @@ final class JsonRecordReader implements RecordReader {
 
   @Override
   public Outcome readRecord(@Nullable Object[] row) throws IOException {
-    JsonRecords.Result result = parser.readRecord(() -> readFields(rowType, row));
+    JsonRecords.Result result =
+        parser.readRecord(() -> readFields(rowType, row, /* isRow= */ true));
     if (result == JsonRecords.Result.END) {
       return Outcome.END;
     }
@@ -85,7 +93,8 @@ final class JsonRecordReader implements RecordReader {
     return RecordReader.toOutcome(badRecords.finishRecord(row, parser::getRecordText));
   }
 
-  private void readFields(DataType struct, @Nullable Object[] fields) throws IOException {
+  private void readFields(DataType struct, @Nullable Object[] fields, boolean isRow)
+      throws IOException {
     Map<String, Integer> indexes = fieldIndexes.computeIfAbsent(struct, this::indexFields);
     Map<Integer, String> keysByIndex = new HashMap<>();
     while (parser.nextToken() == JsonToken.FIELD_NAME) {
@@ -98,6 +107,7 @@ final class JsonRecordReader implements RecordReader {
             && !other.equals(key)) {
           throw JsonSchemaBuilder.newKeyCaseError(other, key);
         }
+        column = isRow ? struct.children().get(index) : column;
         Object value = readValue(struct.children().get(index));
         fields[index] = value instanceof Mismatch ? null : value;
         continue;
@@ -139,7 +149,7 @@ final class JsonRecordReader implements RecordReader {
     }
     if (token == JsonToken.START_OBJECT && type.kind() == TypeKind.STRUCT) {
       @Nullable Object[] fields = new Object[type.children().size()];
-      readFields(type, fields);
+      readFields(type, fields, /* isRow= */ false);
       return Arrays.asList(fields);
     }
     if (token == JsonToken.START_OBJECT && type.kind() == TypeKind.MAP) {
@@ -158,6 +168,16 @@ final class JsonRecordReader implements RecordReader {
         isSparkDialect
             ? convertScalar(type, token, text)
             : TextValues.tryParse(type, text, notation);
+    if (!isSparkDialect
+        && token == JsonToken.VALUE_NUMBER_INT
+        && text.length() > EXACT_DOUBLE_DIGITS
+        && value instanceof Double number
+        && isRounded(text, number)
+        && !badRecords.isTyped(column)) {
+      throw new MalformedDataException(
+          "line %d has the integer %s, which the DOUBLE column %s would round; set option types=%3$s:double to round it, or another type"
+              .formatted(parser.getLine(), text, column.name()));
+    }
     if (value != null || (text.isEmpty() && !isSparkDialect)) {
       return value;
     }
@@ -170,7 +190,10 @@ final class JsonRecordReader implements RecordReader {
     Field valueField = new Field(field.name(), field.type().valueType());
     boolean isValid = true;
     while (parser.nextToken() == JsonToken.FIELD_NAME) {
-      Object key = values.tryParse(field.type().keyType(), parser.currentName());
+      Object key = parseKey(field.type().keyType(), parser.currentName());
+      if (key == null) {
+        badRecords.reportValue(parser.getLine(), field, parser.currentName());
+      }
       parser.nextToken();
       Object value = readValue(valueField);
       isValid &= key != null && !(value instanceof Mismatch);
@@ -180,6 +203,25 @@ final class JsonRecordReader implements RecordReader {
       }
     }
     return isValid ? map : new Mismatch();
+  }
+
+  /** Like Spark, the writer gives a date key as its epoch day, and a timestamp as microseconds. */
+  private @Nullable Object parseKey(DataType type, String text) {
+    if (type.kind() == TypeKind.DATE && text.matches("-?\\d{1,9}")) {
+      return LocalDate.ofEpochDay(Long.parseLong(text));
+    }
+    if (type.isTimestamp() && text.matches("-?\\d{1,18}")) {
+      return LocalDate.EPOCH.atStartOfDay().plus(Long.parseLong(text), ChronoUnit.MICROS);
+    }
+    return values.tryParse(type, text);
+  }
+
+  private static boolean isRounded(String integer, double value) {
+    BigDecimal exact = new BigDecimal(integer);
+    // JavaScript prints a large double as its shortest digits, padded with zeros.
+    return Double.isInfinite(value)
+        || (exact.compareTo(new BigDecimal(value)) != 0
+            && exact.compareTo(BigDecimal.valueOf(value)) != 0);
   }
 
   private @Nullable Object convertScalar(DataType type, JsonToken token, String text) {

@@ -190,6 +190,13 @@ final class JsonRecords extends JsonParserDelegate {
     line = next;
     delegate.close();
     delegate = factory.createParser(next);
+    // A malformed array is one bad record, so none of its elements may be returned first.
+    if (next.stripLeading().startsWith("[")) {
+      try (JsonParser array = factory.createParser(next)) {
+        array.nextToken();
+        array.skipChildren();
+      }
+    }
     return true;
   }
 

@@ -361,7 +361,6 @@ class TextFilesTest {
   }
 
   @Test
-  @ExpectedToFail("The integer is rounded")
   void refusesAJsonIntegerThatItsDoubleColumnWouldRound() {
     assertThatThrownBy(
             () -> readContent(writeFile("a.json", "{\"n\": 1.5}\n{\"n\": 9007199254740993}\n")))

@@ -8,6 +8,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.FieldMapping;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
@@ -24,8 +25,8 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
- * Makes scans read struct fields as columns of their own, named {@code column.field}. The other
- * fields are then not decoded, and the field has its dictionary and its statistics.
+ * Makes scans read struct fields as columns of their own, named by their path. The other fields are
+ * then not decoded, and the field has its dictionary and its statistics.
  */
 final class FieldPusher {
   private final ColumnAllocator allocator;
@@ -116,8 +117,9 @@ final class FieldPusher {
       for (Map.Entry<Expression, ColumnReference> access :
           fieldsByColumn.getOrDefault(column, Map.of()).entrySet()) {
         List<String> path = listPath(access.getKey(), scan);
-        Field field = new Field(String.join(".", path), access.getValue().type());
-        if (path.stream().noneMatch(part -> part.contains("."))
+        Field field =
+            new Field(String.join(FieldMapping.PATH_SEPARATOR, path), access.getValue().type());
+        if (path.stream().noneMatch(part -> part.contains(FieldMapping.PATH_SEPARATOR))
             && extended.table().schema().indexOf(field.name()) < 0) {
           extended = extended.withColumn(field, access.getValue());
         }

@@ -89,7 +89,9 @@ public sealed interface Statement {
 
   /** Gives partitions, which the maps name completely, a location of their own. */
   record AddPartitions(
-      String target, Map<Map<String, Expression>, String> locations, boolean keepsExisting)
+      String target,
+      Map<Map<String, Expression>, String> locations,
+      TableChange.ExistingPartition ifExists)
       implements Statement {}
 
   /**

@@ -3,6 +3,7 @@ package io.willow.sql.parser;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
 import io.willow.plan.Expression;
+import io.willow.spi.TableChange.ExistingPartition;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.Statement.InspectCatalog;
@@ -83,7 +84,9 @@ record StatementBuilder(ParseContext context, Session session) {
     return new Statement.AddPartitions(
         readTarget(tree),
         locations,
-        tree instanceof AddTablePartitionContext add && add.EXISTS() != null);
+        tree instanceof AddTablePartitionContext add
+            ? (add.EXISTS() == null ? ExistingPartition.FAIL : ExistingPartition.KEEP)
+            : ExistingPartition.REPLACE);
   }
 
   private Statement buildInspection(ParserRuleContext tree) {

@@ -268,6 +268,6 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
                   formatConstants(new InsertMapping(add.target(), table, constants), table),
                   location);
             });
-    return new PlannedStatement.AddPartitions(locations, add.keepsExisting());
+    return new PlannedStatement.AddPartitions(locations, add.ifExists());
   }
 }

@@ -7,8 +7,11 @@ import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -214,7 +217,6 @@ class DirectoryTableTest {
   }
 
   @Test
-  @ExpectedToFail("The layout is inferred only at creation")
   void declaredColumnBecomesAPartitionOfADirectoryThatWasEmpty() {
     assertThat(
             queryText(
@@ -228,20 +230,26 @@ class DirectoryTableTest {
   }
 
   @Test
-  @ExpectedToFail("The field is NULL")
-  void missingCsvFieldHasItsDefault() {
-    assertThat(
-            queryText(
-                """
-        INSERT OVERWRITE DIRECTORY '$root' USING csv SELECT 1;
-        CREATE TABLE $table (a INT, b INT DEFAULT 7) USING csv LOCATION '$root';
-        SELECT * FROM $table
-        """))
-        .isEqualTo("[[1, 7]]");
+  void missingCsvFieldWithADefaultIsRefused() throws IOException {
+    writeFile("a.csv", "1,\n2,3\n");
+    queryText("CREATE TABLE $table (a INT, b INT DEFAULT 7) USING csv LOCATION '$root'");
+    assertThat(queryText("SELECT * FROM $table ORDER BY a")).isEqualTo("[[1, null], [2, 3]]");
+    writeFile("b.csv", "4\n");
+    assertRefused("SELECT * FROM $table", "DEFAULT of column b");
   }
 
   @Test
-  @ExpectedToFail("The complete elements are returned")
+  void unsampledParquetFileWithoutAColumnThatHasADefaultIsRefused() {
+    queryText(
+        """
+        CREATE TABLE $table (a INT, b INT DEFAULT 7, p INT) USING parquet PARTITIONED BY (p) LOCATION '$root';
+        INSERT INTO $table SELECT 1, 2, int(id) FROM range(300);
+        INSERT OVERWRITE DIRECTORY '$root/p=151' USING parquet SELECT 1 AS a
+        """);
+    assertRefused("SELECT sum(b) FROM $table", "DEFAULT of column b");
+  }
+
+  @Test
   void dropMalformedDropsAWholeTruncatedArray() {
     assertThat(
             queryText(
@@ -254,7 +262,6 @@ class DirectoryTableTest {
   }
 
   @Test
-  @ExpectedToFail("The epoch day is read as a year")
   void dateKeysOfAMapSurviveJson() {
     assertThat(
             queryText(
@@ -263,10 +270,16 @@ class DirectoryTableTest {
         SELECT string(m) FROM $table
         """))
         .isEqualTo("[[{2020-01-01 -> 1}]]");
+    assertThat(
+            queryText(
+                """
+        CREATE OR REPLACE TABLE $table USING json LOCATION '$root' AS SELECT map(TIMESTAMP '2020-01-01 03:04:05.6', 1) AS m;
+        SELECT string(m) FROM $table
+        """))
+        .isEqualTo("[[{2020-01-01 03:04:05.6 -> 1}]]");
   }
 
   @Test
-  @ExpectedToFail("The new location hides the partition's rows")
   void addingAnExistingPartitionIsRefused() {
     createDays("parquet");
     assertRefused(
@@ -274,16 +287,17 @@ class DirectoryTableTest {
   }
 
   @Test
-  @ExpectedToFail("The partition is pruned like NULL")
   void filterDoesNotDropAPartitionOfAnotherType() throws IOException {
     writeFile("store=1/a.csv", "1\n");
     queryText("CREATE TABLE $table USING csv LOCATION '$root'");
     writeFile("store=web/a.csv", "2\n");
     assertRefused("SELECT * FROM $table WHERE store IS NOT NULL", "'web'");
+    assertRefused("SELECT * FROM $table WHERE store <> '2'", "'web'");
+    assertThat(queryText("SELECT * FROM $table WHERE store = 1")).isEqualTo("[[1, 1]]");
+    assertThat(queryText("SELECT * FROM $table WHERE store IN (1, 2)")).isEqualTo("[[1, 1]]");
   }
 
   @Test
-  @ExpectedToFail("The scan takes the column whose name has a dot")
   void structFieldIsNotConfusedWithADottedColumn() {
     assertThat(
             queryText(
@@ -296,7 +310,6 @@ class DirectoryTableTest {
   }
 
   @Test
-  @ExpectedToFail("A pattern matches neither the commit's marker nor its log")
   void patternDoesNotReadPartOfACommit() throws IOException {
     writeFile("a.csv", "1\n");
     writeFile(".willow/staged/job/b", "2\n");
@@ -372,5 +385,22 @@ class DirectoryTableTest {
     return cluster
         .queryRows(sql.replace("$table", table).replace("$root", root.toString()))
         .toString();
+  }
+
+  @Test
+  void replacedFileWithTheSameLengthAndTimeHasItsOwnStatistics() throws IOException {
+    String query = "SELECT count(*) FROM parquet.`$root/current.parquet` WHERE id > 5";
+    for (int firstId : List.of(1, 7)) {
+      queryText(
+          "INSERT OVERWRITE DIRECTORY '$root/new' USING parquet SELECT %d AS id"
+              .formatted(firstId));
+      try (Stream<Path> files = Files.list(root.resolve("new"))) {
+        Path file =
+            files.filter(path -> path.toString().endsWith(".parquet")).findFirst().orElseThrow();
+        Files.setLastModifiedTime(file, FileTime.fromMillis(1_700_000_000_000L));
+        Files.move(file, root.resolve("current.parquet"), StandardCopyOption.REPLACE_EXISTING);
+      }
+      assertThat(queryText(query)).isEqualTo(firstId > 5 ? "[[1]]" : "[[0]]");
+    }
   }
 }

@@ -10,6 +10,7 @@ import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.spi.TableChange;
+import io.willow.spi.TableChange.ExistingPartition;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -90,7 +91,7 @@ final class DefinitionChanges {
                 .formatted(table.partitionColumns(), partition.getKey()));
       }
       String path = HivePartitions.formatPath(table.getPartitionFields(), partition.getKey(), zone);
-      if (add.keepsExisting() && locations.containsKey(path)) {
+      if (add.ifExists() == ExistingPartition.KEEP && locations.containsKey(path)) {
         continue;
       }
       // As in Spark, a relative location is beneath the table's.
@@ -100,14 +101,16 @@ final class DefinitionChanges {
               RELATIVE_PATH.matcher(given).matches() ? table.location() + "/" + given : given);
       var _ = ConcurrentIo.callUnchecked(() -> store.listDirectory(location));
       String defaultLocation = store.normalizeLocation(table.location() + "/" + path);
-      if (add.keepsExisting()
-          && !location.equals(defaultLocation)
-          && ConcurrentIo.callUnchecked(
-              () -> store.listDirectory(defaultLocation).findAny().isPresent())) {
+      String currentLocation = locations.getOrDefault(path, defaultLocation);
+      if (add.ifExists() != ExistingPartition.REPLACE
+          && !location.equals(currentLocation)
+          && (locations.containsKey(path)
+              || ConcurrentIo.callUnchecked(
+                  () -> store.listDirectory(defaultLocation).findAny().isPresent()))) {
         throw new WillowException(
-            ErrorCode.UNSUPPORTED,
-            "IF NOT EXISTS is ambiguous, because %s has files. Use PARTITION (...) SET LOCATION"
-                .formatted(defaultLocation));
+            ErrorCode.INVALID_QUERY,
+            "Partition %s already exists in %s. Use PARTITION (...) SET LOCATION to replace it"
+                .formatted(path, currentLocation));
       }
       locations.put(path, location);
       locations.remove(path, defaultLocation);

@@ -1,7 +1,7 @@
 package io.willow.connector.hive;
 
-import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.connector.hive.DirectoryWalker.Node;
 import io.willow.filesystem.ConcurrentIo;
@@ -45,6 +45,7 @@ final class HiveTable implements TableSnapshot {
   private static final int MEASURED_TEXT_FILE_COUNT = 2;
 
   private final FileStore store;
+  private final FileCatalog catalog;
   private final SplitPlanner splitPlanner;
   private final JobContext job;
   private final ZoneId zone;
@@ -66,6 +67,7 @@ final class HiveTable implements TableSnapshot {
       TableDirectory directory,
       TableRecord record) {
     this.store = store;
+    this.catalog = catalog;
     this.job = job;
     zone = fixed.getPartitionZone(job);
     this.directory = directory;
@@ -77,7 +79,7 @@ final class HiveTable implements TableSnapshot {
             Stream.concat(directory.getRoots().stream(), selector.streamAddedPartitions()).toList(),
             selector::isTableData,
             TableSample.Budget.REFRESH);
-    inspectFiles(catalog, fixed, sample);
+    inspectFiles(fixed, sample);
     boolean isFixed =
         fixed.options().has(HiveDefinition.DECLARED_COLUMNS)
             || !fixed.options().getFlag("mergeschema", true);
@@ -112,7 +114,7 @@ final class HiveTable implements TableSnapshot {
             .orElse(Long.MAX_VALUE);
   }
 
-  private void inspectFiles(FileCatalog catalog, HiveDefinition table, TableSample sample) {
+  private void inspectFiles(HiveDefinition table, TableSample sample) {
     List<Node> files = sample.getFiles();
     Stream<Node> selected =
         IntStream.range(0, files.size())
@@ -176,26 +178,37 @@ final class HiveTable implements TableSnapshot {
   }
 
   /** Spark reads a column's DEFAULT where a file or a record lacks the column. */
-  private void rejectMissingDefault(Field column) {
-    if (definition.properties().containsKey(formatRuleKey(column.name(), "default"))
-        && !definition.partitionColumns().contains(column.name())
-        && (definition.options().getFormat().equals("json")
-            || (definition.options().isParquet()
-                && inspectedFiles.values().stream()
-                    .anyMatch(file -> file.schema().indexOf(column.name()) < 0)))) {
-      throw new WillowException(
-          ErrorCode.UNSUPPORTED,
-          "Reading the DEFAULT of column %s from files that may lack it is not supported; drop the default and use coalesce"
-              .formatted(column.name()));
-    }
+  private List<String> listColumnsWithDefault(Schema columns) {
+    return columns.names().stream()
+        .filter(name -> definition.properties().containsKey(formatRuleKey(name, "default")))
+        .filter(name -> !definition.partitionColumns().contains(name))
+        .toList();
+  }
+
+  private Stream<TableFile> rejectMissingColumns(Stream<TableFile> files, List<String> names) {
+    return names.isEmpty()
+        ? files
+        : ConcurrentIo.map(
+            files,
+            file -> {
+              Schema schema = catalog.inspectFile(file.file(), definition.options()).schema();
+              for (String name : names) {
+                if (schema.indexOf(name) < 0) {
+                  throw FileOptions.newMissingDefaultError(name);
+                }
+              }
+              return file;
+            });
   }
 
   @Override
   public Stream<ScanSplit> openSplits(ScanRequest request) {
-    request.columns().fields().forEach(this::rejectMissingDefault);
     PartitionSelector selector = new PartitionSelector(definition, zone);
     Predicate<List<PartitionNames.Segment>> mayMatch =
-        segments -> request.partitionFilter().test(selector.getKnownValues(segments));
+        segments ->
+            request
+                .partitionFilter()
+                .test(selector.getKnownValues(segments, request::hasEqualityFilter));
     Stream<TableFile> files =
         selector
             .listFiles(directory, mayMatch)
@@ -214,9 +227,16 @@ final class HiveTable implements TableSnapshot {
   }
 
   private Stream<ScanSplit> planSplits(Stream<TableFile> files, ScanRequest request) {
+    List<String> columnsWithDefault = listColumnsWithDefault(request.columns());
+    if (definition.options().getFormat().equals("json") && !columnsWithDefault.isEmpty()) {
+      throw FileOptions.newMissingDefaultError(columnsWithDefault.getFirst());
+    }
     if (definition.options().isParquet()) {
       return splitPlanner.planSplits(
-          files, request.columns(), request.filters(), request.targetSplitBytes());
+          rejectMissingColumns(files, columnsWithDefault),
+          request.columns(),
+          request.filters(),
+          request.targetSplitBytes());
     }
     FileOptions options =
         definition
@@ -224,6 +244,11 @@ final class HiveTable implements TableSnapshot {
             .without(HiveDefinition.WARNINGS)
             .without(HiveDefinition.ID)
             .without(HiveDefinition.INFERRED_UNTIL);
+    if (!columnsWithDefault.isEmpty()) {
+      options =
+          options.withDefaults(
+              Map.of(FileOptions.COLUMNS_WITH_DEFAULT, String.join("\n", columnsWithDefault)));
+    }
     TextSplitter splitter =
         new TextSplitter(options, definition.getRecordFields(), request.columns(), rowsPerByte);
     return files.flatMap(file -> splitter.splitFile(file.file(), file.partitionValues()).stream());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.connector.hive.DirectoryWalker.Node;
 import io.willow.connector.hive.PartitionNames.Segment;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which files and directories belong to a table, and to which of its partitions. */
 final class PartitionSelector {
@@ -25,6 +27,11 @@ final class PartitionSelector {
   private final boolean isDeclared;
   private final boolean isRecursive;
   private final boolean isHiveText;
+  private final boolean isMatchedByPosition;
+
+  /** The declared columns of a table without partition columns; otherwise empty. */
+  private final Schema unpartitionedColumns;
+
   private final Map<String, String> partitionLocations;
 
   /** The files of a directory are adjacent and share their list of segments. */
@@ -38,6 +45,12 @@ final class PartitionSelector {
     isDeclared = table.options().has(HiveDefinition.DECLARED_PARTITIONS);
     isRecursive = table.options().getFlag("recursivefilelookup", false);
     isHiveText = table.options().get(FileOptions.FORMAT).orElse("").matches("textfile|opencsv");
+    isMatchedByPosition =
+        isHiveText || table.options().get(FileOptions.FORMAT).orElse("").equals("csv");
+    unpartitionedColumns =
+        columns.isEmpty() && table.options().has(HiveDefinition.DECLARED_COLUMNS)
+            ? table.schema()
+            : Schema.of();
     partitionLocations = table.partitionLocations();
   }
 
@@ -109,17 +122,24 @@ final class PartitionSelector {
         && !(location.equals(node.entry().location()) && location.equals(node.basePath()));
   }
 
-  /**
-   * Returns the values for pruning. A name such as {@code day=tmp} matches no comparison, like
-   * NULL; a number that overflows its column may match, so it is left out.
-   */
   Map<String, String> getKnownValues(List<Segment> segments) {
+    return getKnownValues(segments, _ -> false);
+  }
+
+  /**
+   * Returns the values for pruning. A name such as {@code day=tmp} is no partition of a declared
+   * table, and equals no constant, like NULL. Any other filter may match it, so it is left out, as
+   * is a number that overflows its column.
+   */
+  Map<String, String> getKnownValues(List<Segment> segments, Predicate<Field> hasEqualityFilter) {
     Map<String, String> values = new LinkedHashMap<>();
     for (int index = 0; index < countMatchingSegments(segments); index++) {
       Field column = columns.get(index);
       String text = segments.get(index).text();
       String value = PartitionNames.toSplitValue(column.type(), text, zone);
-      if (value != null || isDeclared || !PartitionNames.inferType(text).isNumeric()) {
+      if (value != null
+          || isDeclared
+          || (hasEqualityFilter.test(column) && !PartitionNames.inferType(text).isNumeric())) {
         values.put(
             HivePartitions.toKey(column.name()),
             requireNonNullElse(value, ScanSplit.NULL_PARTITION_VALUE));
@@ -140,17 +160,43 @@ final class PartitionSelector {
           "%s is not in directories of the partition columns %s"
               .formatted(file.entry().location(), columns));
     }
-    for (int index = 0; index < columns.size(); index++) {
+    Map<String, String> values = new LinkedHashMap<>();
+    for (int index = 0; index < segments.size(); index++) {
+      Field column =
+          index < columns.size() ? columns.get(index) : findUnpartitionedColumn(file, index);
+      if (column == null) {
+        continue;
+      }
       String text = segments.get(index).text();
-      if (PartitionNames.toSplitValue(columns.get(index).type(), text, zone) == null) {
+      String value = PartitionNames.toSplitValue(column.type(), text, zone);
+      if (value == null) {
         throw new WillowException(
             ErrorCode.SCHEMA_MISMATCH,
             "'%s' in %s is not a value of partition column %s; rename the directory, or define the table again"
-                .formatted(text, file.entry().location(), columns.get(index)));
+                .formatted(text, file.entry().location(), column));
       }
+      values.put(HivePartitions.toKey(column.name()), value);
     }
     lastSegments = segments;
-    lastValues = getKnownValues(segments);
-    return lastValues;
+    lastValues = values;
+    return values;
+  }
+
+  /**
+   * A table that was declared over an empty directory has no partition columns, but a later
+   * directory such as {@code day=7} still holds the value of its column.
+   */
+  private @Nullable Field findUnpartitionedColumn(Node file, int segmentIndex) {
+    int index = unpartitionedColumns.indexOf(file.segments().get(segmentIndex).column());
+    if (index < 0) {
+      return null;
+    }
+    if (isMatchedByPosition && index < unpartitionedColumns.size() - file.segments().size()) {
+      throw new WillowException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "%s is partitioned by %s, but the table is not; define the table again"
+              .formatted(file.entry().location(), unpartitionedColumns.field(index).name()));
+    }
+    return unpartitionedColumns.field(index);
   }
 }

@@ -15,6 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Hadoop's patterns in a table's path: {@code *}, {@code ?}, {@code [a-z]} and alternatives. */
 final class PathGlobs {
@@ -27,18 +28,24 @@ final class PathGlobs {
     return WILDCARD.matcher(location).find();
   }
 
+  /** Returns the directory above the first wildcard, or null if there is no wildcard. */
+  static @Nullable String findBaseDirectory(String location) {
+    Matcher wildcard = WILDCARD.matcher(location);
+    return wildcard.find()
+        ? location.substring(0, location.lastIndexOf('/', wildcard.start()))
+        : null;
+  }
+
   /** Returns the entry at {@code location}, or else those that match it, in name order. */
   static List<FileEntry> expandLocation(FileStore store, String location) throws IOException {
     if (store.findEntry(location) instanceof FileEntry entry) {
       return List.of(entry);
     }
-    Matcher wildcard = WILDCARD.matcher(location);
-    if (!wildcard.find()) {
+    if (!(findBaseDirectory(location) instanceof String base)) {
       return List.of();
     }
-    int start = location.lastIndexOf('/', wildcard.start());
-    Stream<FileEntry> matches = Stream.of(FileEntry.ofDirectory(location.substring(0, start)));
-    for (String segment : location.substring(start + 1).split("/", -1)) {
+    Stream<FileEntry> matches = Stream.of(FileEntry.ofDirectory(base));
+    for (String segment : location.substring(base.length() + 1).split("/", -1)) {
       Predicate<String> pattern = compilePattern(segment);
       matches =
           ConcurrentIo.map(
@@ -46,6 +53,7 @@ final class PathGlobs {
                   parent ->
                       store
                           .listDirectory(parent.location())
+                          .peek(DirectoryLog::rejectMarker)
                           .filter(child -> pattern.test(child.getName()))
                           .filter(child -> !DirectoryWalker.isHidden(child.getName()))
                           .limit(MAX_MATCH_COUNT + 1)

@@ -69,7 +69,17 @@ final class TableDirectory {
   TableDirectory(FileStore store, String location, FileOptions options) throws IOException {
     walker = new DirectoryWalker(store, options);
     String streamingLog = location + "/" + ForeignLogs.STREAMING_LOG;
+    // A pattern may match files of a table whose log is in the directory above it.
+    DirectoryLog baseLog =
+        PathGlobs.findBaseDirectory(location) instanceof String base
+                && store.findEntry(location) == null
+            ? new DirectoryLog(store, base)
+            : null;
+    long baseVersion = baseLog == null ? 0 : baseLog.applyLatestCommit();
     Probe probe = Probe.run(store, location);
+    if (baseLog != null && !baseLog.listDirectoriesChangedAfter(baseVersion).isEmpty()) {
+      throw new IOException("A job has committed to " + location + " while it was listed");
+    }
     List<FileEntry> entries = probe.roots;
     boolean isOneDirectory = entries.equals(List.of(FileEntry.ofDirectory(location)));
     List<FileEntry> children = isOneDirectory && probe.version == 0 ? probe.children : null;

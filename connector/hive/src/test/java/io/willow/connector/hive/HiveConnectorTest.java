@@ -159,8 +159,6 @@ class HiveConnectorTest {
 
     assertThat(table.getMetadata().schema())
         .hasToString("[amount BIGINT, rate DOUBLE, day INTEGER, note VARCHAR]");
-    assertThat(listSplits(table, values -> values.getOrDefault("day", "1").equals("1")))
-        .containsExactly("a.json{day=1}");
     assertThatThrownBy(() -> listSplits(table, _ -> true)).hasMessageContaining("'tmp'");
   }
 

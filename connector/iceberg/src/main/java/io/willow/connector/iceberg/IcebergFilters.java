@@ -8,6 +8,7 @@ import io.willow.format.ColumnStatistics;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.FieldMapping;
 import io.willow.plan.ScalarFunction;
 import io.willow.spi.ScanRequest;
 import java.util.List;
@@ -128,7 +129,8 @@ final class IcebergFilters {
       return findField(call.arguments().getFirst());
     }
     return expression instanceof ColumnReference column
-            && table.caseInsensitiveFindField(columns.field(column.index()).name())
+            && table.caseInsensitiveFindField(
+                    FieldMapping.formatPath(columns.field(column.index()).name()))
                 instanceof Types.NestedField field
             && field.type().isPrimitiveType()
         ? field

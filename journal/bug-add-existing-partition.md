@@ -1,0 +1,9 @@
+# ADD PARTITION hid the rows of an existing partition
+
+Found by a model that did not write the code (files-19).
+
+- **Symptom:** The new location replaced the partition's committed rows, where Spark refuses.
+- **Cause:** `ADD PARTITION` and `SET LOCATION` were the same change.
+- **Fix:** `ADD PARTITION` fails if the partition has another location, or files in its default one.
+- **Test:** `DirectoryTableTest.addingAnExistingPartitionIsRefused`.
+- **Cost:** None.

@@ -13,7 +13,11 @@ public final class RunIds {
 
   /** Returns an id that only the client's own retries repeat, so the cluster keeps it briefly. */
   public static String generateId() {
-    return GENERATED_PREFIX + UUID.randomUUID();
+    return formatGeneratedId(UUID.randomUUID().toString());
+  }
+
+  public static String formatGeneratedId(String key) {
+    return GENERATED_PREFIX + key;
   }
 
   public static boolean isGenerated(String runId) {

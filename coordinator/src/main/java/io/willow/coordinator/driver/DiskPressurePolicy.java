@@ -8,18 +8,22 @@ import io.willow.rpc.control.WorkerEvent;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Resolves full spill disks: the job that ranks last gives up its intermediate data, keeps its
- * rank, and runs again once its measured need is free.
+ * Resolves full spill disks: the job that ranks last gives up its intermediate data and uncommitted
+ * table files, keeps its rank, and runs again once its measured need is free.
  *
  * <p>Coordinators decide independently. So that their jobs cannot displace each other forever, all
- * of them protect the cluster's oldest running job, which yields only if it does not fit alone.
+ * of them protect the cluster's oldest running job, which yields only if it does not fit alone. It
+ * is then oversized: its retries displace no other job.
  */
 final class DiskPressurePolicy {
   /** The time that released data takes to show up as free space in heartbeats. */
@@ -33,6 +37,9 @@ final class DiskPressurePolicy {
   /** These retries last long enough for other coordinators to suspend their jobs. */
   private static final int MAX_RELOCATIONS_OF_OLDEST_JOB = 8;
 
+  /** Suspending a job that has produced less would free nothing. */
+  private static final long MIN_VICTIM_BYTES = 1 << 20;
+
   private record Suspension(long neededBytes, long retryAtMillis, long endedJobCount) {}
 
   private final EventLoop loop;
@@ -42,6 +49,7 @@ final class DiskPressurePolicy {
   private final NavigableMap<JobDriver, Suspension> suspended =
       new TreeMap<>(DriverManager.RANK_ORDER);
   private final Map<Long, Integer> backoffCounts = new HashMap<>();
+  private final Set<Long> oversizedJobIds = new HashSet<>();
   private long lastDecisionMillis;
   private long lastUnblockedMillis;
 
@@ -55,17 +63,21 @@ final class DiskPressurePolicy {
     lastUnblockedMillis = loop.getElapsedMillis();
   }
 
-  /** {@code failureCount} is how often the task that met the full disk has failed. */
-  void onDiskFull(int failureCount) {
+  /**
+   * {@code failureCount} is how often the task of {@code requester} that met the full disk has
+   * failed.
+   */
+  void onDiskFull(JobDriver requester, int failureCount) {
     long nowMillis = loop.getElapsedMillis();
     JobDriver victim =
-        drivers.stream()
-            .filter(JobDriver::isActive)
-            .max(
-                Comparator.comparing((JobDriver driver) -> !isOldest(driver))
-                    .thenComparing(DriverManager.RANK_ORDER))
-            .orElse(null);
-    if (victim == null || nowMillis - lastDecisionMillis < SETTLE_MILLIS) {
+        nowMillis - lastDecisionMillis < SETTLE_MILLIS ? null : chooseVictim(requester);
+    if (victim == null) {
+      return;
+    }
+    if (victim.isCompaction()) {
+      // Nobody asked for it, and while it waited it would hold the table's write lock.
+      lastDecisionMillis = nowMillis;
+      victim.refuseJob("The disks have no space for the compacted files");
       return;
     }
     boolean isOnlyCause = isOldest(victim) || isMostlyFree();
@@ -74,19 +86,42 @@ final class DiskPressurePolicy {
       return;
     }
     lastDecisionMillis = nowMillis;
+    if (isOldest(victim)) {
+      oversizedJobIds.add(victim.getJobId());
+    }
     int count = backoffCounts.merge(victim.getJobId(), isOnlyCause ? 1 : 0, Integer::sum);
     long delayMillis = Math.min(MAX_RETRY_MILLIS, SETTLE_MILLIS << Math.min(count, 10));
     suspended.put(
         victim, new Suspension(victim.suspend(), nowMillis + delayMillis, countEndedJobs()));
   }
 
+  private @Nullable JobDriver chooseVictim(JobDriver requester) {
+    return drivers.stream()
+        .filter(JobDriver::isActive)
+        .filter(
+            driver ->
+                driver.equals(requester)
+                    || (!isOversized(requester) && driver.getProducedBytes() >= MIN_VICTIM_BYTES))
+        .max(
+            Comparator.comparing(JobDriver::isCompaction)
+                .thenComparing(this::isOversized)
+                .thenComparing(driver -> !isOldest(driver))
+                .thenComparing(DriverManager.RANK_ORDER))
+        .orElse(null);
+  }
+
   /** A write without a replica target never starts, so its wait stands for repeated failures. */
   void resolveBlockedWrites() {
     long nowMillis = loop.getElapsedMillis();
-    if (drivers.stream().noneMatch(JobDriver::isWaitingForDiskSpace)) {
+    JobDriver blocked =
+        drivers.stream()
+            .filter(JobDriver::isWaitingForDiskSpace)
+            .min(Comparator.comparing(this::isOversized).thenComparingLong(JobDriver::getJobId))
+            .orElse(null);
+    if (blocked == null) {
       lastUnblockedMillis = nowMillis;
     } else if (nowMillis - lastUnblockedMillis >= SETTLE_MILLIS) {
-      onDiskFull(Math.toIntExact((nowMillis - lastUnblockedMillis) / SETTLE_MILLIS));
+      onDiskFull(blocked, Math.toIntExact((nowMillis - lastUnblockedMillis) / SETTLE_MILLIS));
     }
   }
 
@@ -133,10 +168,15 @@ final class DiskPressurePolicy {
   void removeDriver(JobDriver driver) {
     suspended.remove(driver);
     backoffCounts.remove(driver.getJobId());
+    oversizedJobIds.remove(driver.getJobId());
   }
 
   private boolean isOldest(JobDriver driver) {
-    return state.getJobs().isOldestRunningJob(driver.getJobId());
+    return state.getJobs().isOldestRunningJob(driver.getJobId(), oversizedJobIds);
+  }
+
+  private boolean isOversized(JobDriver driver) {
+    return oversizedJobIds.contains(driver.getJobId());
   }
 
   private boolean isMostlyFree() {

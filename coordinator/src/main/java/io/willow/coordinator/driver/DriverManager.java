@@ -301,7 +301,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
       driver.onWorkerEvent(worker, event);
       if (event instanceof WorkerEvent.TaskFailed failed
           && failed.failure() instanceof TaskFailure.DiskFull) {
-        diskPressure.onDiskFull(driver.getFailureCount(failed.attemptId()));
+        diskPressure.onDiskFull(driver, driver.getFailureCount(failed.attemptId()));
       }
     }
   }

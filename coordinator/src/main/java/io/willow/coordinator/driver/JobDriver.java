@@ -8,6 +8,7 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WorkerEvent;
@@ -181,7 +182,7 @@ public final class JobDriver implements ShuffleAdmission.Job {
         advance(prepared);
         timing.recordTransitions(prepared.getGraph().getStages(), loop.getElapsedMillis());
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       failJob(e);
     }
     changeListener.accept(this);
@@ -305,16 +306,42 @@ public final class JobDriver implements ShuffleAdmission.Job {
             .orElse(0);
   }
 
-  /** Gives up all intermediate data, and returns its size as measured so far. */
+  /** Gives up all that the job has on the workers' disks, and returns its measured need. */
   long suspend() {
     applyIfPrepared(
         current -> {
           phase = Phase.SUSPENDED;
           current.execution().releaseIntermediateData();
         });
-    return requireNonNull(prepared).getGraph().getStages().stream()
-        .mapToLong(stage -> stage.statistics.encodedBytes)
+    return sumOutputBytes();
+  }
+
+  /** Estimates from its finished tasks how much of the workers' disks the job can occupy. */
+  long getProducedBytes() {
+    return sumOutputBytes() + getCounters().spilledBytes();
+  }
+
+  private long sumOutputBytes() {
+    boolean isManaged = requireNonNull(prepared).plan().committer() == null;
+    return prepared.getGraph().getStages().stream()
+        .mapToLong(
+            stage ->
+                isManaged && stage.plan.output() == PreparedStage.Output.TABLE
+                    ? stage.statistics.outputBytes
+                    : stage.statistics.encodedBytes)
         .sum();
+  }
+
+  boolean isCompaction() {
+    return job.spec().statement() instanceof JobSpec.Compact;
+  }
+
+  void refuseJob(String reason) {
+    applyEvent(
+        () -> {
+          phase = Phase.ENDING;
+          commit.refuseJob(reason);
+        });
   }
 
   void setWaitReason(String reason) {

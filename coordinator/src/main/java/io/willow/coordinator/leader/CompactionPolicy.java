@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Merges the files of many small appends to a managed table, in a job of its own. */
@@ -25,24 +26,51 @@ public final class CompactionPolicy {
   /** Compaction thus rewrites each byte until it is in a segment of this size. */
   private static final long SMALL_SEGMENT_BYTES = 8 << 20;
 
-  /** Bounds the time on the event loop. */
-  private static final int MAX_VISITED_SEGMENTS = 16_384;
+  /** Bounds the time on the event loop, beyond a multiple of the size of the commit. */
+  private static final int MIN_VISITED_SEGMENTS = 16_384;
 
   private CompactionPolicy() {}
 
   /** Call when a job changes. */
   public static void submitIfDue(ClusterState state, Proposer proposer, Job job) {
+    findDueCompaction(state, job).ifPresent(proposer::propose);
+  }
+
+  static Optional<Command.SubmitRun> findDueCompaction(ClusterState state, Job job) {
     if (job.getState() == JobState.COMMITTED
         && job.spec().statement() instanceof JobSpec.Sql
         && job.spec().target() instanceof String name
         && state.getCatalog().findTable(name) instanceof TableVersion table
         // A compaction would wait for the queued writers anyway, so the last of them submits it.
-        && !state.getJobs().hasUnfinishedWriter(name)
-        && !selectSegments(table, MAX_VISITED_SEGMENTS).isEmpty()) {
-      RunSpec run = RunSpec.createDefault(RunIds.generateId());
-      JobSpec spec = new JobSpec("compact " + name, new JobSpec.Compact(), name, List.of(), 0);
-      proposer.propose(new Command.SubmitRun(run, List.of(spec)));
+        && !state.getJobs().hasUnfinishedWriter(name)) {
+      return findDueCompaction(table);
     }
+    return Optional.empty();
+  }
+
+  private static Optional<Command.SubmitRun> findDueCompaction(TableVersion table) {
+    long writtenCount =
+        table.segments().reversed().stream()
+            .takeWhile(segment -> segment.getJobId() == table.id())
+            .count();
+    int visitedCount =
+        Math.clamp(2 * MIN_APPEND_COUNT * writtenCount, MIN_VISITED_SEGMENTS, Integer.MAX_VALUE);
+    long[] appendJobIds =
+        selectSegments(table, visitedCount).stream()
+            .mapToLong(Segment::getJobId)
+            .distinct()
+            .sorted()
+            .toArray();
+    if (appendJobIds.length > 0) {
+      // The log ignores a repeated id, so a compaction that failed waits for as many appends again.
+      String runId =
+          RunIds.formatGeneratedId(
+              "compact-" + appendJobIds[0] + "-" + appendJobIds.length / MIN_APPEND_COUNT);
+      JobSpec spec =
+          new JobSpec("compact " + table.name(), new JobSpec.Compact(), table.name(), List.of(), 0);
+      return Optional.of(new Command.SubmitRun(RunSpec.createDefault(runId), List.of(spec)));
+    }
+    return Optional.empty();
   }
 
   /** Selects only the last segments of a partition, so that rewriting them keeps the row order. */

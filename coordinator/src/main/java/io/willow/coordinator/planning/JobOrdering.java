@@ -121,12 +121,13 @@ public final class JobOrdering {
 
   /** {@code definitionLoader} returns what earlier runs have put behind the given names. */
   public JobOrdering(RunRequest request, Function<List<String>, NameDefinitions> definitionLoader) {
+    JobTextLimit limit = new JobTextLimit();
     List<ParsedFile> files =
         listFiles(request).parallelStream()
             .map(
                 file ->
                     PlanningHeap.SHARED.callWithinBudget(
-                        file.sql(), () -> parseScript(file, request.parameters())))
+                        file.sql(), () -> parseScript(file, request.parameters(), limit)))
             .toList();
     Set<String> usedNames = new TreeSet<>();
     files.stream()
@@ -210,8 +211,10 @@ public final class JobOrdering {
   /** {@code inferredTargets} is empty if every statement is valid. */
   private record ParsedFile(List<Node> nodes, List<ScriptTargets.Target> inferredTargets) {}
 
-  private static ParsedFile parseScript(SourceFile file, Map<String, String> parameters) {
+  private static ParsedFile parseScript(
+      SourceFile file, Map<String, String> parameters, JobTextLimit limit) {
     List<Script.Job> jobs = Script.splitJobs(file.sql(), parameters);
+    limit.addJobs(jobs);
     List<Node> nodes = new ArrayList<>();
     for (Script.Job job : jobs) {
       String queryName =

@@ -12,7 +12,6 @@ import io.willow.coordinator.state.RunSpec;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -118,7 +117,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   }
 
   private Set<String> runSubquery(Job parent, PreparedJob query) {
-    JobSpec.Subquery subquery = new JobSpec.Subquery(parent.id(), UUID.randomUUID().toString());
+    JobSpec.Subquery subquery = JobSpec.Subquery.createUnique(parent.id());
     subqueries.put(subquery, query);
 
     try {

@@ -48,6 +48,8 @@ final class RaftDirectory {
   private final Path voteLossMarker;
   private final String quarantinePrefix;
   private final Path quarantine;
+  private volatile boolean isLost;
+  private volatile boolean isVoteLost;
 
   RaftDirectory(RaftNode.Options options, Predicate<byte[]> isSnapshotIntact) {
     this.options = options;
@@ -66,6 +68,13 @@ final class RaftDirectory {
 
   /** Leaves the directory either valid or absent. Corrupt files are quarantined. */
   void prepareFiles() throws IOException {
+    repairFiles();
+    // The markers describe what was opened, even if another disk is mounted over them later.
+    isLost = Files.exists(lossMarker);
+    isVoteLost = Files.exists(voteLossMarker);
+  }
+
+  private void repairFiles() throws IOException {
     restoreQuarantinedLog();
     if (listFiles(logDirectory, _ -> true).isEmpty() && !hasEntries()) {
       if (options.startMode() != RaftNode.StartMode.BOOTSTRAP) {
@@ -96,12 +105,12 @@ final class RaftDirectory {
 
   /** Returns whether the log is known to lack entries that this node may have acknowledged. */
   boolean isLost() {
-    return Files.exists(lossMarker);
+    return isLost;
   }
 
   /** Returns whether the stored term may be lower than one in which this node has voted. */
   boolean isVoteLost() {
-    return Files.exists(voteLossMarker);
+    return isVoteLost;
   }
 
   /** Returns whether {@link #markRecovered} has something to remove. */
@@ -121,13 +130,15 @@ final class RaftDirectory {
     }
     Files.deleteIfExists(lossMarker);
     Files.deleteIfExists(voteLossMarker);
+    isLost = false;
+    isVoteLost = false;
     syncParent();
   }
 
   /** Earlier releases quarantined the whole directory for any file that a full disk had emptied. */
   private void restoreQuarantinedLog() throws IOException {
     List<Path> quarantines = listQuarantines();
-    if (!isLost()
+    if (!Files.exists(lossMarker)
         || hasEntries()
         || quarantines.isEmpty()
         || !Files.exists(quarantines.getLast().resolve(directory.relativize(logDirectory)))
@@ -222,6 +233,10 @@ final class RaftDirectory {
       if (segment.firstIndex > lastIndex + 1) {
         lossCause =
             "The entries from index %d up to %s are missing".formatted(lastIndex + 1, segment.path);
+        break;
+      }
+      if (lastIndex > snapshotIndex && segment.firstIndex <= lastIndex) {
+        lossCause = segment.path + " overlaps the preceding segment";
         break;
       }
       if (!usable.isEmpty() && usable.getLast().getLastIndex() + 1 != segment.firstIndex) {

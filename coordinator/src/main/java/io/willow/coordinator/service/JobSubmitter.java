@@ -8,6 +8,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.leader.JobDispatcher;
 import io.willow.coordinator.planning.JobOrdering;
+import io.willow.coordinator.planning.JobTextLimit;
 import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
@@ -154,10 +155,10 @@ public final class JobSubmitter {
                   () -> findRun(table, spec, request.jobs().size(), System.currentTimeMillis()))
               .isPresent()
           ? Optional.empty()
-          : Optional.of(new Command.SubmitRun(spec, orderJobs(request)));
+          : Optional.of(new Command.SubmitRun(spec, checkTextFits(spec, orderJobs(request))));
     }
     RunSpec earlier = finished.run().spec();
-    if (!earlier.parameters().equals(spec.parameters())) {
+    if (!earlier.hasSameParameters(spec)) {
       throw new ApiException(
           ApiException.Kind.CONFLICT,
           "A retry of run "
@@ -171,7 +172,8 @@ public final class JobSubmitter {
         RetrySelection.selectJobs(finished.jobs(), orderJobs(request), isSameRequest);
     return jobs.isEmpty() && hasCommitted
         ? Optional.empty()
-        : Optional.of(new Command.RetryRun(spec, finished.run().attempt() + 1, jobs));
+        : Optional.of(
+            new Command.RetryRun(spec, finished.run().attempt() + 1, checkTextFits(spec, jobs)));
   }
 
   private static int findRunAttempt(JobTable jobs, String runId) {
@@ -299,7 +301,7 @@ public final class JobSubmitter {
             ownSessionId,
             RunSpec.Scheduling.DEFAULT);
     try {
-      return submitJobs(fence, spec, 1, () -> List.of(job));
+      return submitJobs(fence, spec, job.isExemptFromJobLimit() ? 0 : 1, () -> List.of(job));
     } catch (ApiException e) {
       access.executeOnLoop(() -> cancelIfSubmitted(spec.id()));
       throw e;
@@ -346,7 +348,9 @@ public final class JobSubmitter {
               .callOnLoop(lookup)
               // A coordinator that is catching up may still hold a run that has expired.
               .flatMap(_ -> access.readLatest(lookup))
-              .or(() -> commitSubmission(fence, spec, jobs, lookup));
+              .or(
+                  () ->
+                      commitSubmission(fence, spec, () -> checkTextFits(spec, jobs.get()), lookup));
       if (run.isEmpty()) {
         fence.checkGuard(spec);
         throw createQueueFullError(jobCount);
@@ -407,6 +411,12 @@ public final class JobSubmitter {
             });
   }
 
+  private List<JobSpec> checkTextFits(RunSpec spec, List<JobSpec> jobs) {
+    JobTextLimit.checkQueueFits(
+        spec, jobs, () -> access.callOnLoop(state.getJobs()::countUnfinishedCharacters));
+    return jobs;
+  }
+
   private static void checkNotExpired(JobTable jobs, String runId) {
     if (jobs.findRun(runId) == null && jobs.getRetention().isExpired(runId)) {
       throw new ApiException(
@@ -431,7 +441,7 @@ public final class JobSubmitter {
     if (run != null && run.spec().fingerprint() != spec.fingerprint()) {
       throw createUsedIdError(spec.id());
     }
-    if (run == null && !jobs.canQueueJobs(jobCount)) {
+    if (run == null && jobCount > 0 && !jobs.canQueueJobs(jobCount)) {
       throw createQueueFullError(jobCount);
     }
     return Optional.ofNullable(run);

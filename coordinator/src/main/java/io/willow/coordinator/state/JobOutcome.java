@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 /** How a job ended. The counters are those of its last driver. */
 public record JobOutcome(
     JobState state, @Nullable ErrorCode errorCode, @Nullable String error, Counters counters) {
+  private static final int MAX_ERROR_LENGTH = 4_096;
+
   /**
    * What the job's tasks used.
    *
@@ -27,5 +29,16 @@ public record JobOutcome(
 
   static JobOutcome ofError(JobState state, String error) {
     return new JobOutcome(state, null, error, Counters.ZERO);
+  }
+
+  /** An error can quote a value of any length, between its cause and its remedy. */
+  JobOutcome shrinkError() {
+    if (error == null || error.length() <= MAX_ERROR_LENGTH) {
+      return this;
+    }
+    int partLength = MAX_ERROR_LENGTH / 2;
+    String shortened =
+        error.substring(0, partLength) + " ... " + error.substring(error.length() - partLength);
+    return new JobOutcome(state, errorCode, shortened, counters);
   }
 }

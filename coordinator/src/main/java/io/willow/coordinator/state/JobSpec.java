@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -117,10 +118,25 @@ public record JobSpec(
   public record Compact() implements Statement {}
 
   /** A query that the job {@code parentId} planned, on its own snapshot, and waits for. */
-  public record Subquery(long parentId, String key) implements Statement {}
+  public record Subquery(long parentId, String key) implements Statement {
+    /**
+     * Earlier releases refused a subquery in a full queue, and so must the replay of their logs.
+     */
+    private static final String EXEMPT_KEY_PREFIX = "exempt-";
+
+    public static Subquery createUnique(long parentId) {
+      return new Subquery(parentId, EXEMPT_KEY_PREFIX + UUID.randomUUID());
+    }
+  }
 
   /** A statement that failed before submission. It is recorded so that dependents are skipped. */
   public record Invalid(String text, String error) implements Statement {}
+
+  /** A full queue must admit the query for which one of its jobs waits. */
+  public boolean isExemptFromJobLimit() {
+    return statement instanceof Subquery subquery
+        && subquery.key().startsWith(Subquery.EXEMPT_KEY_PREFIX);
+  }
 
   /** Returns the key of the job's size on its last run. A collision only affects the job order. */
   public long getProfileKey() {

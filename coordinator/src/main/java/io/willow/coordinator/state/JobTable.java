@@ -101,8 +101,8 @@ public final class JobTable {
     return nextJobId;
   }
 
-  public boolean isOldestRunningJob(long jobId) {
-    return runningJobIds.lower(jobId) == null;
+  public boolean isOldestRunningJob(long jobId, Set<Long> ignoredJobIds) {
+    return ignoredJobIds.containsAll(runningJobIds.headSet(jobId));
   }
 
   public List<Job> listRunningJobs() {
@@ -115,6 +115,17 @@ public final class JobTable {
 
   public int getUnfinishedJobCount() {
     return unfinishedJobCount;
+  }
+
+  /** Sums the statements and parameters of the unfinished runs, in time linear in their jobs. */
+  public long countUnfinishedCharacters() {
+    return listUnfinishedRuns().stream()
+        .mapToLong(
+            run ->
+                run.spec()
+                    .countCharacters(
+                        run.getAttemptJobIds().mapToObj(jobId -> getJob(jobId).spec()).toList()))
+        .sum();
   }
 
   /** Returns whether the job is known to have ended. A lagging replica errs towards false. */
@@ -149,7 +160,8 @@ public final class JobTable {
   void submitRun(RunSpec spec, List<JobSpec> jobSpecs, long timeMillis) {
     if (!runs.containsKey(spec.id())
         && !retention.isExpired(spec.id())
-        && canQueueJobs(jobSpecs.size())) {
+        && (canQueueJobs(jobSpecs.size())
+            || jobSpecs.stream().anyMatch(JobSpec::isExemptFromJobLimit))) {
       startAttempt(spec, 1, List.of(), jobSpecs, timeMillis);
     }
   }
@@ -357,7 +369,7 @@ public final class JobTable {
             job.runId(),
             shrinkSpec(job.spec()),
             null,
-            outcome,
+            outcome.shrinkError(),
             job.startedAtMillis(),
             timeMillis);
     jobs.put(job.id(), ended);
@@ -407,6 +419,7 @@ public final class JobTable {
   }
 
   private void retainRun(Run run) {
+    runs.put(run.spec().id(), run.withSpec(run.spec().shrinkParameters()));
     if (run.getTotalJobCount() == 1 && run.spec().isInteractive()) {
       retention.addFinishedRun(run, RunRetention.Category.INTERACTIVE);
     } else if (run.getJobIds().allMatch(jobId -> getJob(jobId).getState() == JobState.COMMITTED)) {

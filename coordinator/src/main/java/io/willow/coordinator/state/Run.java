@@ -51,4 +51,17 @@ public record Run(
         earlierJobIds,
         statementHashes);
   }
+
+  Run withSpec(RunSpec newSpec) {
+    return new Run(
+        newSpec,
+        firstJobId,
+        jobCount,
+        unfinishedJobCount,
+        submittedAtMillis,
+        endedAtMillis,
+        attempt,
+        earlierJobIds,
+        statementHashes);
+  }
 }

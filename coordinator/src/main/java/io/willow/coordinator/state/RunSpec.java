@@ -3,6 +3,7 @@ package io.willow.coordinator.state;
 import io.willow.api.QueueStatus;
 import io.willow.api.RunIds;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -23,6 +24,8 @@ public record RunSpec(
     long ownerSessionId,
     Scheduling scheduling) {
   public static final long NO_OWNER = 0;
+
+  private static final int MAX_FINISHED_PARAMETER_CHARACTERS = 256;
 
   /** Shares the common values, because each retained run has its own decoded copy. */
   public RunSpec {
@@ -65,5 +68,37 @@ public record RunSpec(
 
   public boolean hasOwner() {
     return ownerSessionId != NO_OWNER;
+  }
+
+  /** Returns the length of the parameters and of the statements of {@code jobs}. */
+  public long countCharacters(List<JobSpec> jobs) {
+    return parameters.entrySet().stream()
+            .mapToLong(entry -> entry.getKey().length() + String.valueOf(entry.getValue()).length())
+            .sum()
+        + jobs.stream().mapToLong(job -> job.describeStatement().length()).sum();
+  }
+
+  /** Also compares with a finished run, which may have only a hash of its parameters. */
+  public boolean hasSameParameters(RunSpec other) {
+    return shrinkParameters().parameters.equals(other.shrinkParameters().parameters);
+  }
+
+  /** Replaces long parameters with their hash, which is all that a retry needs. */
+  RunSpec shrinkParameters() {
+    if (countCharacters(List.of()) <= MAX_FINISHED_PARAMETER_CHARACTERS) {
+      return this;
+    }
+    long hash =
+        parameters.entrySet().stream()
+            .mapToLong(entry -> TextHash.computeHash(entry.getKey() + '\0' + entry.getValue()))
+            .sum();
+    return new RunSpec(
+        id,
+        fingerprint,
+        maxJobs,
+        priority,
+        Map.of("willow.parameters.hash", Long.toHexString(hash)),
+        ownerSessionId,
+        scheduling);
   }
 }

@@ -104,6 +104,30 @@ class RaftDirectoryTest {
     assertThat(snapshot).hasContent("state");
   }
 
+  @Test
+  void overlappingSegmentsAreReportedAndKept() throws IOException {
+    byte[] firstEntry = Files.readAllBytes(segment);
+    Path closed = Files.write(segment.resolveSibling("log_0-1"), appendEntry(1, 20));
+
+    assertThatIOException()
+        .isThrownBy(() -> prepareSegment(firstEntry))
+        .withMessageContaining("overlaps");
+    assertThat(closed).exists();
+  }
+
+  @Test
+  void logStaysLostWhenAMountHidesItsMarker() throws IOException {
+    RaftDirectory missing =
+        new RaftDirectory(
+            new RaftNode.Options(
+                "a", List.of("a", "b", "c"), dataDirectory.resolve("missing"), 8, startMode),
+            _ -> true);
+    missing.prepareFiles();
+    Files.delete(dataDirectory.resolve("missing-lost"));
+
+    assertThat(missing.isLost()).isTrue();
+  }
+
   /** Returns the content of the segment. */
   private byte[] appendEntry(int index, int payloadBytes) throws IOException {
     try (var output =

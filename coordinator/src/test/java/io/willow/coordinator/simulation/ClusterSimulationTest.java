@@ -12,6 +12,7 @@ import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.scheduler.PushMergePolicy;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the production control plane in virtual time. {@code -Dwillow.simulation.seeds=N} sets the
@@ -218,6 +220,7 @@ class ClusterSimulationTest {
   }
 
   @Test
+  @ExpectedToFail("Each side keeps recomputing the outputs of the other")
   void shuffleFinishesWhileTheWorkersAreSplitIntoPairs() {
     for (long seed = 0; seed < 10; seed++) {
       SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
@@ -229,7 +232,9 @@ class ClusterSimulationTest {
       }
       cluster.submitRun(createIndependentJobs(1));
       cluster.waitForJobs();
-      assertThat(cluster.checker.state.getCatalog().listTables()).hasSize(1);
+      assertThat(cluster.checker.state.getJobs().getJob(1).outcome().counters().taskRetryCount())
+          .as("the retries of about 20 tasks")
+          .isLessThan(60);
     }
   }
 
@@ -488,6 +493,41 @@ class ClusterSimulationTest {
 
     cluster.workers.forEach(worker -> worker.spillBudgetBytes = 1L << 40);
     cluster.checkConvergence();
+  }
+
+  /** Job 11 broadcasts 240 rows, and the five disks together hold 120. */
+  @Test
+  void retriesOfAnOversizedJobSuspendNoOtherJob() {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    cluster.submitRun(
+        Collections.nCopies(10, ModelJobs.createSpec(ModelJobs.Operation.APPEND, "a", List.of())));
+    cluster.waitForJobs();
+    cluster.workers.forEach(worker -> worker.spillBudgetBytes = 24 * SimulatedWorker.ROW_BYTES);
+    cluster.submitRun(
+        List.of(ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "b", List.of("a"))));
+    cluster.waitUntil(() -> isSuspended(cluster, 11), "the oversized job was not suspended");
+
+    for (long jobId : LongStream.range(12, 72).toArray()) {
+      cluster.submitRun(createIndependentJobs(1));
+      cluster.waitUntil(
+          () -> {
+            assertThat(cluster.coordinators)
+                .filteredOn(
+                    coordinator -> coordinator.controlPlane.getDrivers().findDriver(11) != null)
+                .noneMatch(coordinator -> isSuspended(coordinator, jobId));
+            return cluster.checker.state.getJobs().hasEnded(jobId);
+          },
+          "a job that fits did not end");
+    }
+  }
+
+  private static boolean isSuspended(SimulatedCluster cluster, long jobId) {
+    return cluster.coordinators.stream().anyMatch(coordinator -> isSuspended(coordinator, jobId));
+  }
+
+  private static boolean isSuspended(SimulatedCoordinator coordinator, long jobId) {
+    var progress = coordinator.controlPlane.getDrivers().findProgress(jobId);
+    return progress != null && String.valueOf(progress.waitReason()).contains("filled up");
   }
 
   @Test

@@ -12,8 +12,10 @@ import io.willow.rpc.control.WrittenBlock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -195,6 +197,46 @@ class ClusterStateTest {
     bytes[3] = 99;
     assertThatThrownBy(() -> StateCodec.SNAPSHOT.decode(bytes))
         .hasMessageContaining("format version 99");
+  }
+
+  @Test
+  void finishedRunKeepsNeitherLongParametersNorALongError() {
+    String value = "x".repeat(1 << 20);
+    RunSpec run = new RunSpec("night", 0, 0, 0, Map.of("p", value), 0, RunSpec.Scheduling.DEFAULT);
+    apply(new Command.SubmitRun(run, List.of(createJob("a"))));
+    assertThat(state.getJobs().countUnfinishedCharacters()).isEqualTo(value.length() + 1);
+    apply(new Command.CancelJob(1, "cause " + value + " remedy"));
+
+    RunSpec finished = state.getJobs().findRun("night").spec();
+    assertThat(finished.countCharacters(List.of())).isLessThan(100);
+    assertThat(finished.hasSameParameters(run)).isTrue();
+    assertThat(
+            finished.hasSameParameters(
+                new RunSpec("night", 0, 0, 0, Map.of("p", value + "y"), 0, run.scheduling())))
+        .isFalse();
+    assertThat(state.getJobs().getJob(1).outcome().error())
+        .hasSizeLessThan(5_000)
+        .startsWith("cause")
+        .endsWith("remedy");
+  }
+
+  @Test
+  void fullQueueAdmitsASubqueryUnlessAnEarlierReleaseLoggedIt() {
+    apply(
+        new Command.SubmitRun(
+            createRun("night"), Collections.nCopies(JobTable.MAX_UNFINISHED_JOBS, createJob("a"))));
+    long jobId =
+        submitJob(
+            new JobSpec(
+                "files",
+                new JobSpec.Subquery(1, UUID.randomUUID().toString()),
+                null,
+                List.of(),
+                0));
+    assertThat(state.getJobs().findJob(jobId)).isNull();
+
+    submitJob(new JobSpec("files", JobSpec.Subquery.createUnique(1), null, List.of(), 0));
+    assertThat(state.getJobs().findJob(jobId)).isNotNull();
   }
 
   private void apply(Command command) {

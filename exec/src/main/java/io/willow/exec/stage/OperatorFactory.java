@@ -29,7 +29,9 @@ import io.willow.exec.window.SortedLookupOperator;
 import io.willow.exec.window.WindowOperator;
 import io.willow.plan.JoinInequality;
 import io.willow.plan.PlanNode;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +70,7 @@ public final class OperatorFactory {
           new ExplodeOperator(context, createInput(explode), explode.column(), explode.outer());
       case PlanNode.Limit limit ->
           new LimitOperator(context, createInput(limit), limit.offset(), limit.limit());
-      case PlanNode.Union union ->
-          new UnionOperator(union.inputs().stream().map(this::createOperator).toList());
+      case PlanNode.Union union -> createUnion(union);
       case PlanNode.Aggregate aggregate
           when WideAggregateOperator.supports(aggregate, context)
               && aggregate.input() instanceof PlanNode.Project project
@@ -160,5 +161,14 @@ public final class OperatorFactory {
           .getOrCreate(exchange.id(), SharedJoinTable.class, SharedJoinTable::new);
     }
     return null;
+  }
+
+  /** A stream would take ten stack frames for each level of a chain of unions. */
+  private Operator createUnion(PlanNode.Union union) {
+    List<Operator> inputs = new ArrayList<>();
+    for (PlanNode input : union.inputs()) {
+      inputs.add(createOperator(input));
+    }
+    return new UnionOperator(inputs);
   }
 }

@@ -1,0 +1,99 @@
+package io.willow.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.JobState;
+import io.willow.columnar.Schema;
+import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.LogEntry;
+import io.willow.coordinator.state.RunSpec;
+import io.willow.coordinator.state.StateListener;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.WrittenBlock;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class CompactionPolicyTest {
+  private final ClusterState state = new ClusterState(new StateListener() {});
+  private long sequence;
+
+  @Test
+  void appendsToManyPartitionsAreCompacted() {
+    for (int index = 0; index < 31; index++) {
+      assertThat(commitAppend(queueAppend(), 540)).isEmpty();
+    }
+
+    assertThat(commitAppend(queueAppend(), 540)).isPresent();
+  }
+
+  @Test
+  void compactionThatDidNotCommitIsNotRepeatedAfterEveryAppend() {
+    assertThat(
+            IntStream.range(0, 70)
+                .mapToObj(_ -> commitAppend(queueAppend(), 1))
+                .flatMap(Optional::stream)
+                .distinct())
+        .hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("A compaction is submitted only when no writer is queued")
+  void tableThatAlwaysHasAQueuedWriterIsCompacted() {
+    queueAppend();
+
+    assertThat(IntStream.range(0, 200).mapToObj(_ -> commitAppend(queueAppend() - 1, 1)))
+        .anyMatch(Optional::isPresent);
+  }
+
+  private long queueAppend() {
+    long jobId = state.getJobs().getNextJobId();
+    applyCommand(
+        new Command.SubmitRun(
+            RunSpec.createDefault("run-" + jobId),
+            List.of(new JobSpec("t", new JobSpec.Sql(""), "t", List.of(), 0))));
+    return jobId;
+  }
+
+  /** Returns the run id of the compaction that is then due. */
+  private Optional<String> commitAppend(long jobId, int partitionCount) {
+    List<WrittenBlock> blocks =
+        IntStream.range(0, partitionCount)
+            .mapToObj(
+                index ->
+                    new WrittenBlock(
+                        new BlockId(new TaskAttemptId(jobId, 0, 0, 0), index),
+                        1,
+                        1,
+                        Map.of("day", "day-" + index),
+                        List.of("w1")))
+            .toList();
+    CatalogChange change =
+        jobId == 1
+            ? new CatalogChange.Put(new TableDefinition.Managed(Schema.of(), List.of("day")))
+            : new CatalogChange.Append();
+    applyCommand(new Command.AssignDriver(jobId, 1, 1));
+    applyCommand(
+        new Command.EndJob(
+            jobId,
+            1,
+            new JobOutcome(JobState.COMMITTED, null, null, JobOutcome.Counters.ZERO),
+            change,
+            blocks));
+    return CompactionPolicy.findDueCompaction(state, state.getJobs().getJob(jobId))
+        .map(submission -> submission.run().id());
+  }
+
+  private void applyCommand(Command command) {
+    state.applyEntry(new LogEntry(1, ++sequence, 0, List.of(command)));
+  }
+}

@@ -1,0 +1,117 @@
+package io.willow.tests;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.api.JobState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Large submissions and plans end in a commit or a refusal, on a coordinator with a small heap. */
+class CoordinatorLimitsTest {
+  /** Its jobs have 15 million characters. */
+  private static final String LARGE_SCRIPT =
+      "CREATE TEMPORARY VIEW v AS SELECT '"
+          + "x".repeat(100_000)
+          + "';"
+          + "INSERT INTO endless SELECT 1;".repeat(150);
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        TestCluster.start(
+            "--workers=1",
+            "--coordinators=1",
+            "--worker-memory=2g",
+            "--worker-cores=2",
+            "--coordinator-heap=512m");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void textOfQueuedJobsIsLimited() {
+    List<String> runIds = new ArrayList<>();
+    try {
+      runIds.add(
+          cluster.submitJobs(List.of("CREATE TABLE endless AS " + TestCluster.ENDLESS_QUERY)));
+      runIds.add(cluster.submitJobs(List.of(LARGE_SCRIPT, LARGE_SCRIPT)));
+
+      assertThatThrownBy(() -> runIds.add(cluster.submitJobs(List.of(LARGE_SCRIPT))))
+          .hasMessageContaining("more characters would exceed the limit");
+      assertThat(cluster.queryRows("SELECT 1")).containsExactly(List.of("1"));
+    } finally {
+      runIds.reversed().forEach(cluster.getClient()::cancelRun);
+    }
+  }
+
+  @Test
+  void runWhoseJobsExceedTheHeapIsRefused() {
+    assertThatThrownBy(() -> cluster.submitJobs(Collections.nCopies(100, LARGE_SCRIPT)))
+        .hasMessageContaining("The jobs of the run have more than");
+  }
+
+  @Test
+  void stageOfManyWindowsCommits() {
+    String ranks =
+        IntStream.range(0, 140)
+            .mapToObj(
+                "rank() OVER (PARTITION BY id %% 7 ORDER BY hash(id, %1$d)) AS r%1$d"::formatted)
+            .collect(joining(", "));
+    var job =
+        cluster
+            .runJobs("CREATE TABLE ranks AS SELECT " + ranks + " FROM range(100)")
+            .jobs()
+            .getFirst();
+
+    assertThat(job.state()).as(job.error()).isIn(JobState.COMMITTED, JobState.REFUSED);
+  }
+
+  @Test
+  void longChainOfUnionsCommitsOrNamesALimit() {
+    String query =
+        IntStream.range(0, 365).mapToObj("SELECT %d AS id"::formatted).collect(joining(" UNION "));
+    var job = cluster.runJobs("CREATE TABLE unions AS " + query).jobs().getFirst();
+
+    assertThat(String.valueOf(job.error())).doesNotContain("Internal error");
+  }
+
+  @Test
+  @ExpectedToFail("Planning takes exponential time, and cancellation does not free the thread")
+  void cancelledJobsFreeTheirPlannerThreads() {
+    String statement =
+        "CREATE TEMPORARY FUNCTION clean(x STRING) RETURNS STRING RETURN"
+            + " CASE WHEN x IS NULL OR x = '' OR x = '-' THEN NULL WHEN x LIKE ' _' THEN trim(x) ELSE x END;"
+            + " CREATE TABLE t%d AS SELECT "
+            + "clean(".repeat(16)
+            + "string(id)"
+            + ")".repeat(16)
+            + " AS v FROM range(1)";
+    try (TestCluster blocked = TestCluster.start("--workers=1", "--coordinators=1")) {
+      String runId =
+          blocked.submitJobs(IntStream.range(0, 8).mapToObj(statement::formatted).toList());
+      TestCluster.waitUntil(
+          "the jobs are admitted",
+          () ->
+              blocked.getClient().getRun(runId, 0).jobs().stream()
+                  .noneMatch(job -> job.state() == JobState.QUEUED));
+      blocked.getClient().cancelRun(runId);
+      String laterRunId = blocked.submitJobs(List.of("CREATE TABLE later AS SELECT 1 AS id"));
+
+      assertThat(blocked.getClient().getRun(laterRunId, 10_000).jobs().getFirst().state())
+          .isEqualTo(JobState.COMMITTED);
+    }
+  }
+}

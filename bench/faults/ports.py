@@ -11,7 +11,7 @@ from pathlib import Path
 from faults.deployment import Deployment
 from faults.rest_client import RestClient
 
-PROTOCOL_ID = b"WLW\x02"
+PROTOCOL_ID = b"WLW\x03"  # Must equal Authenticator.PROTOCOL_ID.
 CLIENT_NONCE = bytes(16)
 PROOF_BYTES = 32
 TCP_LISTEN_STATE = "0A"

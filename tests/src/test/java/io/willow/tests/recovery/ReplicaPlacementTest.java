@@ -5,7 +5,9 @@ import static io.willow.tests.recovery.SmallClusters.EXPECTED_SUM;
 import static io.willow.tests.recovery.SmallClusters.SUM_QUERY;
 import static io.willow.tests.recovery.SmallClusters.assertRefused;
 import static io.willow.tests.recovery.SmallClusters.awaitReplication;
+import static io.willow.tests.recovery.SmallClusters.listCopies;
 import static io.willow.tests.recovery.SmallClusters.listFiles;
+import static io.willow.tests.recovery.SmallClusters.listTableFiles;
 import static io.willow.tests.recovery.SmallClusters.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,18 +34,19 @@ class ReplicaPlacementTest {
         "--data-dir=" + disks.resolve("b"));
   }
 
-  private void assertEachDiskHasEveryFile() {
-    assertThat(listFiles(disks.resolve("a"), "blocks"))
-        .isNotEmpty()
-        .hasSameElementsAs(listFiles(disks.resolve("b"), "blocks"));
+  private void assertEachDiskHasEveryFile(List<String> files) {
+    assertThat(listFiles(disks.resolve("a"), "blocks")).containsAll(files);
+    assertThat(listFiles(disks.resolve("b"), "blocks")).containsAll(files);
   }
 
   @Test
   void workersOfANamedHostAreFailureDomains() {
     try (TestCluster cluster = startCluster("--host=localhost")) {
       cluster.queryRows(CREATE_TABLE);
-      List<String> copies = listFiles(cluster.getDirectory().resolve("data"), "blocks");
-      assertThat(copies).isNotEmpty().hasSize(2 * Set.copyOf(copies).size());
+      List<String> files = listTableFiles(cluster, "t");
+      assertThat(listCopies(cluster.getDirectory().resolve("data"), "blocks", files))
+          .isNotEmpty()
+          .hasSize(2 * files.size());
     }
   }
 
@@ -52,13 +54,14 @@ class ReplicaPlacementTest {
   void copiesAreOnDifferentDisksAfterACommitAndAfterADrain() throws IOException {
     try (TestCluster cluster = startWithTwoDisks(3)) {
       cluster.queryRows(CREATE_TABLE);
-      assertEachDiskHasEveryFile();
+      List<String> files = listTableFiles(cluster, "t");
+      assertEachDiskHasEveryFile(files);
 
       cluster.runCommand("cluster", "drain", "worker-3");
       cluster.runCommand("cluster", "down");
       ClusterDirectory.deleteTree(disks.resolve("a/worker-3"));
       ClusterDirectory.deleteTree(disks.resolve("b/worker-3"));
-      assertEachDiskHasEveryFile();
+      assertEachDiskHasEveryFile(files);
     }
   }
 
@@ -68,7 +71,8 @@ class ReplicaPlacementTest {
     Files.createFile(disks.resolve("b"));
     try (TestCluster cluster = startWithTwoDisks(2)) {
       cluster.queryRows(CREATE_TABLE);
-      long fileCount = Set.copyOf(listFiles(disks.resolve("a"), "blocks")).size();
+      List<String> files = listTableFiles(cluster, "t");
+      long fileCount = files.size();
       TestCluster.waitUntil(
           "every file is under-replicated",
           () ->
@@ -77,7 +81,7 @@ class ReplicaPlacementTest {
 
       Files.delete(disks.resolve("b"));
       awaitReplication(cluster);
-      assertEachDiskHasEveryFile();
+      assertEachDiskHasEveryFile(files);
       cluster.runCommand("cluster", "down");
       ClusterDirectory.deleteTree(disks.resolve("a"));
       cluster.runCommand("cluster", "up");
@@ -115,7 +119,8 @@ class ReplicaPlacementTest {
       TestCluster.waitUntil(
           "worker-1 is idle",
           () -> getLoad(cluster).runningTaskCount() + getLoad(cluster).queuedTaskCount() == 0);
-      // The new budget identifies a heartbeat from after the last task's end.
+      // The new budget identifies a heartbeat from after the last task's end. The reported limit
+      // also includes the worker's fixed buffers, so it never equals the budget.
       long oldLimitBytes = getLoad(cluster).limitBytes();
       cluster.getClient().setMemoryBudget("worker-1", new MemoryBudget(oldLimitBytes / 2));
       TestCluster.waitUntil(

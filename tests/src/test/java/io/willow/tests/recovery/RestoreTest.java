@@ -5,8 +5,10 @@ import static io.willow.tests.recovery.SmallClusters.EXPECTED_SUM;
 import static io.willow.tests.recovery.SmallClusters.SUM_QUERY;
 import static io.willow.tests.recovery.SmallClusters.assertRefused;
 import static io.willow.tests.recovery.SmallClusters.copyDirectory;
+import static io.willow.tests.recovery.SmallClusters.listCopies;
 import static io.willow.tests.recovery.SmallClusters.listFiles;
 import static io.willow.tests.recovery.SmallClusters.listNodeProcesses;
+import static io.willow.tests.recovery.SmallClusters.listTableFiles;
 import static io.willow.tests.recovery.SmallClusters.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +17,6 @@ import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,11 +49,10 @@ class RestoreTest {
     try (TestCluster cluster = startCluster()) {
       Path disk = cluster.getDirectory().resolve("data");
       cluster.queryRows(CREATE_TABLE);
-      List<String> earlierFiles = listFiles(disk, "blocks");
+      List<String> earlierFiles = listCopies(disk, "blocks", listTableFiles(cluster, "t"));
       Path old = createBackup(cluster, getCatalogDirectory(cluster), "old");
       cluster.queryRows("CREATE TABLE later AS SELECT 7 AS id");
-      List<String> laterFiles = new ArrayList<>(listFiles(disk, "blocks"));
-      laterFiles.removeAll(earlierFiles);
+      List<String> laterFiles = listCopies(disk, "blocks", listTableFiles(cluster, "later"));
       Path current = createBackup(cluster, getCatalogDirectory(cluster), "current");
 
       replaceCatalog(cluster, old);
@@ -71,8 +71,9 @@ class RestoreTest {
 
       replaceCatalog(cluster, old);
       cluster.runCommand("cluster", "up", "--restored");
-      assertThat(listFiles(disk, "blocks-unknown")).isEqualTo(laterFiles);
-      assertThat(listFiles(disk, "blocks")).isEqualTo(earlierFiles);
+      assertThat(listCopies(disk, "blocks-unknown", laterFiles)).isNotEmpty().isEqualTo(laterFiles);
+      assertThat(listCopies(disk, "blocks", laterFiles)).isEmpty();
+      assertThat(listCopies(disk, "blocks", earlierFiles)).isEqualTo(earlierFiles);
       cluster.runCommand("cluster", "restart-node", "worker-1");
       cluster.queryRows("INSERT INTO t VALUES (0, 0)");
       assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);

@@ -45,6 +45,18 @@ final class SmallClusters {
         .toList();
   }
 
+  /** Returns the names of a table's files. Disks also hold those of abandoned attempts. */
+  static List<String> listTableFiles(TestCluster cluster, String table) {
+    return cluster.queryRows("SELECT DISTINCT input_file_name() FROM " + table).stream()
+        .map(row -> row.getFirst().replaceFirst(".*[:/]", ""))
+        .toList();
+  }
+
+  /** Returns the elements of {@link #listFiles} that are among {@code files}. */
+  static List<String> listCopies(Path disk, String subdirectory, List<String> files) {
+    return listFiles(disk, subdirectory).stream().filter(files::contains).toList();
+  }
+
   static void awaitReplication(TestCluster cluster) {
     TestCluster.waitUntil(
         "no file is under-replicated",

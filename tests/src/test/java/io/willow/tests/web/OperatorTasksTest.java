@@ -146,7 +146,7 @@ class OperatorTasksTest {
     browser.waitForScript("/ of [0-5]?\\d\\.\\d MB granted/.test(document.body.innerText)");
     browser.saveScreenshot("worker");
 
-    cluster.getClient().setDraining("worker-1", true);
+    cluster.getClient().forceDrain("worker-1");
     openPage(findCoordinator(true), "");
     browser.waitForText(getSection("workers") + " table", "drain");
   }

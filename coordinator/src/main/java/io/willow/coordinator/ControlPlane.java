@@ -49,6 +49,9 @@ import org.slf4j.LoggerFactory;
  * code. Every method must be called on the loop.
  */
 public final class ControlPlane {
+  /** Lets the attempts of an ended job stop writing, also those of a failed driver. */
+  private static final long ABANDONED_OUTPUT_DELAY_MILLIS = 10_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
 
   /** The period of timeouts and background work. No step of a healthy job waits for a tick. */
@@ -398,6 +401,13 @@ public final class ControlPlane {
       runIfLeader(role -> role.dispatcher().onJobChanged(job));
       runIfLeader(_ -> CompactionPolicy.submitIfDue(state, proposer, job));
       runIfLeader(role -> role.timeLimits().onJobChanged(job));
+    }
+
+    /** Every coordinator deletes the files, since any may fail, and the job may have no driver. */
+    @Override
+    public void onOutputAbandoned(Job job, String directory) {
+      loop.schedule(
+          ABANDONED_OUTPUT_DELAY_MILLIS, () -> environment.preparer().deleteOutput(job, directory));
     }
 
     @Override

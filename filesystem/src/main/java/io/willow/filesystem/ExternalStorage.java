@@ -26,14 +26,17 @@ public final class ExternalStorage implements FileStore {
   /** Reads {@code allowed.paths} and the {@code s3.*} settings from a node's configuration. */
   public ExternalStorage(Properties configuration) {
     this.configuration = configuration;
-    allowedPaths =
-        Arrays.stream(configuration.getProperty("allowed.paths", "").split(",", -1))
-            .filter(path -> !path.isBlank())
-            .toList();
+    allowedPaths = listPaths("allowed.paths").toList();
     localStore =
         new LocalFileStore(
             allowedPaths.stream().filter(path -> !isS3Location(path)).map(Path::of).toList(),
-            new ProtectedPaths(configuration));
+            new ProtectedPaths(configuration),
+            new OutputSpace(listPaths("worker.data-dirs").map(Path::of).toList()));
+  }
+
+  private Stream<String> listPaths(String key) {
+    return Arrays.stream(configuration.getProperty(key, "").split(",", -1))
+        .filter(path -> !path.isBlank());
   }
 
   public static boolean isS3Location(String location) {

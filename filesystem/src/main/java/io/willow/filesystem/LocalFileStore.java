@@ -31,8 +31,10 @@ final class LocalFileStore implements FileStore {
   private final List<Path> allowedPaths;
 
   private final ProtectedPaths protectedPaths;
+  private final OutputSpace outputSpace;
 
-  LocalFileStore(List<Path> allowedPaths, ProtectedPaths protectedPaths) {
+  LocalFileStore(List<Path> allowedPaths, ProtectedPaths protectedPaths, OutputSpace outputSpace) {
+    this.outputSpace = outputSpace;
     this.protectedPaths = protectedPaths;
     this.allowedPaths = List.copyOf(allowedPaths);
   }
@@ -122,7 +124,8 @@ final class LocalFileStore implements FileStore {
   @Override
   public OutputFile createFile(String location) throws IOException {
     Path path = resolveAllowed(Path.of(location));
-    return createInParent(path, () -> new LocalOutputFile(path));
+    return outputSpace.createFile(
+        path, () -> createInParent(path, () -> new LocalOutputFile(path)));
   }
 
   @Override

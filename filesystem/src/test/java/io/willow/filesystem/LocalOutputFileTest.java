@@ -1,11 +1,14 @@
 package io.willow.filesystem;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.columnar.WillowException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,5 +38,20 @@ class LocalOutputFileTest {
         .filter(line -> line.startsWith("RssAnon"))
         .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
         .sum();
+  }
+
+  /** The procfs stands for a data directory on another file system. */
+  @Test
+  void fullFileSystemFailsTheJobUnlessTheWorkerSpillsToIt(@TempDir Path directory) {
+    Path path = directory.resolve("table/file");
+    ConcurrentIo.Call<OutputFile> creation =
+        () -> {
+          throw new IOException("No space left on device");
+        };
+    assertThatThrownBy(() -> new OutputSpace(List.of(Path.of("/proc"))).createFile(path, creation))
+        .isInstanceOf(WillowException.class)
+        .hasMessageContaining(path + ": its file system is full");
+    assertThatThrownBy(() -> new OutputSpace(List.of(directory)).createFile(path, creation))
+        .isInstanceOf(IOException.class);
   }
 }

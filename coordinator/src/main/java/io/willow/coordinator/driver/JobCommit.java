@@ -9,6 +9,7 @@ import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.Manifest;
@@ -53,6 +54,13 @@ final class JobCommit {
 
   @Nullable String getWaitReason() {
     return externalCommit.getWaitReason();
+  }
+
+  /** The entry precedes those that fix the job's layouts, and so its first task. */
+  void logExternalUse(ExternalUse use) {
+    if (!use.equals(ExternalUse.NONE)) {
+      proposer.propose(new Command.SetExternalUse(job.id(), epoch, use));
+    }
   }
 
   void commitJob(PreparedJob prepared, StageGraph graph) {
@@ -137,8 +145,7 @@ final class JobCommit {
     if (committer != null
         && state.getJobs().findJob(job.id()) instanceof Job current
         && current.outcome() instanceof JobOutcome outcome
-        && outcome.errorCode() != ErrorCode.COMMIT_OUTCOME_UNKNOWN
-        && current.getState() != JobState.COMMITTED) {
+        && outcome.isUncommitted()) {
       committer.deleteWrittenFiles();
     }
   }

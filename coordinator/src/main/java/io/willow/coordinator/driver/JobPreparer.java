@@ -31,4 +31,7 @@ public interface JobPreparer {
 
   /** See {@link io.willow.spi.Connector#recoverCommit}. */
   CompletableFuture<Boolean> recoverCommit(Job job, PendingCommit commit, DriverLog log);
+
+  /** Starts to delete the output {@code directory} of a job that has ended without a commit. */
+  default void deleteOutput(Job job, String directory) {}
 }

@@ -2,6 +2,7 @@ package io.willow.coordinator.driver;
 
 import io.willow.columnar.Schema;
 import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.ExternalUse;
 import io.willow.plan.FallbackTrigger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public record PreparedJob(
     List<Fallback> fallbacks,
     CatalogChange change,
     @Nullable Committer committer,
+    ExternalUse externalUse,
     Result result) {
   /** The job's stages once {@code trigger} is observed with more than {@code thresholdBytes}. */
   public record Fallback(FallbackTrigger trigger, long thresholdBytes, List<PreparedStage> stages) {
@@ -45,11 +47,12 @@ public record PreparedJob(
 
   /** Returns a query that runs no task. */
   public static PreparedJob ofResult(Result result) {
-    return new PreparedJob(0, List.of(), List.of(), new CatalogChange.None(), null, result);
+    return new PreparedJob(
+        0, List.of(), List.of(), new CatalogChange.None(), null, ExternalUse.NONE, result);
   }
 
   /** Returns a job that runs no task. */
   public static PreparedJob ofChange(CatalogChange change) {
-    return new PreparedJob(0, List.of(), List.of(), change, null, new NoResult());
+    return new PreparedJob(0, List.of(), List.of(), change, null, ExternalUse.NONE, new NoResult());
   }
 }

@@ -18,6 +18,7 @@ import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
@@ -26,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The connectors of a coordinator, and which one a table belongs to. */
 public final class Connectors {
+  private final ExternalStorage storage;
   private final SplitPlanner splitPlanner;
   private final HiveConnector hive;
 
   private final IcebergConnector iceberg;
 
   public Connectors(ExternalStorage storage, FileCatalog files, Map<String, String> settings) {
+    this.storage = storage;
     splitPlanner = new SplitPlanner(files);
     iceberg = new IcebergConnector(storage, splitPlanner, settings);
     hive = new HiveConnector(storage, files);
@@ -67,12 +70,30 @@ public final class Connectors {
     };
   }
 
-  /** Returns null for a view and for a name that does not exist. */
+  /** A job of a restored backup may have been committed by the cluster that it was copied from. */
+  void deleteOutput(Job job, String directory) throws IOException {
+    if (!(job.spec().target() instanceof String target
+        && iceberg.isOutsideName(target)
+        && iceberg.isCommitted(target, createContext(job)))) {
+      storage.deleteDirectory(directory);
+    }
+  }
+
+  /**
+   * Returns null for a view and for a name that does not exist.
+   *
+   * @param outsideVersions see {@link IcebergConnector#loadPinnedTable}
+   */
   @Nullable TableSnapshot loadTable(
-      String name, Map<String, TableVersion> jobSnapshot, JobContext job) {
+      String name,
+      Map<String, TableVersion> jobSnapshot,
+      Map<String, String> outsideVersions,
+      JobContext job) {
     TableVersion version = jobSnapshot.get(name);
     if (version == null) {
-      return iceberg.isOutsideName(name) ? iceberg.loadTable(name, null, job) : null;
+      return iceberg.isOutsideName(name)
+          ? iceberg.loadPinnedTable(name, outsideVersions, job)
+          : null;
     }
     if (version.definition() instanceof TableDefinition.View) {
       return null;

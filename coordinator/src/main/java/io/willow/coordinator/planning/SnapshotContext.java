@@ -9,6 +9,8 @@ import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.SplitList;
 import io.willow.coordinator.runtime.ThreadEventLoop;
+import io.willow.coordinator.state.ExternalUse;
+import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
@@ -17,6 +19,7 @@ import io.willow.plan.ColumnProfile;
 import io.willow.plan.Expression;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScanSplit;
+import io.willow.plan.TableTarget;
 import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
 import io.willow.spi.ScanRequest;
@@ -37,6 +40,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,6 +67,7 @@ final class SnapshotContext implements PlanningContext {
   private final JobContext job;
   private final PlannerSettings settings;
   private final Map<String, TableSnapshot> tables = new ConcurrentHashMap<>();
+  private final Map<String, String> outsideVersions = new ConcurrentHashMap<>();
   private final Map<ScanKey, SplitList> splitsByScan = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<TableSnapshot>> prefetchedTables = new HashMap<>();
 
@@ -78,6 +83,18 @@ final class SnapshotContext implements PlanningContext {
     this.settings = settings;
     JobContext identity = Connectors.createContext(request.job());
     job = new JobContext(identity.id(), identity.startTime(), this::findTimeZone);
+    if (request.job().execution() instanceof Job.Execution execution) {
+      outsideVersions.putAll(execution.externalUse().tableVersions());
+    }
+  }
+
+  /** Describes a plan that writes to {@code target}, once all of its tables are loaded. */
+  ExternalUse getExternalUse(TableTarget target) {
+    return new ExternalUse(
+        new TreeMap<>(outsideVersions),
+        target.directory() instanceof TableTarget.Directory directory
+            ? directory.location()
+            : null);
   }
 
   /** Lists the job's outside tables while its statement is parsed. */
@@ -93,7 +110,9 @@ final class SnapshotContext implements PlanningContext {
                 prefetchedTables.put(
                     name,
                     CompletableFuture.supplyAsync(
-                        () -> requireNonNull(connectors.loadTable(name, request.tables(), job)),
+                        () ->
+                            requireNonNull(
+                                connectors.loadTable(name, request.tables(), outsideVersions, job)),
                         PREFETCH_EXECUTOR)));
   }
 
@@ -158,7 +177,7 @@ final class SnapshotContext implements PlanningContext {
         _ ->
             prefetchedTables.get(name) instanceof CompletableFuture<TableSnapshot> table
                 ? ThreadEventLoop.joinUnwrapped(table)
-                : connectors.loadTable(name, request.tables(), job));
+                : connectors.loadTable(name, request.tables(), outsideVersions, job));
   }
 
   TableSnapshot getTable(String name) {

@@ -138,6 +138,11 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
         TransactionCommitter.EXECUTOR);
   }
 
+  @Override
+  public void deleteOutput(Job job, String directory) {
+    TransactionCommitter.startDeletion(directory, () -> connectors.deleteOutput(job, directory));
+  }
+
   /** Loads the planner's classes, which would otherwise add seconds to the first job. */
   public CompletableFuture<Void> warmUp() {
     RunSpec run = RunSpec.createDefault("");

@@ -9,6 +9,7 @@ import io.willow.coordinator.driver.PreparedStage;
 import io.willow.coordinator.driver.SplitList;
 import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.ExternalUse;
 import io.willow.plan.FallbackTrigger;
 import io.willow.plan.HeapEstimate;
 import io.willow.plan.JobPlan;
@@ -80,14 +81,17 @@ final class StagePreparation {
                         Stream.concat(
                             Stream.of(stage.encodedStage()),
                             stage.scans().stream().map(StagePreparation::encodeScan))));
+    ExternalUse use =
+        stages.isEmpty() ? ExternalUse.NONE : context.getExternalUse(transaction.getTarget());
     return transaction instanceof ManagedTransaction managed
-        ? new PreparedJob(fingerprint, stages, fallbacks, managed.change(), null, result)
+        ? new PreparedJob(fingerprint, stages, fallbacks, managed.change(), null, use, result)
         : new PreparedJob(
             fingerprint,
             stages,
             fallbacks,
             new CatalogChange.None(),
             new TransactionCommitter((ExternalTransaction) transaction),
+            use,
             result);
   }
 

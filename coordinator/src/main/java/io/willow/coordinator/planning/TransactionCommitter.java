@@ -2,9 +2,11 @@ package io.willow.coordinator.planning;
 
 import io.willow.coordinator.driver.Committer;
 import io.willow.coordinator.driver.DriverLog;
+import io.willow.filesystem.ConcurrentIo;
 import io.willow.plan.WrittenFile;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.spi.ExternalTransaction;
+import java.io.IOException;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,15 +43,17 @@ record TransactionCommitter(ExternalTransaction transaction) implements Committe
 
   @Override
   public void deleteWrittenFiles() {
+    startDeletion(
+        String.valueOf(transaction.getTarget().directory()), transaction::deleteWrittenFiles);
+  }
+
+  static void startDeletion(String directory, ConcurrentIo.Step deletion) {
     EXECUTOR.execute(
         () -> {
           try {
-            transaction.deleteWrittenFiles();
-          } catch (RuntimeException e) {
-            LOG.warn(
-                "Cannot delete the uncommitted files in {}",
-                transaction.getTarget().directory(),
-                e);
+            deletion.run();
+          } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot delete the uncommitted files in {}", directory, e);
           }
         });
   }

@@ -151,6 +151,7 @@ public final class ClusterState {
       case Command.SetQueueWeight set -> jobs.getQueues().setWeight(set.queue(), set.weight());
       case Command.AssignDriver assign -> jobs.assignDriver(assign, timeMillis);
       case Command.FixLayout fix -> jobs.fixLayout(fix);
+      case Command.SetExternalUse set -> jobs.setExternalUse(set);
       case Command.EndJob end -> endJob(end, timeMillis);
       case Command.SaveProfiles save -> profiles.putProfiles(save.profiles());
       case Command.StageFiles stage -> {

@@ -73,6 +73,9 @@ public sealed interface Command {
   record FixLayout(long jobId, long planFingerprint, int stageId, StageLayout layout)
       implements Command {}
 
+  /** Records what the job's plan uses outside the cluster, if {@code epoch} is the job's epoch. */
+  record SetExternalUse(long jobId, long epoch, ExternalUse use) implements Command {}
+
   /** Atomically ends a job and applies {@code change}, if {@code epoch} is the job's epoch. */
   record EndJob(
       long jobId, long epoch, JobOutcome outcome, CatalogChange change, List<WrittenBlock> blocks)

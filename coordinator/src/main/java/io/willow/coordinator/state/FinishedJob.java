@@ -1,5 +1,7 @@
 package io.willow.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.api.JobState;
 import io.willow.sql.parser.Script;
 import java.util.ArrayList;
@@ -11,7 +13,7 @@ import java.util.regex.Pattern;
  *
  * @param textHash the only identity of a job without an {@link JobSpec.Origin}
  */
-public record FinishedJob(long id, JobSpec spec, boolean isCommitted, long textHash) {
+public record FinishedJob(long id, JobSpec spec, JobOutcome outcome, long textHash) {
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
   public static List<FinishedJob> listJobs(Run run, JobTable jobs) {
@@ -22,10 +24,17 @@ public record FinishedJob(long id, JobSpec spec, boolean isCommitted, long textH
           run.statementHashes().isEmpty()
               ? hashText(job.spec().describeStatement())
               : run.statementHashes().get(finished.size());
-      finished.add(
-          new FinishedJob(jobId, job.spec(), job.getState() == JobState.COMMITTED, textHash));
+      finished.add(new FinishedJob(jobId, job.spec(), requireNonNull(job.outcome()), textHash));
     }
     return finished;
+  }
+
+  boolean hasUnknownOutcome() {
+    return !isCommitted() && !outcome.isUncommitted();
+  }
+
+  public boolean isCommitted() {
+    return outcome.state() == JobState.COMMITTED;
   }
 
   /** Ignores the padding of a job's text. The values are stored, so this must never change. */

@@ -52,6 +52,7 @@ final class FormatHistory {
               new RecordMigration<>(Members.Snapshot.class, MembersV6.class, MembersV6::migrate),
               new RecordMigration<>(WorkerInfo.class, WorkerInfoV6.class, WorkerInfoV6::migrate),
               new RecordMigration<>(JobSpec.class, JobSpecV6.class, JobSpecV6::migrate),
+              new RecordMigration<>(Job.Execution.class, ExecutionV6.class, ExecutionV6::migrate),
               new RecordMigration<>(
                   JobTable.Snapshot.class, JobTableV6.class, JobTableV6::migrate)));
 
@@ -251,6 +252,18 @@ final class FormatHistory {
       JobSpec.Locks locks) {
     JobSpec migrate() {
       return new JobSpec(name, statement, target, inputs, downstreamBytes, locks);
+    }
+  }
+
+  private record ExecutionV6(
+      long epoch,
+      long sessionId,
+      Map<String, Long> snapshot,
+      long planFingerprint,
+      Map<Integer, StageLayout> layouts) {
+    Job.Execution migrate() {
+      return new Job.Execution(
+          epoch, sessionId, snapshot, planFingerprint, layouts, ExternalUse.NONE);
     }
   }
 

@@ -31,7 +31,8 @@ public record Job(
       long sessionId,
       Map<String, Long> snapshot,
       long planFingerprint,
-      Map<Integer, StageLayout> layouts) {}
+      Map<Integer, StageLayout> layouts,
+      ExternalUse externalUse) {}
 
   public JobState getState() {
     if (outcome != null) {

@@ -27,6 +27,11 @@ public record JobOutcome(
     public static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0, 0, 0);
   }
 
+  /** Returns whether it is certain that no commit of the job has taken effect, or ever will. */
+  public boolean isUncommitted() {
+    return state != JobState.COMMITTED && errorCode != ErrorCode.COMMIT_OUTCOME_UNKNOWN;
+  }
+
   static JobOutcome ofError(JobState state, String error) {
     return new JobOutcome(state, null, error, Counters.ZERO);
   }

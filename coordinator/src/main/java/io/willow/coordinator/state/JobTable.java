@@ -273,7 +273,13 @@ public final class JobTable {
       List<String> tables = new ArrayList<>(job.spec().inputs());
       tables.addAll(job.spec().listTargets());
       Job.Execution execution =
-          new Job.Execution(1, command.sessionId(), catalog.retainVersions(tables), 0, Map.of());
+          new Job.Execution(
+              1,
+              command.sessionId(),
+              catalog.retainVersions(tables),
+              0,
+              Map.of(),
+              ExternalUse.NONE);
       job = new Job(job.id(), job.runId(), job.spec(), execution, null, timeMillis, 0);
       runningJobIds.add(job.id());
       queues.countJobs(getRun(job), JobState.QUEUED, -1);
@@ -287,7 +293,8 @@ public final class JobTable {
                   command.sessionId(),
                   previous.snapshot(),
                   previous.planFingerprint(),
-                  previous.layouts()));
+                  previous.layouts(),
+                  previous.externalUse()));
     } else {
       return;
     }
@@ -321,7 +328,25 @@ public final class JobTable {
                 execution.sessionId(),
                 execution.snapshot(),
                 command.planFingerprint(),
-                layouts)));
+                layouts,
+                execution.externalUse())));
+  }
+
+  void setExternalUse(Command.SetExternalUse command) {
+    if (isCurrentDriver(command.jobId(), command.epoch())) {
+      Job job = getJob(command.jobId());
+      Job.Execution execution = requireNonNull(job.execution());
+      jobs.put(
+          job.id(),
+          job.withExecution(
+              new Job.Execution(
+                  execution.epoch(),
+                  execution.sessionId(),
+                  execution.snapshot(),
+                  execution.planFingerprint(),
+                  execution.layouts(),
+                  command.use())));
+    }
   }
 
   /** Ends a job unless it has ended, and skips the transitive dependents of an unsuccessful one. */
@@ -379,6 +404,10 @@ public final class JobTable {
       runningJobIds.remove(job.id());
       catalog.discardStagedFiles(job.id());
       job.execution().snapshot().values().forEach(catalog::releaseVersion);
+      if (outcome.isUncommitted()
+          && job.execution().externalUse().outputDirectory() instanceof String directory) {
+        listener.onOutputAbandoned(job, directory);
+      }
     }
     Run run = getRun(job).withJobEnded(timeMillis);
     runs.put(job.runId(), run);

@@ -60,6 +60,9 @@ public final class RetrySelection {
             .mapToObj(selection.jobs::get)
             .toList();
     selected.forEach(selection::checkNotEdited);
+    finishedJobs.stream()
+        .filter(FinishedJob::hasUnknownOutcome)
+        .forEach(job -> checkNotRepeated(job, selected));
     selection.checkWriterOrder();
     return linkPredecessors(selected);
   }
@@ -121,7 +124,8 @@ public final class RetrySelection {
       } else if (isAmbiguous) {
         throw createAmbiguityError(candidates.get(index));
       } else {
-        earlierJobs.add(new FinishedJob(job.id(), candidates.get(index), true, job.textHash()));
+        earlierJobs.add(
+            new FinishedJob(job.id(), candidates.get(index), job.outcome(), job.textHash()));
       }
     }
   }
@@ -219,6 +223,17 @@ public final class RetrySelection {
 
   private void addUnmatchedJob(JobSpec job) {
     job.listTargets().forEach(target -> unmatchedJobs.put(target, job));
+  }
+
+  /** Any writer of the same target may be the statement of {@code unknown} with another text. */
+  private static void checkNotRepeated(FinishedJob unknown, List<JobSpec> selected) {
+    List<String> targets = unknown.spec().listTargets();
+    if (selected.stream().flatMap(job -> job.listTargets().stream()).anyMatch(targets::contains)) {
+      throw new ApiException(
+          ApiException.Kind.CONFLICT,
+          "The outcome of the commit of job %d to %s is unknown, so a retry could repeat it. Check the table, and submit the remaining jobs under a new id"
+              .formatted(unknown.id(), unknown.spec().target()));
+    }
   }
 
   private void checkNotEdited(JobSpec job) {

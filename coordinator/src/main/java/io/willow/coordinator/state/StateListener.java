@@ -15,6 +15,11 @@ public interface StateListener {
   /** A job became ready, got a driver or ended. Readiness may be reported more than once. */
   default void onJobChanged(Job job) {}
 
+  /**
+   * {@code job}, given as it was while it ran, will never commit its files in {@code directory}.
+   */
+  default void onOutputAbandoned(Job job, String directory) {}
+
   default void onFilesCommitted(Manifest manifest) {}
 
   /** The worker has gained or lost a copy of a committed block. */

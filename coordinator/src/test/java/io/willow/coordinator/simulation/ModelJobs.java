@@ -7,6 +7,7 @@ import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.driver.PreparedStage;
 import io.willow.coordinator.driver.SplitList;
 import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
@@ -97,13 +98,15 @@ final class ModelJobs {
           List.of(),
           new CatalogChange.None(),
           committer,
+          ExternalUse.NONE,
           new PreparedJob.NoResult());
     }
     CatalogChange change =
         getOperation(job) == Operation.APPEND && request.tables().containsKey(job.spec().target())
             ? new CatalogChange.Append()
             : new CatalogChange.Put(new TableDefinition.Managed(Schema.of(), List.of()));
-    return new PreparedJob(job.id(), stages, List.of(), change, null, new PreparedJob.NoResult());
+    return new PreparedJob(
+        job.id(), stages, List.of(), change, null, ExternalUse.NONE, new PreparedJob.NoResult());
   }
 
   private static ScanSplit createSplit(String location) {

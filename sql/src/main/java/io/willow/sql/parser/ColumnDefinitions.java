@@ -32,6 +32,7 @@ record ColumnDefinitions(ParseContext context, Map<String, String> properties) {
   }
 
   DataType readType(DataTypeContext type, String column) {
+    refuseRequiredFields(type);
     new ColumnRules(findLength(type), false, null, null).writeProperties(properties, column);
     return new TypeParser(context).readType(type);
   }
@@ -63,6 +64,13 @@ record ColumnDefinitions(ParseContext context, Map<String, String> properties) {
         throw context.createUnsupported(characteristic, "An enforced key constraint");
       }
     }
+  }
+
+  /** A type has no nullability, so no write would enforce the constraint. */
+  private void refuseRequiredFields(ParserRuleContext type) {
+    context.refuseIfPresent(
+        type.getRuleContext(ErrorCapturingNotContext.class, 0), "NOT NULL on a field of a struct");
+    type.getRuleContexts(ParserRuleContext.class).forEach(this::refuseRequiredFields);
   }
 
   private @Nullable StringLength findLength(ParserRuleContext tree) {

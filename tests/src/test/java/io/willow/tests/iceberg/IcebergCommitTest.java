@@ -2,11 +2,17 @@ package io.willow.tests.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.willow.api.RunReport;
+import io.willow.api.RunRequest;
 import io.willow.tests.TestCluster;
 import io.willow.tests.iceberg.RestCatalogServer.GatewayException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -14,6 +20,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
@@ -243,7 +250,7 @@ class IcebergCommitTest extends IcebergFixture {
   void updateConflictsWithAnEqualityDeleteInARewrittenFile() throws Exception {
     execute("CREATE TABLE lake.db.upserted AS SELECT explode(array(1, 2, 3)) AS id");
     Table table = server.loadTable("upserted");
-    var bounds = java.util.Map.of(1, Conversions.toByteBuffer(Types.IntegerType.get(), 1));
+    var bounds = Map.of(1, Conversions.toByteBuffer(Types.IntegerType.get(), 1));
     DeleteFile deletes =
         writeDeleteFile(
             FileMetadata.deleteFileBuilder(table.spec())
@@ -384,31 +391,130 @@ class IcebergCommitTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail("The log pins no snapshot of a REST catalog's table")
-  void jobKeepsItsInputSnapshotAcrossAFailover() {
-    execute("CREATE TABLE lake.db.input AS SELECT 1 AS id", "CREATE TABLE lake.db.output (id INT)");
-    CompletableFuture<Boolean> killed = new CompletableFuture<>();
-    CompletableFuture<String> runId = new CompletableFuture<>();
+  void retryDoesNotRepeatAJobWithAnUnknownOutcome() {
+    execute("CREATE TABLE lake.db.retried (id INT)");
+    List<Supplier<Object>> requests = new CopyOnWriteArrayList<>();
+    server.interceptEveryCommit(
+        commit -> {
+          requests.add(commit);
+          throw new GatewayException(requests.size() == 1 ? 504 : 403);
+        });
+    String insert = "INSERT INTO lake.db.retried VALUES (1)";
+    assertThat(retryRun("unknown", insert).jobs().getFirst().error()).contains("unknown");
+    var _ = requests.getFirst().get();
+    removeInterceptor();
+
+    for (String statement : List.of(insert, "INSERT INTO lake.db.retried SELECT 1")) {
+      assertThatThrownBy(() -> retryRun("unknown", statement)).hasMessageContaining("unknown");
+    }
+    assertRows("TABLE lake.db.retried", "1");
+    assertThat(retryRun("unknown", "SELECT 1").jobs().getFirst().error()).isNull();
+  }
+
+  private RunReport retryRun(String runId, String sql) {
+    List<RunRequest.JobSource> sources = List.of(new RunRequest.JobSource("script", sql));
+    cluster
+        .getClient()
+        .submitRun(new RunRequest(runId, sources, 0, 0, Map.of(), "default", 0, 0, true));
+    return cluster.awaitRun(runId);
+  }
+
+  private void killCoordinator() {
+    for (ProcessHandle coordinator : cluster.listProcesses("coordinator")) {
+      coordinator.destroyForcibly();
+      coordinator.onExit().join();
+    }
+  }
+
+  /** Runs {@code action} and kills the coordinator in place of the commit to {@code table}. */
+  private void runWithFailover(String table, String statement, Runnable action) {
+    CompletableFuture<Void> committing = new CompletableFuture<>();
+    CompletableFuture<Void> killed = new CompletableFuture<>();
     server.interceptNextCommit(
-        "output",
+        table,
         _ -> {
-          runId.join();
-          server
-              .loadTable("input")
-              .newDelete()
-              .deleteFromRowFilter(Expressions.alwaysTrue())
-              .commit();
-          for (ProcessHandle coordinator : cluster.listProcesses("coordinator")) {
-            coordinator.destroyForcibly();
-            coordinator.onExit().join();
-          }
-          killed.complete(true);
+          committing.complete(null);
+          killed.join();
           throw new IOException("The request is lost");
         });
-    runId.complete(cluster.submitJobs(List.of("INSERT INTO lake.db.output TABLE lake.db.input")));
-    TestCluster.waitUntil("the coordinator is killed", killed::isDone);
+    String runId = cluster.submitJobs(List.of(statement));
+    TestCluster.waitUntil("the job commits", committing::isDone);
+    action.run();
+    killCoordinator();
+    killed.complete(null);
     cluster.runCommand("cluster", "up");
-    cluster.awaitRun(runId.join());
-    assertRows("TABLE lake.db.output", "1");
+    assertThat(cluster.awaitRun(runId).jobs().getFirst().error()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void jobKeepsItsInputSnapshotAcrossAFailover(boolean keepsMetadataFile) {
+    String input = "input_" + keepsMetadataFile;
+    String output = "output_" + keepsMetadataFile;
+    execute(
+        "CREATE TABLE lake.db." + input + " AS SELECT 1 AS id",
+        "CREATE TABLE lake.db." + output + " (id INT)");
+    runWithFailover(
+        output,
+        "INSERT INTO lake.db.%s TABLE lake.db.%s".formatted(output, input),
+        () -> {
+          BaseTable table = (BaseTable) server.loadTable(input);
+          String metadataFile = table.operations().current().metadataFileLocation();
+          table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+          if (!keepsMetadataFile) {
+            table.io().deleteFile(metadataFile);
+          }
+        });
+    assertRows("TABLE lake.db." + output, "1");
+  }
+
+  @Test
+  void rowChangeIsCommittedOnceAcrossAFailover() {
+    execute("CREATE TABLE lake.db.counter AS SELECT 1 AS id");
+    runWithFailover("counter", "UPDATE lake.db.counter SET id = id + 1", () -> {});
+    assertRows("TABLE lake.db.counter", "2");
+  }
+
+  @Test
+  @ExpectedToFail("The log pins no listing of a directory")
+  void jobKeepsTheFilesOfADirectoryAcrossAFailover() {
+    Path directory = cluster.getFilesDirectory().resolve("arriving");
+    execute(
+        "INSERT OVERWRITE DIRECTORY '" + directory + "' USING csv SELECT 1",
+        "CREATE TABLE lake.db.listed (id STRING)");
+    runWithFailover(
+        "listed",
+        "INSERT INTO lake.db.listed SELECT * FROM csv.`" + directory + "`",
+        () -> assertDoesNotThrow(() -> Files.writeString(directory.resolve("late.csv"), "2\n")));
+    assertRows("TABLE lake.db.listed", "1");
+  }
+
+  @Test
+  void jobThatEndsBeforeItIsPlannedAgainLeavesNoFiles() throws IOException {
+    execute("CREATE TABLE lake.db.abandoned (id INT)");
+    Path directory = Path.of(server.loadTable("abandoned").location(), "data");
+    CompletableFuture<Void> committing = new CompletableFuture<>();
+    CompletableFuture<Void> cancelled = new CompletableFuture<>();
+    // Once the job has files, its commit and its next planning both wait for the table's metadata.
+    server.setLoadListener(
+        () -> {
+          if (Files.exists(directory)) {
+            committing.complete(null);
+            cancelled.join();
+          }
+        });
+    String runId = cluster.submitJobs(List.of("INSERT INTO lake.db.abandoned VALUES (1)"));
+    TestCluster.waitUntil("the job commits", committing::isDone);
+    try {
+      killCoordinator();
+      cluster.runCommand("cluster", "up");
+      assertThat(countDataFiles(directory)).isPositive();
+      cluster.getClient().cancelRun(runId);
+    } finally {
+      cancelled.complete(null);
+    }
+    assertThat(cluster.awaitRun(runId).jobs().getFirst().error()).containsIgnoringCase("cancelled");
+    TestCluster.waitUntil(
+        "the job's files are deleted", () -> directory.toFile().list().length == 0);
   }
 }

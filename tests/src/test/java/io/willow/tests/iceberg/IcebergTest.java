@@ -44,7 +44,6 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Iceberg tables on a real cluster. Iceberg's library and DuckDB play the other engine. */
 class IcebergTest extends IcebergFixture {
@@ -974,13 +973,14 @@ class IcebergTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail("NOT NULL of a struct field is parsed and dropped")
-  void refusesNullInANotNullStructField() {
-    assertThatThrownBy(
-            () ->
-                execute(
-                    "CREATE TABLE lake.db.nested_rule (s STRUCT<a: INT NOT NULL>)",
-                    "INSERT INTO lake.db.nested_rule SELECT named_struct('a', CAST(NULL AS INT))"))
-        .hasMessageContaining("NULL");
+  void refusesNotNullOnAStructField() {
+    execute("CREATE TABLE lake.db.nested_rule (id INT)");
+    for (String statement :
+        List.of(
+            "CREATE TABLE lake.db.refused_rule (s STRUCT<a: INT NOT NULL>)",
+            "CREATE TABLE refused_rule (s ARRAY<STRUCT<a: STRUCT<b: INT NOT NULL>>>)",
+            "ALTER TABLE lake.db.nested_rule ADD COLUMN s STRUCT<a: INT NOT NULL>")) {
+      assertFails(statement, "NOT NULL on a field of a struct");
+    }
   }
 }

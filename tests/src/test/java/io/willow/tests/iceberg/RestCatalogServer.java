@@ -86,6 +86,7 @@ public final class RestCatalogServer implements AutoCloseable {
   private final HttpServer server;
   private final Map<String, Interceptor> interceptors = new ConcurrentHashMap<>();
 
+  private final Map<Namespace, Interceptor> namespaceInterceptors = new ConcurrentHashMap<>();
   private volatile Interceptor defaultInterceptor = Supplier::get;
   private volatile Runnable loadListener = () -> {};
 
@@ -150,6 +151,11 @@ public final class RestCatalogServer implements AutoCloseable {
 
   void interceptEveryCommit(Interceptor interceptor) {
     defaultInterceptor = interceptor;
+  }
+
+  /** Also intercepts the creation of tables that are not staged. */
+  void interceptNamespace(String namespace, Interceptor interceptor) {
+    namespaceInterceptors.put(Namespace.of(namespace), interceptor);
   }
 
   /** Returns the catalog behind the interceptors. */
@@ -232,7 +238,9 @@ public final class RestCatalogServer implements AutoCloseable {
       CreateTableRequest request = MAPPER.readValue(body, CreateTableRequest.class);
       return request.stageCreate()
           ? CatalogHandlers.stageTableCreate(catalog, namespace, request)
-          : CatalogHandlers.createTable(catalog, namespace, request);
+          : namespaceInterceptors
+              .getOrDefault(namespace, Supplier::get)
+              .handleCommit(() -> CatalogHandlers.createTable(catalog, namespace, request));
     }
     if (path.size() == 3) {
       return CatalogHandlers.listTables(catalog, namespace);
@@ -263,7 +271,9 @@ public final class RestCatalogServer implements AutoCloseable {
 
   private Object interceptCommit(TableIdentifier table, Supplier<Object> commit)
       throws IOException {
-    return requireNonNullElse(interceptors.remove(table.name()), defaultInterceptor)
+    return requireNonNullElse(
+            interceptors.remove(table.name()),
+            namespaceInterceptors.getOrDefault(table.namespace(), defaultInterceptor))
         .handleCommit(commit);
   }
 

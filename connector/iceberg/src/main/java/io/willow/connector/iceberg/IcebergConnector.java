@@ -131,6 +131,27 @@ public final class IcebergConnector implements Connector {
     return metadata == null ? null : new IcebergTable(handle, metadata, splitPlanner);
   }
 
+  /**
+   * Loads a table of an outside catalog in the version that {@code pinnedVersions} has for {@code
+   * name}. If it has none, loads the current version and adds it.
+   */
+  public @Nullable TableSnapshot loadPinnedTable(
+      String name, Map<String, String> pinnedVersions, JobContext job) {
+    RestTableHandle handle = getRestHandle(name, job);
+    TableMetadata metadata =
+        IcebergErrors.call(
+            name,
+            () ->
+                pinnedVersions.get(name) instanceof String version
+                    ? PinnedVersion.decode(version).loadMetadata(handle)
+                    : handle.findMetadata());
+    if (metadata == null) {
+      return null;
+    }
+    pinnedVersions.putIfAbsent(name, PinnedVersion.of(metadata).encode());
+    return new IcebergTable(handle, metadata, splitPlanner);
+  }
+
   /** Returns whether an outside table shows the job's commit. */
   public boolean isCommitted(String name, JobContext job) {
     return IcebergErrors.call(

@@ -87,6 +87,11 @@ record IcebergTransaction(
 
   @Override
   public void deleteWrittenFiles() {
+    // A job of a restored backup may have been committed by the cluster that it was copied from.
+    if (handle instanceof RestTableHandle rest
+        && FencedOperations.isCommitted(rest.findMetadata(), handle.getJob())) {
+      return;
+    }
     try {
       handle.getIo().getStore().deleteDirectory(requireNonNull(getTarget.directory()).location());
     } catch (IOException e) {

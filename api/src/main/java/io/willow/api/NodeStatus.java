@@ -29,4 +29,9 @@ public record NodeStatus(
     UP,
     DOWN
   }
+
+  /** Starts the part of a worker's {@code waitReason} that is about one refused process. */
+  public static String formatRefusal(long pid) {
+    return "Process " + pid + " is refused. ";
+  }
 }

@@ -11,6 +11,7 @@ import io.willow.rpc.control.DiskMark;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,9 @@ final class WorkerAdmission {
   private final BooleanSupplier isLeader;
   private final Map<WorkerChannel, Candidate> candidates = new LinkedHashMap<>();
 
+  /** A conflict is final, or the copy would take over at the original's next restart. */
+  private final Map<WorkerInfo, String> conflictsByProcess = new HashMap<>();
+
   WorkerAdmission(
       ClusterState state, Proposer proposer, WorkerRegistry workers, BooleanSupplier isLeader) {
     this.state = state;
@@ -71,7 +75,9 @@ final class WorkerAdmission {
 
   /** An acceptance is final even on a replica that lags. A refusal is so only after a barrier. */
   private void reviewCandidate(WorkerChannel channel, Candidate candidate) {
-    String conflict = findConflict(candidate.register);
+    String conflict =
+        conflictsByProcess.getOrDefault(
+            candidate.register.worker(), findConflict(candidate.register));
     CatalogHistory history = state.getHistory();
     List<String> unknownDirectories =
         candidate.register.diskMarks().stream()
@@ -95,6 +101,9 @@ final class WorkerAdmission {
             });
       }
     } else if (conflict != null || !candidate.register.isRestored()) {
+      if (conflict != null) {
+        conflictsByProcess.put(candidate.register.worker(), conflict);
+      }
       workers.addRefusal(
           channel,
           new WorkerRegistry.Refusal(
@@ -113,7 +122,7 @@ final class WorkerAdmission {
     WorkerInfo worker = register.worker();
     if (workers.findAvailable(worker.id()) instanceof WorkerSession running
         && !running.getInfo().dataDirectory().equals(worker.dataDirectory())) {
-      return "The process in %s is refused, because a worker with its id runs in %s"
+      return "It runs in %s, but a worker with its id runs in %s"
           .formatted(worker.dataDirectory(), running.getInfo().dataDirectory());
     }
     return null;

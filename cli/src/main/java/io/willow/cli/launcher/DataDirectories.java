@@ -62,8 +62,11 @@ record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
           throw new IllegalArgumentException(
               "data-dir " + disk + " belongs to the cluster in " + owner);
         }
-        createPrivateDirectory(disk.resolve(workerId));
-        ClusterDirectory.writeFile(ownerFile, cluster.path().toString());
+        // A write to a hung disk would block the start of every node.
+        if (!cluster.path().equals(owner)) {
+          createPrivateDirectory(disk.resolve(workerId));
+          ClusterDirectory.writeFile(ownerFile, cluster.path().toString());
+        }
         mountPoints.setProperty(disk.toString(), findMountPoint(disk).toString());
       } catch (IOException e) {
         System.err.println("warning: " + workerId + " cannot use data-dir " + disk + ": " + e);

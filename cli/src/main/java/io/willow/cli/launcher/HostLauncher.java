@@ -4,6 +4,7 @@ import io.willow.api.ApiException;
 import io.willow.api.NodeStatus;
 import io.willow.client.ClusterAddress;
 import io.willow.client.WillowClient;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +85,7 @@ public final class HostLauncher {
     }
     // The nodes outlive an interrupted command, so the marker cannot wait until they are ready.
     if (!isBootstrapped() && nodeIds.equals(listNodeIds())) {
+      awaitRaftLogs();
       ClusterDirectory.writeFile(directory.getBootstrapMarker(), "");
     }
     PortAllocator ports = new PortAllocator(coordinators);
@@ -93,6 +95,50 @@ public final class HostLauncher {
       }
     }
     return stoppedIds;
+  }
+
+  /** Once the bootstrap marker exists, a coordinator takes a missing log for a lost one. */
+  private void awaitRaftLogs() throws IOException, InterruptedException {
+    List<String> ids =
+        listNodeIds().stream().filter(id -> findCoordinator(id).isPresent()).toList();
+    try {
+      for (String id : ids) {
+        Polling.Condition isLogCreated =
+            () -> {
+              var _ = requireRunning(id);
+              return hasRaftLog(id);
+            };
+        if (!Polling.waitUntil(READY_TIMEOUT, isLogCreated)) {
+          throw new IOException(
+              id + " has not created its log; see the logs in " + directory.getNodesDirectory());
+        }
+      }
+    } catch (IOException failure) {
+      for (String id : ids) {
+        stopNode(id);
+      }
+      throw failure;
+    }
+  }
+
+  private boolean hasRaftLog(String coordinatorId) {
+    File[] groups = directory.getDataDirectory(coordinatorId).resolve("raft").toFile().listFiles();
+    return groups != null
+        && Stream.of(groups).anyMatch(group -> new File(group, "current/raft-meta").exists());
+  }
+
+  private ProcessHandle requireRunning(String id) throws IOException {
+    NodeProcess process = getProcess(id);
+    Optional<ProcessHandle> handle = process.findProcess();
+    if (handle.isEmpty()) {
+      throw new IOException(
+          id
+              + " exited during start-up; its logs are in "
+              + process.directory()
+              + "\n"
+              + process.readOutputTail());
+    }
+    return handle.get();
   }
 
   /** Does all that can refuse the start, so that a refusal leaves no node running. */
@@ -259,25 +305,14 @@ public final class HostLauncher {
       throws IOException {
     Map<String, Long> unreadyPids = new LinkedHashMap<>();
     for (String id : nodeIds) {
-      NodeProcess process = getProcess(id);
-      Optional<ProcessHandle> handle = process.findProcess();
-      if (handle.isEmpty()) {
-        throw new IOException(
-            id
-                + " exited during start-up; its logs are in "
-                + process.directory()
-                + "\n"
-                + process.readOutputTail());
-      }
-      unreadyPids.put(id, handle.get().pid());
+      unreadyPids.put(id, requireRunning(id).pid());
     }
     try {
       List<NodeStatus> nodes = client.getClusterStatus().nodes();
       for (NodeStatus node : nodes) {
-        if (node.role() == NodeStatus.Role.WORKER
-            && node.waitReason() != null
+        if (node.waitReason() != null
             && unreadyPids.get(node.id()) instanceof Long pid
-            && (node.state() != NodeStatus.State.UP || node.pid() != pid)) {
+            && node.waitReason().contains(NodeStatus.formatRefusal(pid))) {
           throw new IOException("the coordinators refuse " + node.id() + ". " + node.waitReason());
         }
       }

@@ -135,8 +135,8 @@ public final class ClusterReporter {
         heartbeat == null ? null : describeLoad(info, heartbeat, areBlocksCopied),
         workers.getRefusals().stream()
             .filter(refusal -> refusal.worker().id().equals(info.id()))
-            .map(WorkerRegistry.Refusal::reason)
-            .findFirst()
+            .map(refusal -> NodeStatus.formatRefusal(refusal.worker().pid()) + refusal.reason())
+            .reduce((first, second) -> first + ". " + second)
             .orElse(null));
   }
 

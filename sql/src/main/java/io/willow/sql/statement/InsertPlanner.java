@@ -135,8 +135,22 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
   }
 
   private Optional<String> findOverwriteMode(TableSnapshot.Metadata table) {
-    return findOverwriteMode(table.properties())
-        .or(() -> session.getSettings().findValue(SessionSettings.OVERWRITE_MODE));
+    Optional<String> property = findOverwriteMode(table.properties());
+    Optional<String> setting = session.getSettings().findValue(SessionSettings.OVERWRITE_MODE);
+    if (isIceberg(table)
+        && property.isPresent()
+        && setting.isPresent()
+        && !property.get().equalsIgnoreCase(setting.get())) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "The Iceberg table has the property %s=%s, which Spark would ignore, but %s is %s. Make them agree"
+              .formatted(
+                  OVERWRITE_MODE_PROPERTY,
+                  property.get(),
+                  SessionSettings.OVERWRITE_MODE,
+                  setting.get()));
+    }
+    return property.or(() -> setting);
   }
 
   private static Optional<String> findOverwriteMode(Map<String, String> properties) {

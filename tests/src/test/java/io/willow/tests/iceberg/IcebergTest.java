@@ -692,6 +692,18 @@ class IcebergTest extends IcebergFixture {
   }
 
   @Test
+  void overwriteModeOfThePropertyAndTheSettingMustAgree() {
+    execute(
+        "CREATE TABLE lake.db.modes PARTITIONED BY (p) TBLPROPERTIES (partitionOverwriteMode = 'static') AS SELECT 1 AS id, 'a' AS p");
+    String overwrite =
+        "SET spark.sql.sources.partitionOverwriteMode=%s; INSERT OVERWRITE lake.db.modes VALUES (2, 'b')";
+    assertFails(overwrite.formatted("dynamic"), "Make them agree");
+    assertRows("TABLE lake.db.modes", "1|a");
+    execute(overwrite.formatted("STATIC"));
+    assertRows("TABLE lake.db.modes", "2|b");
+  }
+
+  @Test
   void dynamicOverwriteWithoutRowsChangesNothing() {
     execute("CREATE TABLE lake.db.dynamic PARTITIONED BY (p) AS SELECT 1 AS id, 'a' AS p");
     String overwrite =

@@ -225,4 +225,48 @@ class LauncherTest {
       }
     }
   }
+
+  @Test
+  void firstStartThatIsStoppedAtOnceCanBeRepeated() {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      try {
+        cluster.runCommand(
+            "cluster",
+            "up",
+            "--cluster",
+            directory,
+            "--no-wait",
+            "--coordinators=1",
+            "--workers=1",
+            "--worker-memory=256m",
+            "--aot-cache=off");
+        listNodeProcesses(directory, "").forEach(ProcessHandle::destroyForcibly);
+        cluster.runCommand("cluster", "down", "--cluster", directory);
+
+        assertThat(cluster.tryCommand("cluster", "up", "--cluster", directory).exitCode()).isZero();
+      } finally {
+        cluster.runCommand("cluster", "down", "--cluster", directory);
+      }
+    }
+  }
+
+  @Test
+  void hungDiskDoesNotPreventAStart() throws Exception {
+    try (TestCluster cluster =
+        startCluster(
+            "--workers=1",
+            "--data-dir=" + directory.resolve("healthy"),
+            "--data-dir=" + directory.resolve("hung"))) {
+      cluster.runCommand("cluster", "down");
+      // Opening a named pipe without a reader blocks.
+      Path probeFile = directory.resolve("hung/worker-1/probe");
+      Files.delete(probeFile);
+      assertThat(new ProcessBuilder("mkfifo", probeFile.toString()).start().waitFor()).isZero();
+
+      cluster.runCommand("cluster", "up");
+
+      assertThat(cluster.queryRows("SELECT count(*) FROM range(3)")).containsExactly(List.of("3"));
+      assertThat(cluster.runCommand("cluster", "status")).contains("did not complete a write");
+    }
+  }
 }

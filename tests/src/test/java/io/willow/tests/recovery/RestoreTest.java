@@ -141,4 +141,44 @@ class RestoreTest {
       assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
     }
   }
+
+  @Test
+  void refusedCopyOfAWorkerDoesNotTakeOverWhenTheOriginalRestarts() throws IOException {
+    Path original = Files.createDirectory(directory.resolve("original"));
+    Path copy = directory.resolve("copy");
+    String workerId = "worker-127.0.0.2-1";
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      for (String name : List.of("token", "coordinators", "coordinator-urls")) {
+        Files.copy(cluster.getDirectory().resolve(name), original.resolve(name));
+      }
+      try {
+        cluster.runCommand(
+            "cluster",
+            "up",
+            "--cluster",
+            original,
+            "--host=127.0.0.2",
+            "--workers=1",
+            "--worker-memory=256m",
+            "--aot-cache=off");
+        cluster.runCommand("cluster", "down", "--cluster", original);
+        copyDirectory(cluster, original, copy);
+        cluster.runCommand("cluster", "up", "--cluster", original);
+        cluster.runCommand("cluster", "up", "--cluster", copy, "--no-wait");
+        TestCluster.waitUntil(
+            "the copy is refused",
+            () -> cluster.runCommand("cluster", "status").contains("is refused"));
+
+        cluster.runCommand("cluster", "restart-node", workerId, "--cluster", original);
+
+        assertThat(cluster.getClient().getClusterStatus().nodes())
+            .filteredOn(node -> node.id().equals(workerId))
+            .singleElement()
+            .matches(node -> Path.of(node.dataDir()).startsWith(original));
+      } finally {
+        cluster.tryCommand("cluster", "down", "--cluster", original);
+        cluster.tryCommand("cluster", "down", "--cluster", copy);
+      }
+    }
+  }
 }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DataDisk {
   /** A disk that takes longer for one small write counts as failed until it answers. */
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
 
   private record State(
       boolean isUsable, int faultCount, @Nullable String lastFault, long faultNanos) {}
@@ -316,10 +316,14 @@ public final class DataDisk {
     }
   }
 
+  void recordProbeTimeout() {
+    recordFault("did not complete a write within " + PROBE_TIMEOUT.toSeconds() + " s");
+  }
+
   DiskReport createReport() {
     Long startNanos = probeStartNanos;
     if (startNanos != null && System.nanoTime() - startNanos > PROBE_TIMEOUT.toNanos()) {
-      recordFault("did not complete a write within " + PROBE_TIMEOUT.toSeconds() + " s");
+      recordProbeTimeout();
     }
     State current = getState();
     return new DiskReport(

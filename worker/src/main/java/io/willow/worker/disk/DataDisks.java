@@ -50,9 +50,9 @@ public final class DataDisks implements DiskHealth, AutoCloseable {
               unmountedDirectories.contains(directory),
               () -> history,
               () -> changeListener.run());
-      disk.probe();
       disks.add(disk);
     }
+    probeDisks();
     if (listUsableDisks().isEmpty()) {
       throw new IOException(
           "No data directory is usable: "
@@ -65,6 +65,24 @@ public final class DataDisks implements DiskHealth, AutoCloseable {
       monitorsBySpillDirectory.put(disk.getSpillDirectory(), monitor);
       threads.add(
           Thread.ofPlatform().name("disk-monitor").daemon().start(() -> monitorDisk(monitor)));
+    }
+  }
+
+  /** A disk that hangs is left out, and returns when its probe completes. */
+  private void probeDisks() throws InterruptedIOException {
+    List<Thread> probes =
+        disks.stream()
+            .map(disk -> Thread.ofPlatform().name("disk-probe").daemon().start(disk::probe))
+            .toList();
+    long deadlineNanos = System.nanoTime() + DataDisk.PROBE_TIMEOUT.toNanos();
+    try {
+      for (int index = 0; index < probes.size(); index++) {
+        if (!probes.get(index).join(Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+          disks.get(index).recordProbeTimeout();
+        }
+      }
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException("Interrupted while probing the data directories");
     }
   }
 

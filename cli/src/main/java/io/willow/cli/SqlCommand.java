@@ -10,6 +10,8 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -48,20 +50,31 @@ final class SqlCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    String sql = query.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : query;
-    // Unlike System.out, this stream reports a closed pipe or a full disk.
+    String sql = query.equals("-") ? readStandardInput() : query;
+    // Unlike System.out, this stream reports a closed pipe or a full disk. It stays open, because
+    // descriptor 1 is a file of the JVM if the caller has closed it.
+    OutputStream output =
+        new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
     try (QueryResult result =
-            cluster
-                .createClient()
-                .executeQuery(
-                    new QueryRequest(
-                        chosenId == null ? RunIds.generateId() : chosenId, sql, parameters));
-        OutputStream output =
-            new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10)) {
+        cluster
+            .createClient()
+            .executeQuery(
+                new QueryRequest(
+                    chosenId == null ? RunIds.generateId() : chosenId, sql, parameters))) {
       if (!result.columns().isEmpty()) {
         new ResultPrinter(result, output).printResult(format);
       }
+    } finally {
+      output.flush();
     }
     return 0;
+  }
+
+  private static String readStandardInput() throws IOException {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString();
+    } catch (CharacterCodingException e) {
+      throw new IOException("standard input is not UTF-8 text", e);
+    }
   }
 }

@@ -71,7 +71,12 @@ public final class WillowCommand {
       requireNonNull(commandLine.getSubcommands().get("sql"))
           .setUnmatchedOptionsArePositionalParams(true);
     }
-    System.exit(commandLine.execute(arguments));
+    int exitCode = commandLine.execute(arguments);
+    if (exitCode == 0 && (System.out.checkError() || commandLine.getOut().checkError())) {
+      System.err.println("error: cannot write to standard output");
+      exitCode = 1;
+    }
+    System.exit(exitCode);
   }
 
   private static int reportFailure(Exception failure) throws Exception {

@@ -30,6 +30,7 @@ public sealed interface Expression {
     /** Planning hashes columns constantly, and the type would add only cost. */
     @Override
     public int hashCode() {
+      CancellableThread.checkCancellation();
       return index;
     }
 
@@ -61,7 +62,14 @@ public sealed interface Expression {
   record Call(ScalarFunction function, List<Expression> arguments, DataType type)
       implements Expression {
     public Call {
+      CancellableThread.checkCancellation();
       arguments = List.copyOf(arguments);
+    }
+
+    @Override
+    public List<Expression> arguments() {
+      CancellableThread.checkCancellation();
+      return arguments;
     }
   }
 }

@@ -1,8 +1,11 @@
 package io.willow.sql;
 
 import io.willow.spi.RowScope;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     included only if the query reads it
  * @param newName the name that a renamed table gets
  * @param readScopes by input; the others are read whole
+ * @param impliedInputs by a name like {@code table.history}: the input that the statement reads
+ *     only if no table has that name
  */
 public record StatementSummary(
     @Nullable String target,
@@ -22,14 +27,36 @@ public record StatementSummary(
     @Nullable String newName,
     Map<String, RowScope> readScopes,
     RowScope writeScope,
-    TargetFiles targetFiles) {
+    TargetFiles targetFiles,
+    Map<String, String> impliedInputs) {
   /**
    * Returns the summary of a statement that uses whole tables and neither drops nor renames one.
    */
   public static StatementSummary ofTables(
       @Nullable String target, List<String> inputs, TargetFiles targetFiles) {
     return new StatementSummary(
-        target, inputs, false, false, null, Map.of(), RowScope.ALL, targetFiles);
+        target, inputs, false, false, null, Map.of(), RowScope.ALL, targetFiles, Map.of());
+  }
+
+  /** Returns the summary without the inputs that are implied only by names that {@code isTable}. */
+  public StatementSummary resolveImpliedInputs(Predicate<String> isTable) {
+    Set<String> unread = new HashSet<>(impliedInputs.values());
+    impliedInputs.forEach(
+        (name, input) -> {
+          if (!isTable.test(name) || input.equals(target)) {
+            unread.remove(input);
+          }
+        });
+    return new StatementSummary(
+        target,
+        inputs.stream().filter(input -> !unread.contains(input)).toList(),
+        isDrop,
+        createsView,
+        newName,
+        readScopes,
+        writeScope,
+        targetFiles,
+        Map.of());
   }
 
   /** The input of a statement that lists the catalog. No table can have this name. */

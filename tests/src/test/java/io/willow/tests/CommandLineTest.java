@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the command line against real processes, as a user's script does. */
 class CommandLineTest {
@@ -86,6 +88,27 @@ class CommandLineTest {
         .contains("committed", "GROUP BY", "Stage");
     assertThat(cluster.runCommand("table", "describe", "cli_valid"))
         .contains("10 rows", "row_count", "BIGINT");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          willow cluster status >/dev/full          | standard output
+          willow queue list --json >/dev/full       | standard output
+          willow sql 'SELECT 1' >&-                 | error:
+          willow sql - <<<$'SELECT "caf\\xe9"'     | not UTF-8
+          """)
+  void lostOutputOrUndecodableInputIsAnError(String command, String expectedError) {
+    ProcessBuilder builder =
+        new ProcessBuilder("bash", "-c", TestCluster.HOME.resolve("bin") + "/" + command);
+    builder.environment().put("WILLOW_CLUSTER", cluster.getDirectory().toString());
+    builder.environment().put("WILLOW_SKIP_BUILD", "1");
+    TestCluster.CommandResult result = cluster.runProcess(builder);
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errors()).contains(expectedError);
   }
 
   @Test

@@ -42,7 +42,6 @@ import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import sqlline.SqlLine;
 
 class JdbcTest {
@@ -297,7 +296,6 @@ class JdbcTest {
   }
 
   @Test
-  @ExpectedToFail("A Timestamp parameter that passes through a subquery is always an instant")
   void timestampParameterInASubqueryKeepsItsLocalTime() throws SQLException {
     try (Connection connection = DriverManager.getConnection(url)) {
       ResultSet result =
@@ -307,6 +305,70 @@ class JdbcTest {
               .executeQuery();
       result.next();
       assertThat(result.getBoolean(1)).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TIMESTAMP", "TIMESTAMP_NTZ"})
+  void valueThatDerivesFromATimestampParameterSelectsTheRowThatWasWritten(String type)
+      throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      connection.setSchema("jdbc_derived_" + type);
+      connection.createStatement().execute("CREATE TABLE events (id INT, time " + type + ")");
+      for (String sql :
+          List.of(
+              "INSERT INTO events VALUES (1, ?), (2, ? - INTERVAL 1 HOUR), (3, current_timestamp())",
+              "MERGE INTO events USING (SELECT 4 AS id, ? + INTERVAL 1 HOUR AS time) s ON events.id = s.id WHEN NOT MATCHED THEN INSERT *")) {
+        prepareWithTimestamps(connection, sql).execute();
+      }
+      for (String condition :
+          List.of(
+              "time = ?",
+              "time = (SELECT ?)",
+              "time IN (SELECT max(?))",
+              "time IN (SELECT * FROM VALUES (?), (?))",
+              "time IN (SELECT ? UNION SELECT ?)",
+              "time IN (SELECT explode(array(?, ?)))",
+              "time IN (SELECT first(?) OVER (ORDER BY 1))",
+              "EXISTS (WITH b AS (SELECT ? AS low, ? AS high) SELECT 1 FROM b WHERE low = high AND time = low)",
+              "time + INTERVAL 1 DAY = ? + INTERVAL 1 DAY",
+              "time = date_trunc('hour', ?)",
+              "time = timestampadd(HOUR, 0, ?)",
+              "time - ? = INTERVAL 0 SECONDS",
+              "time = CAST(? AS TIMESTAMP)",
+              "time = coalesce(?, current_timestamp())",
+              "(1, time) = (1, ?)",
+              "array_contains(array(?, ?), time)",
+              "time = ? + INTERVAL 0 HOURS AND to_date(time) > DATE '2000-01-01'")) {
+        ResultSet result =
+            prepareWithTimestamps(
+                    connection,
+                    "SELECT sum(id), count(*), max(time) FROM events WHERE " + condition)
+                .executeQuery();
+        result.next();
+        assertThat(List.of(result.getInt(1), result.getInt(2))).as(condition).containsOnly(1);
+        assertThat(result.getTimestamp(3, createBerlinCalendar()).toInstant())
+            .isEqualTo(BERLIN_NOON);
+      }
+      prepareWithTimestamps(connection, "DELETE FROM events WHERE time <= (SELECT ?)").execute();
+      ResultSet result = connection.createStatement().executeQuery("SELECT sum(id) FROM events");
+      result.next();
+      assertThat(result.getInt(1)).isEqualTo(3 + 4);
+    }
+  }
+
+  @Test
+  void timestampParameterThatMeetsBothTypesIsRefused() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      connection
+          .createStatement()
+          .execute("CREATE TABLE jdbc_both_types (instant TIMESTAMP, local TIMESTAMP_NTZ)");
+      prepareWithTimestamps(connection, "INSERT INTO jdbc_both_types VALUES (?, ?)").execute();
+      String query =
+          "SELECT ?, local FROM jdbc_both_types, (SELECT ? AS time) WHERE local = time AND instant = ";
+      assertThat(prepareWithTimestamps(connection, query + "?").executeQuery().next()).isTrue();
+      assertThatThrownBy(prepareWithTimestamps(connection, query + "time")::executeQuery)
+          .hasMessageContaining("is ambiguous");
     }
   }
 

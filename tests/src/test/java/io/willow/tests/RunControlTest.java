@@ -100,6 +100,19 @@ class RunControlTest {
   }
 
   @Test
+  void tableThatIsNamedLikeMetadataDoesNotDependOnItsDatabasesName() {
+    cluster.queryRows("CREATE TABLE implied_sales.history AS SELECT 1 AS v");
+    assertThat(
+            cluster
+                .runJobs(
+                    "CREATE TABLE implied_cleaned AS SELECT * FROM implied_sales.history",
+                    "CREATE TABLE implied_sales AS SELECT * FROM implied_cleaned",
+                    "CREATE TABLE implied_snapshots AS SELECT * FROM implied_sales.snapshots")
+                .jobs())
+        .allSatisfy(job -> assertThat(job.error()).isNull());
+  }
+
+  @Test
   void runIdMayContainAnyCharacter() {
     String id = "night/2027-03-01 a+b;c%20/../é?#";
     cluster

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files of several statements, as they are given to {@code spark-sql -f}. */
 class ScriptTest {
@@ -50,6 +51,76 @@ class ScriptTest {
   SELECT * FROM v, changing_view
   """))
         .isEqualTo("[[1.5, 1]]");
+  }
+
+  @Test
+  void addedColumnHidesNoOtherColumnOfATemporaryView() {
+    assertThat(
+            queryText(
+                """
+  USE added_column;
+  CREATE TABLE users AS SELECT 1 AS id;
+  CREATE TABLE staged AS SELECT 2 AS id, 'b' AS email;
+  CREATE TEMPORARY VIEW new_rows AS SELECT * FROM staged ANTI JOIN users USING (id);
+  CREATE TEMPORARY VIEW listed (user_id) AS SELECT * FROM users;
+  ALTER TABLE users ADD COLUMNS (email STRING);
+  SELECT * FROM new_rows, listed
+  """))
+        .isEqualTo("[[2, b, 1]]");
+  }
+
+  @Test
+  void temporaryViewKeepsItsColumnsWhenItsInputViewIsReplaced() {
+    assertThat(
+            queryText(
+                """
+  CREATE TEMPORARY VIEW t AS SELECT 1 AS a, 2 AS b;
+  CREATE TEMPORARY VIEW v AS SELECT * FROM t;
+  CREATE TEMPORARY VIEW listed (x, y) AS SELECT * FROM t;
+  CREATE OR REPLACE TEMPORARY VIEW t AS SELECT 5 AS c, 4 AS b, 3 AS a;
+  SELECT * FROM v, listed
+  """))
+        .isEqualTo("[[3, 4, 3, 4]]");
+  }
+
+  @Test
+  @ExpectedToFail("No job knows the columns that the table had when the view was created")
+  void temporaryViewKeepsItsColumnsWhenItsTableIsReplaced() {
+    assertThat(
+            queryText(
+                """
+  CREATE TABLE reordered AS SELECT 1 AS a, 2 AS b;
+  CREATE TEMPORARY VIEW v AS SELECT * FROM reordered;
+  CREATE OR REPLACE TABLE reordered AS SELECT 2 AS b, 1 AS a;
+  TABLE v
+  """))
+        .isEqualTo("[[1, 2]]");
+  }
+
+  @Test
+  void laterTemporaryViewHidesNoTableFromAnEarlierOne() {
+    assertThat(
+            queryText(
+                """
+  CREATE TABLE hidden_events AS SELECT id FROM range(10);
+  CREATE TEMPORARY VIEW all_events AS SELECT * FROM hidden_events;
+  CREATE TEMPORARY VIEW hidden_events AS SELECT * FROM hidden_events WHERE id < 3;
+  SELECT (SELECT count(*) FROM all_events), (SELECT count(*) FROM hidden_events)
+  """))
+        .isEqualTo("[[10, 3]]");
+  }
+
+  @Test
+  void statementsAboutATemporaryViewSpareTheStoredViewOfThatName() {
+    String views =
+        "CREATE OR REPLACE VIEW shadowed AS SELECT 'stored' AS x; CREATE TEMPORARY VIEW shadowed AS SELECT 'temporary' AS x;";
+    assertThat(
+            queryText(
+                views
+                    + "ALTER VIEW shadowed AS SELECT 'altered' AS x; SELECT * FROM shadowed, default.shadowed"))
+        .isEqualTo("[[altered, stored]]");
+    assertThatThrownBy(() -> queryText(views + "CREATE TABLE like_shadowed LIKE shadowed"))
+        .hasMessageContaining("LIKE a temporary view");
   }
 
   @Test

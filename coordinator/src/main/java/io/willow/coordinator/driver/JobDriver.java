@@ -425,6 +425,7 @@ public final class JobDriver implements ShuffleAdmission.Job {
 
   void close(boolean hasJobEnded) {
     phase = Phase.CLOSED;
+    preparation.cancelAttempt();
     if (prepared != null) {
       prepared.execution().close(hasJobEnded);
     }

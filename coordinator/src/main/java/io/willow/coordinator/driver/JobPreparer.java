@@ -26,7 +26,10 @@ public interface JobPreparer {
     }
   }
 
-  /** The result may complete on any thread; a {@link WillowException} is a user error. */
+  /**
+   * The result may complete on any thread; a {@link WillowException} is a user error. Cancelling it
+   * frees the planner.
+   */
   CompletableFuture<PreparedJob> prepareJob(Request request);
 
   /** See {@link io.willow.spi.Connector#recoverCommit}. */

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ final class PreparationAttempts {
   private final JobPreparer preparer;
   private final Job job;
   private int readFailureCount;
+  private @Nullable CompletableFuture<PreparedJob> attempt;
 
   PreparationAttempts(EventLoop loop, ClusterState state, JobPreparer preparer, Job job) {
     this.loop = loop;
@@ -56,19 +58,25 @@ final class PreparationAttempts {
     Members members = state.getMembers();
     long minPoolBytes =
         members.getWorkers().stream().mapToLong(worker -> worker.poolBytes()).min().orElse(0);
+    attempt =
+        preparer.prepareJob(
+            new JobPreparer.Request(
+                job, run.spec(), tables, members.getActiveWorkerCount(), minPoolBytes));
     var _ =
-        preparer
-            .prepareJob(
-                new JobPreparer.Request(
-                    job, run.spec(), tables, members.getActiveWorkerCount(), minPoolBytes))
-            .whenComplete(
-                (result, failure) -> {
-                  if (failure == null) {
-                    loop.execute(() -> onSuccess.accept(result));
-                  } else {
-                    loop.execute(() -> onFailure.accept(unwrapFailure(failure)));
-                  }
-                });
+        attempt.whenComplete(
+            (result, failure) -> {
+              if (failure == null) {
+                loop.execute(() -> onSuccess.accept(result));
+              } else {
+                loop.execute(() -> onFailure.accept(unwrapFailure(failure)));
+              }
+            });
+  }
+
+  void cancelAttempt() {
+    if (attempt != null) {
+      attempt.cancel(/* mayInterruptIfRunning= */ false);
+    }
   }
 
   static Throwable unwrapFailure(Throwable failure) {

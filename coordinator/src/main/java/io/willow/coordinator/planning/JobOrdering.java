@@ -61,10 +61,10 @@ public final class JobOrdering {
   private static final class Node {
     final SourceFile file;
     final String name;
-    final StatementSummary summary;
     final long statementHash;
     final Set<Node> predecessors = new LinkedHashSet<>();
     final Set<Node> successors = new LinkedHashSet<>();
+    StatementSummary summary;
     int index;
     JobSpec.Statement statement;
     long inputBytes;
@@ -145,6 +145,7 @@ public final class JobOrdering {
                         .flatMap(file -> file.inferredTargets().stream())
                         .map(ScriptTargets.Target::name))
                 .toList());
+    resolveImpliedInputs(files, definitions);
     earlierViewInputs = definitions.copyViewInputs();
     Set<String> reachedNames = Catalog.expandViews(usedNames, earlierViewInputs);
     List<Node> nodes = new ArrayList<>();
@@ -169,6 +170,18 @@ public final class JobOrdering {
     }
     addLocationEdges(nodes);
     orderedNodes = sortTopologically(nodes);
+  }
+
+  /** A reader of the table {@code sales.history} does not depend on a table {@code sales}. */
+  private static void resolveImpliedInputs(List<ParsedFile> files, NameDefinitions definitions) {
+    List<Node> nodes = files.stream().flatMap(file -> file.nodes().stream()).toList();
+    Set<String> writtenNames = new HashSet<>();
+    nodes.forEach(node -> writtenNames.addAll(node.listTargets()));
+    for (Node node : nodes) {
+      node.summary =
+          node.summary.resolveImpliedInputs(
+              name -> writtenNames.contains(name) || definitions.isStored(name));
+    }
   }
 
   private static List<SourceFile> listFiles(RunRequest request) {

@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 public final class NameDefinitions {
   private final Map<String, List<String>> viewInputs;
   private final Map<String, List<String>> locations;
+  private final Set<String> storedNames;
   private final UnaryOperator<String> locationResolver;
   private final Map<String, String> resolvedLocations = new HashMap<>();
 
@@ -22,7 +23,9 @@ public final class NameDefinitions {
   public NameDefinitions(
       Map<String, List<String>> viewInputs,
       Map<String, List<String>> locations,
+      Set<String> storedNames,
       UnaryOperator<String> locationResolver) {
+    this.storedNames = storedNames;
     this.viewInputs = new HashMap<>(viewInputs);
     this.locations = new HashMap<>(locations);
     this.locationResolver = locationResolver;
@@ -30,6 +33,10 @@ public final class NameDefinitions {
 
   Map<String, List<String>> copyViewInputs() {
     return new HashMap<>(viewInputs);
+  }
+
+  boolean isStored(String name) {
+    return storedNames.contains(name);
   }
 
   boolean hasLocations(String name) {

@@ -1,5 +1,6 @@
 package io.willow.coordinator.planning;
 
+import io.willow.plan.CancellableThread;
 import java.lang.management.ManagementFactory;
 import java.util.Comparator;
 import java.util.concurrent.CountDownLatch;
@@ -40,6 +41,7 @@ final class PlannerPool implements AutoCloseable {
   private final AtomicLong nextSequence = new AtomicLong();
 
   PlannerPool(String threadPrefix) {
+    AtomicLong threadIndex = new AtomicLong();
     executor =
         new ThreadPoolExecutor(
             THREAD_COUNT,
@@ -47,7 +49,7 @@ final class PlannerPool implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new PriorityBlockingQueue<>(THREAD_COUNT, QueuedPreparation.ORDER),
-            Thread.ofPlatform().name(threadPrefix, 0).daemon().factory());
+            action -> new CancellableThread(action, threadPrefix + threadIndex.getAndIncrement()));
   }
 
   void execute(int priority, Runnable action) {

@@ -9,6 +9,7 @@ import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
+import io.willow.plan.CancellableThread;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,11 +77,15 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
                   ErrorCode.INVALID_QUERY,
                   "Job " + subquery.parentId() + " no longer waits for this query"));
     }
-    return CompletableFuture.supplyAsync(
+    CompletableFuture<PreparedJob> result = new CompletableFuture<>();
+    return result.completeAsync(
         () ->
-            PlanningHeap.SHARED.callWithinBudget(
+            PlanningHeap.SHARED.callPlanner(
                 request.job().spec().describeStatement(),
-                () -> crashes.callPlanner(request.job(), () -> planJob(request))),
+                () ->
+                    CancellableThread.callUntilCancelled(
+                        result::isCancelled,
+                        () -> crashes.callPlanner(request.job(), () -> planJob(request)))),
         action -> choosePool(request).execute(request.run().priority(), action));
   }
 

@@ -33,7 +33,11 @@ public final class DefinitionLoader {
   }
 
   private record Definitions(
-      String name, List<String> storedInputs, List<PendingWrite> writes, Set<String> locations) {}
+      String name,
+      boolean isStored,
+      List<String> storedInputs,
+      List<PendingWrite> writes,
+      Set<String> locations) {}
 
   private final ControlAccess access;
   private final ClusterState state;
@@ -63,6 +67,7 @@ public final class DefinitionLoader {
 
     Map<String, List<String>> viewInputs = new HashMap<>();
     Map<String, List<String>> locations = new HashMap<>();
+    Set<String> storedNames = new TreeSet<>();
     List<String> pending = new ArrayList<>(names);
     while (!pending.isEmpty()) {
       List<String> batch = pending.stream().distinct().toList();
@@ -75,6 +80,9 @@ public final class DefinitionLoader {
             .forEach(write -> inputs.addAll(write.inputs()));
         viewInputs.put(definitions.name(), inputs);
         locations.put(definitions.name(), List.copyOf(definitions.locations()));
+        if (definitions.isStored()) {
+          storedNames.add(definitions.name());
+        }
         pending.addAll(inputs);
       }
       pending.removeIf(viewInputs::containsKey);
@@ -82,6 +90,7 @@ public final class DefinitionLoader {
     return new NameDefinitions(
         viewInputs,
         locations,
+        storedNames,
         location -> storage.resolveLocation(TableScope.formatPathName(location)));
   }
 
@@ -108,7 +117,8 @@ public final class DefinitionLoader {
         }
       }
     }
-    return new Definitions(name, storedInputs, writes, locations);
+    return new Definitions(
+        name, state.getCatalog().findTable(name) != null, storedInputs, writes, locations);
   }
 
   /** Returns the names that unfinished jobs rename to {@code name}. */

@@ -2,6 +2,7 @@ package io.willow.coordinator.service;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.api.ApiException;
 import io.willow.api.StageStatus;
 import io.willow.columnar.ErrorCode;
 import io.willow.coordinator.driver.DriverManager;
@@ -10,7 +11,9 @@ import io.willow.coordinator.driver.QueryOutput;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.JobSpec;
 import io.willow.rpc.data.DataClient;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -45,9 +48,14 @@ final class QuerySession implements AutoCloseable {
   QueryOutput awaitOutput() {
     return access.waitForValue(
         () -> {
-          JobOutcome outcome = state.getJobs().getJob(jobId).outcome();
-          if (outcome != null) {
+          Job job = state.getJobs().getJob(jobId);
+          if (job.outcome() instanceof JobOutcome outcome) {
             throw JobSubmitter.toException(outcome);
+          }
+          if (job.spec().statement() instanceof JobSpec.Subquery subquery
+              && drivers.findDriver(subquery.parentId()) == null) {
+            throw new ApiException(
+                ApiException.Kind.CONFLICT, "Job " + subquery.parentId() + " no longer runs here");
           }
           return findDriver().map(JobDriver::findQueryOutput);
         });

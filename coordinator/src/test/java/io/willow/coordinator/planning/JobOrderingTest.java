@@ -6,6 +6,7 @@ import io.willow.api.RunRequest;
 import io.willow.coordinator.state.JobSpec;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -238,6 +239,7 @@ class JobOrderingTest {
                 new NameDefinitions(
                     Map.of("stored_view", List.of("t")),
                     Map.of("attached", List.of("/d")),
+                    Set.of(),
                     location -> location))
         .createSpecs(_ -> 1_000);
   }

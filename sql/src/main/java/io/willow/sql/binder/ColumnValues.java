@@ -17,6 +17,7 @@ import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ColumnRules.StringLength;
@@ -36,6 +37,7 @@ public final class ColumnValues {
   public static Expression assignValue(
       Expression value, Field column, boolean byName, SessionSettings settings) {
     Expression source = byName ? NestedReordering.reorderFields(value, column.type()) : value;
+    TimestampParameters.recordFlow(flow -> flow.addConversion(source, column.type()));
     if (settings.hasLegacyAssignment()) {
       return Dialect.getCurrent()
           .withAnsi(false)

@@ -158,8 +158,12 @@ final class ExpressionBinder {
         && findColumns(expression).stream().anyMatch(pendingAssignments::containsKey)) {
       relation = getRelation();
     }
-    return assignedColumns.computeIfAbsent(
-        expression, value -> environment.allocator().assignColumn(value, pendingAssignments));
+    ColumnReference column =
+        assignedColumns.computeIfAbsent(
+            expression, value -> environment.allocator().assignColumn(value, pendingAssignments));
+    // Equal values of different parameters share the column.
+    TimestampParameters.recordFlow(flow -> flow.addSource(column, expression));
+    return column;
   }
 
   /** Like {@link #assignColumn}, for a value by which rows are grouped or sorted. */
@@ -226,6 +230,7 @@ final class ExpressionBinder {
     checkDepth(++depth);
     Expression expression = environment.locateErrors(node, () -> bindNode(node));
     depth--;
+    environment.allocator().getExpressionSizes().checkSize(expression);
     if (!environment.isMacro()) {
       valuesByNode.put(node, expression);
     }
@@ -266,7 +271,8 @@ final class ExpressionBinder {
       case Cast cast -> {
         Expression operand = bindOperand(cast.value());
         Expression value =
-            TimestampParameters.bindLiteral(operand, FunctionCalls.bindCast(cast, operand));
+            TimestampParameters.bindLiteral(
+                cast.span().start(), operand, FunctionCalls.bindCast(cast, operand));
         // A CHAR column that is cast to STRING no longer compares as a CHAR.
         yield environment.allocator().findStringLength(value)
                     instanceof ColumnRules.StringLength length

@@ -17,6 +17,7 @@ import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.parser.TypeParser;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Cast;
@@ -312,6 +313,9 @@ final class FunctionCalls {
 
   static Expression createCheckedCast(Expression value, DataType type) {
     TypeCoercion.checkCast(value.type(), type, Dialect.getCurrent().isAnsi());
+    if (type.containsType(TimestampParameters::isLocal)) {
+      TimestampParameters.recordFlow(flow -> flow.addConversion(value, type));
+    }
     if (value.type().isInterval() && type.isInteger()) {
       // The loop of integer division is faster than the general cast.
       return Expressions.createStrictCast(

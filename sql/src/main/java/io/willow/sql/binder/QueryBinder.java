@@ -54,7 +54,7 @@ public final class QueryBinder {
     if (!findColumns(value).isEmpty()) {
       throw Errors.createInvalid("Expected a constant, not a subquery or a random value");
     }
-    return TimestampParameters.resolveValue(value, value.type());
+    return value;
   }
 
   public static long bindLong(ExpressionNode node, ParsedQuery source, PlanningContext context) {
@@ -81,7 +81,9 @@ public final class QueryBinder {
   }
 
   static BoundQuery bindQuery(QueryNode node, Environment environment) {
-    return bindOrderedQuery(node, List.of(), environment);
+    BoundQuery query = bindOrderedQuery(node, List.of(), environment);
+    TimestampParameters.recordFlow(flow -> flow.addRelation(query.relation()));
+    return query;
   }
 
   private static BoundQuery bindOrderedQuery(

@@ -15,7 +15,6 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
-import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.syntax.ColumnRules.StringLength;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.QueryNode.InlineTable;
@@ -69,8 +68,7 @@ final class SetOperations {
                     new NamedColumn(
                         "",
                         "col" + (columns.size() + 1),
-                        TimestampParameters.resolveValue(
-                            binder.bindExpression(field.stripAlias()), DataType.TIMESTAMP))));
+                        binder.bindExpression(field.stripAlias()))));
     return columns;
   }
 

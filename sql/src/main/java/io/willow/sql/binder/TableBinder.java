@@ -62,7 +62,15 @@ record TableBinder(Environment environment) {
       return bindFiles(files);
     }
     return switch (environment.context().findEntry(name).orElse(null)) {
-      case CatalogEntry.Table _ -> bindScan(name, TableScope.formatFullName(name));
+      case CatalogEntry.Table _ -> {
+        BoundQuery scan = bindScan(name, TableScope.formatFullName(name));
+        yield new BoundQuery(
+            scan.relation(),
+            Lists.filter(
+                scan.columns(),
+                column -> !environment.source().isColumnHidden(name, column.name())),
+            scan.order());
+      }
       case CatalogEntry.View view ->
           bindStoredView(name, table, view).applyAlias(TableScope.formatFullName(name), List.of());
       case null -> {

@@ -2,7 +2,11 @@ package io.willow.sql.binder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.willow.columnar.WillowException;
+import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.ViewOrigin;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.RelationNode;
 import java.net.URLDecoder;
@@ -11,9 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Fixes the columns of a stored view whose query repeats a column name, which SQL cannot select.
- * The view's text lists the names in a setting. As in Spark, the n-th column of a name stays the
- * n-th.
+ * Keeps the columns of a view when its inputs change. The text of a stored view whose query repeats
+ * a column name, which SQL cannot select, lists the names in a setting. As in Spark, the n-th
+ * column of a name stays the n-th.
  */
 public final class ViewOutputs {
   private static final String SETTING = "willow.view.queryColumns";
@@ -31,17 +35,48 @@ public final class ViewOutputs {
   }
 
   static BoundQuery bindView(Environment environment) {
+    if (environment.source().getOrigin() instanceof ViewOrigin origin
+        && environment.source().findOriginalQuery() instanceof ParsedQuery original) {
+      BoundQuery query = QueryBinder.bindQuery(origin.getQuery(), environment);
+      return FromBinder.applyAlias(
+          selectColumns(query, listOriginalNames(original, environment)),
+          "",
+          origin.getColumnAliases(),
+          environment);
+    }
     QueryNode root = environment.source().getRoot();
     if (!(environment.getSettings().findValue(SETTING).orElse(null) instanceof String queryNames)
         || !(root instanceof QueryNode.Select select
             && select.from() instanceof RelationNode.AliasedRelation alias)) {
       return QueryBinder.bindQuery(root, environment);
     }
-    BoundQuery query = FromBinder.bindFrom(alias.input(), environment);
+    return FromBinder.applyAlias(
+        selectColumns(
+            FromBinder.bindFrom(alias.input(), environment),
+            Lists.map(List.of(queryNames.split(",", -1)), name -> URLDecoder.decode(name, UTF_8))),
+        alias.name(),
+        alias.columns(),
+        environment);
+  }
+
+  private static List<String> listOriginalNames(ParsedQuery original, Environment environment) {
+    try {
+      return Lists.map(
+          QueryBinder.bindQuery(original, environment.context(), new ColumnAllocator()).columns(),
+          NamedColumn::name);
+    } catch (WillowException e) {
+      throw new WillowException(
+          e.code(),
+          "Cannot determine the columns that a temporary view had at its creation, so create it again: "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  private static BoundQuery selectColumns(BoundQuery query, List<String> names) {
     List<NamedColumn> remaining = new ArrayList<>(query.columns());
     List<NamedColumn> selected = new ArrayList<>();
-    for (String encodedName : queryNames.split(",", -1)) {
-      String name = URLDecoder.decode(encodedName, UTF_8);
+    for (String name : names) {
       selected.add(
           remaining.stream()
               .filter(column -> column.name().equalsIgnoreCase(name))
@@ -52,10 +87,6 @@ public final class ViewOutputs {
                           "Column " + name + " of the view's query no longer exists")));
       remaining.remove(selected.getLast());
     }
-    return FromBinder.applyAlias(
-        new BoundQuery(query.relation(), selected, query.order()),
-        alias.name(),
-        alias.columns(),
-        environment);
+    return new BoundQuery(query.relation(), selected, query.order());
   }
 }

@@ -5,6 +5,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.ExpressionSizes;
 import io.willow.sql.syntax.ColumnRules;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ public final class ColumnAllocator {
   private final Map<Integer, Integer> extraCopiesByOriginalId = new HashMap<>();
   private final Map<ColumnReference, Integer> sharedQueryEndIds = new HashMap<>();
   private final Map<Expression, Membership> memberships = new HashMap<>();
+  private final ExpressionSizes expressionSizes = new ExpressionSizes();
   private int definitionDepth;
   private int columnCount;
 
@@ -35,6 +37,10 @@ public final class ColumnAllocator {
           "The statement's plan has more than " + MAX_COLUMN_COUNT + " columns");
     }
     return new ColumnReference(columnCount++, type);
+  }
+
+  public ExpressionSizes getExpressionSizes() {
+    return expressionSizes;
   }
 
   /** Returns a new column with the type and the declared length of {@code column}. */

@@ -63,14 +63,15 @@ public final class Expressions {
   }
 
   /** Resolves the function's signature and casts the arguments to it. */
-  public static Expression createCall(ScalarFunction function, List<Expression> operands) {
-    List<? extends Expression> arguments = TimestampParameters.resolveOperands(operands);
+  public static Expression createCall(ScalarFunction function, List<Expression> arguments) {
     Signature.Binding binding =
         function.bind(
             arguments.stream()
                 .map(argument -> argument.type().equals(DataType.VOID) ? null : argument.type())
                 .toList(),
             Dialect.getCurrent().isAnsi());
+    TimestampParameters.recordFlow(
+        flow -> flow.addCall(function, arguments, binding.parameterTypes()));
     List<Expression> castArguments =
         IntStream.range(0, arguments.size())
             .mapToObj(
@@ -88,8 +89,10 @@ public final class Expressions {
   /** Creates a call of a function that has no signature. */
   public static Expression createTypedCall(
       ScalarFunction function, List<Expression> arguments, DataType type) {
-    return ConstantFolder.foldCall(
-        Dialect.getCurrent().configureCall(new Call(function, arguments, type)));
+    Call call = Dialect.getCurrent().configureCall(new Call(function, arguments, type));
+    Expression folded = ConstantFolder.foldCall(call);
+    TimestampParameters.recordFlow(flow -> flow.addSource(folded, call));
+    return folded;
   }
 
   /**
@@ -118,8 +121,7 @@ public final class Expressions {
     return Dialect.getCurrent().withAnsi(true).runInScope(() -> createCast(expression, type));
   }
 
-  public static Expression createCast(Expression value, DataType type) {
-    Expression expression = TimestampParameters.resolveValue(value, type);
+  public static Expression createCast(Expression expression, DataType type) {
     if (expression.type().equals(type)) {
       return expression;
     }
@@ -159,7 +161,8 @@ public final class Expressions {
   }
 
   public static DataType findCommonType(List<? extends Expression> expressions) {
-    return TimestampParameters.resolveOperands(expressions).stream()
+    TimestampParameters.recordFlow(flow -> flow.addCoercion(expressions));
+    return expressions.stream()
         .map(Expression::type)
         .reduce(
             DataType.VOID,

@@ -1,34 +1,77 @@
 package io.willow.sql.logical;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.EvaluationMode;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
-import io.willow.plan.ScalarFunction;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds a {@code java.sql.Timestamp} parameter, which is an instant for a TIMESTAMP, and the
- * caller's local time for a TIMESTAMP_NTZ or a DATE. The driver cannot know which type it meets, so
- * it sends the local time with its offset. That stays an unfolded cast until its first use.
+ * Infers the types of {@code java.sql.Timestamp} parameters. Such a value is an instant for a
+ * TIMESTAMP, and the caller's local time for a TIMESTAMP_NTZ or a DATE. The driver cannot know
+ * which applies, so it sends the local time with its offset.
+ *
+ * <p>A statement is bound with instants first. If values that derive from some parameters are
+ * combined with local types, it is bound again with local times for those parameters.
  */
 public final class TimestampParameters {
   private static final Pattern DRIVER_FORMAT =
-      Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) (\\d\\d:\\d\\d:\\d\\d\\.\\d{6}) (UT[-+][\\d:]+)");
-  private static final Pattern DRIVER_ZONE = Pattern.compile("UT[-+]");
+      Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) (\\d\\d:\\d\\d:\\d\\d\\.\\d{6}) UT[-+][\\d:]+");
+  private static final TimestampParameters NONE = new TimestampParameters(Set.of(), null);
+  private static final ScopedValue<TimestampParameters> CURRENT = ScopedValue.newInstance();
 
-  private TimestampParameters() {}
+  /** A parameter with the offset of its literal in the statement. */
+  record Parameter(int offset, String text) {}
 
-  /**
-   * {@code instant} is the result of a cast of {@code source}, and is returned unless that is a
-   * parameter.
-   */
-  public static Expression bindLiteral(Expression source, Expression instant) {
+  private final Set<Parameter> localParameters;
+  private final @Nullable TimestampFlow flow;
+
+  private TimestampParameters(Set<Parameter> localParameters, @Nullable TimestampFlow flow) {
+    this.localParameters = localParameters;
+    this.flow = flow;
+  }
+
+  /** Calls {@code planner}, which binds {@code sql}, until each parameter has its type. */
+  public static <T> T planWithInferredTypes(String sql, Supplier<T> planner) {
+    if (!sql.contains(" UT+") && !sql.contains(" UT-")) {
+      return planner.get();
+    }
+    TimestampFlow flow = new TimestampFlow();
+    T plan = new TimestampParameters(Set.of(), flow).runInScope(planner);
+    Set<Parameter> localParameters = selectLocalParameters(flow.listUses());
+    return localParameters.isEmpty()
+        ? plan
+        : new TimestampParameters(localParameters, null).runInScope(planner);
+  }
+
+  public static TimestampParameters getCurrent() {
+    return CURRENT.orElse(NONE);
+  }
+
+  public <T> T runInScope(Supplier<T> action) {
+    return ScopedValue.where(CURRENT, this).call(action::get);
+  }
+
+  /** Passes the flow to {@code recorder} while types are being inferred. */
+  public static void recordFlow(Consumer<TimestampFlow> recorder) {
+    if (getCurrent().flow instanceof TimestampFlow flow) {
+      recorder.accept(flow);
+    }
+  }
+
+  /** Returns {@code instant}, the cast of {@code source}, unless that is a local parameter. */
+  public static Expression bindLiteral(int offset, Expression source, Expression instant) {
     if (!(source instanceof Literal(String text, _))
         || !instant.type().equals(DataType.TIMESTAMP)) {
       return instant;
@@ -37,53 +80,48 @@ public final class TimestampParameters {
     if (!matcher.matches()) {
       return instant;
     }
+    Parameter parameter = new Parameter(offset, text);
     Expression local =
         new Literal(
             LocalDateTime.parse(matcher.group(1) + "T" + matcher.group(2)), DataType.TIMESTAMP_NTZ);
-    Call parameter =
-        new EvaluationMode(EvaluationMode.ErrorMode.ANSI, matcher.group(3), 0, false)
-            .configureCall(new Call(ScalarFunction.CAST, List.of(local), DataType.TIMESTAMP));
-    Expression folded = ConstantFolder.foldCall(parameter);
-    return local.equals(Expressions.createCast(folded, DataType.TIMESTAMP_NTZ))
-        ? folded
-        : parameter;
-  }
-
-  /** Gives each parameter among {@code operands} the meaning that the others call for. */
-  static List<? extends Expression> resolveOperands(List<? extends Expression> operands) {
-    for (Expression operand : operands) {
-      if (findLocalTime(operand) != null) {
-        DataType type =
-            operands.stream().map(Expression::type).anyMatch(TimestampParameters::isLocal)
-                ? DataType.TIMESTAMP_NTZ
-                : DataType.TIMESTAMP;
-        return operands.stream().map(value -> resolveValue(value, type)).toList();
-      }
+    if (getCurrent().localParameters.contains(parameter)) {
+      return local;
     }
-    return operands;
-  }
-
-  /** Returns {@code value}, or for a parameter the constant to convert to {@code type}. */
-  public static Expression resolveValue(Expression value, DataType type) {
-    Expression local = findLocalTime(value);
-    return local == null ? value : isLocal(type) ? local : ConstantFolder.foldCall((Call) value);
+    // With the session's own offset, both types have the same meaning.
+    if (!local.equals(Expressions.createCast(instant, DataType.TIMESTAMP_NTZ))) {
+      recordFlow(flow -> flow.addParameter(instant, parameter));
+    }
+    return instant;
   }
 
   public static boolean isLocal(DataType type) {
     return type.equals(DataType.TIMESTAMP_NTZ) || type.equals(DataType.DATE);
   }
 
-  private static @Nullable Expression findLocalTime(Expression value) {
-    if (!(value instanceof Call call)
-        || call.function() != ScalarFunction.CONFIGURED
-        || !(call.arguments().getFirst() instanceof Literal local)
-        || !local.type().equals(DataType.TIMESTAMP_NTZ)) {
-      return null;
+  /** Parameters that are combined with each other get the same type. */
+  private static Set<Parameter> selectLocalParameters(List<TimestampFlow.Use> uses) {
+    List<TimestampFlow.Use> groups = new ArrayList<>();
+    for (TimestampFlow.Use use : uses) {
+      for (int index = groups.size() - 1; index >= 0; index--) {
+        if (!Collections.disjoint(use.parameters(), groups.get(index).parameters())) {
+          TimestampFlow.Use other = groups.remove(index);
+          use.parameters().addAll(other.parameters());
+          use.types().addAll(other.types());
+        }
+      }
+      groups.add(use);
     }
-    EvaluationMode.ConfiguredCall cast = EvaluationMode.decodeCall(call);
-    return cast.call().function() == ScalarFunction.CAST
-            && DRIVER_ZONE.matcher(cast.mode().timeZone()).lookingAt()
-        ? local
-        : null;
+    Set<Parameter> localParameters = new HashSet<>();
+    for (TimestampFlow.Use group : groups) {
+      if (!group.types().contains(DataType.TIMESTAMP)) {
+        localParameters.addAll(group.types().isEmpty() ? Set.of() : group.parameters());
+      } else if (group.types().contains(DataType.TIMESTAMP_NTZ)) {
+        throw new WillowException(
+            ErrorCode.INVALID_QUERY,
+            "The Timestamp parameter %s is ambiguous: it is combined with both a TIMESTAMP and a TIMESTAMP_NTZ. Pass an Instant or a LocalDateTime"
+                .formatted(group.parameters().iterator().next().text()));
+      }
+    }
+    return localParameters;
   }
 }

@@ -61,10 +61,14 @@ record CreateBuilder(ParseContext context, Session session) {
   }
 
   Statement buildTableLike(CreateTableLikeContext tree) {
+    List<String> source = context.readNames(tree.source.errorCapturingIdentifier());
+    if (session.getTableScope().isTemporaryView(source)) {
+      throw context.createUnsupported(tree.source, "CREATE TABLE LIKE a temporary view");
+    }
     return new Statement.CreateTableLike(
         resolveName(context.readNames(tree.target.errorCapturingIdentifier())),
         readIfExists(tree),
-        resolveName(context.readNames(tree.source.errorCapturingIdentifier())),
+        resolveName(source),
         TableClauses.readSpec(context, tree, /* hasQuery= */ false));
   }
 

@@ -12,13 +12,19 @@ import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.RelationNode.FileTable;
 import io.willow.sql.syntax.RelationNode.Sample;
 import io.willow.sql.syntax.RelationNode.TableName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The syntax tree of a query, with the text and the session that it was parsed in. */
 public final class ParsedQuery {
@@ -34,6 +40,8 @@ public final class ParsedQuery {
   private final SessionSettings settings;
   private final TableScope scope;
   private final Reuse reuse;
+  private final @Nullable ViewOrigin origin;
+  private final List<ViewColumns.Addition> hiddenColumns;
 
   /** Which parts of a query other jobs also evaluate, and expect to give the same rows. */
   private enum Reuse {
@@ -43,11 +51,19 @@ public final class ParsedQuery {
   }
 
   ParsedQuery(QueryNode root, SourceText source, SessionSettings settings, TableScope scope) {
-    this(root, source, settings, scope, Reuse.NONE);
+    this(root, source, settings, scope, Reuse.NONE, null, List.of());
   }
 
   private ParsedQuery(
-      QueryNode root, SourceText source, SessionSettings settings, TableScope scope, Reuse reuse) {
+      QueryNode root,
+      SourceText source,
+      SessionSettings settings,
+      TableScope scope,
+      Reuse reuse,
+      @Nullable ViewOrigin origin,
+      List<ViewColumns.Addition> hiddenColumns) {
+    this.origin = origin;
+    this.hiddenColumns = hiddenColumns;
     this.reuse = reuse;
     this.root = root;
     this.source = source;
@@ -57,12 +73,82 @@ public final class ParsedQuery {
 
   /** Returns another query in the same text and session. */
   public ParsedQuery withRoot(QueryNode newRoot) {
-    return new ParsedQuery(newRoot, source, settings, scope, reuse);
+    return new ParsedQuery(newRoot, source, settings, scope, reuse, null, hiddenColumns);
+  }
+
+  ParsedQuery withOrigin(ViewOrigin viewOrigin) {
+    return new ParsedQuery(root, source, settings, scope, reuse, viewOrigin, hiddenColumns);
+  }
+
+  /** Returns null unless this is a temporary view. */
+  public @Nullable ViewOrigin getOrigin() {
+    return origin;
+  }
+
+  /**
+   * Returns the query of this temporary view over the inputs that it had at its creation, or null
+   * if its columns cannot have changed since.
+   */
+  @SuppressWarnings("ReferenceEquality") // Each definition of a view has its own tree.
+  public @Nullable ParsedQuery findOriginalQuery() {
+    if (origin == null || !hasStar()) {
+      return null;
+    }
+    Set<String> tables = new HashSet<>();
+    listTableReferences(root).forEach(table -> tables.add(scope.resolveName(table.parts())));
+    List<ViewColumns.Addition> additions =
+        origin.listLaterAdditions().stream()
+            .filter(addition -> tables.contains(addition.table()))
+            .toList();
+    boolean hasSameViews =
+        origin.getViews().entrySet().stream()
+            .allMatch(
+                entry ->
+                    scope.temporaryViews().get(entry.getKey()) instanceof ParsedQuery latest
+                        && latest.root == entry.getValue().root);
+    return additions.isEmpty() && hasSameViews
+        ? null
+        : new ParsedQuery(
+            origin.getQuery(),
+            source,
+            settings,
+            new TableScope(scope.database(), origin.getViews(), scope.usedNames()),
+            Reuse.NONE,
+            null,
+            additions);
+  }
+
+  /**
+   * Returns whether {@code column} was added after the time that {@link #findOriginalQuery} has.
+   */
+  public boolean isColumnHidden(String table, String column) {
+    return hiddenColumns.stream()
+        .anyMatch(
+            addition ->
+                addition.table().equals(table) && addition.columnNames().matcher(column).matches());
+  }
+
+  static List<String> listWrittenNames(Node root) {
+    return listTableReferences(root).stream()
+        .map(table -> TableScope.joinName(table.parts()))
+        .toList();
+  }
+
+  private static List<TableName> listTableReferences(Node root) {
+    List<TableName> tables = new ArrayList<>();
+    Deque<Node> pending = new ArrayDeque<>(List.of(root));
+    while (pending.poll() instanceof Node node) {
+      if (node instanceof TableName table) {
+        tables.add(table);
+      }
+      pending.addAll(node.listChildren());
+    }
+    return tables;
   }
 
   /** Marks one of several queries of a statement, which read the same CTEs and views. */
   public ParsedQuery toMultiJob() {
-    return new ParsedQuery(root, source, settings, scope, Reuse.DEFINITIONS);
+    return new ParsedQuery(root, source, settings, scope, Reuse.DEFINITIONS, origin, hiddenColumns);
   }
 
   public boolean isMultiJob() {
@@ -71,7 +157,7 @@ public final class ParsedQuery {
 
   /** Marks the query of CACHE TABLE. */
   ParsedQuery toCached() {
-    return new ParsedQuery(root, source, settings, scope, Reuse.RESULT);
+    return new ParsedQuery(root, source, settings, scope, Reuse.RESULT, origin, hiddenColumns);
   }
 
   public boolean isCached() {
@@ -114,6 +200,13 @@ public final class ParsedQuery {
     return List.copyOf(collectInputs().tables);
   }
 
+  /** Returns the owner of each name like {@code table.history}, unless the query also names it. */
+  public Map<String, String> findImpliedTables() {
+    Inputs inputs = collectInputs();
+    inputs.owners.values().removeAll(inputs.namedTables);
+    return inputs.owners;
+  }
+
   /** Returns whether the query, or a temporary view that it reads, has unseeded random values. */
   boolean isNondeterministic() {
     return Stream.concat(Stream.of(this), collectInputs().temporaryViews.stream())
@@ -149,10 +242,15 @@ public final class ParsedQuery {
     return !collectInputs().temporaryViews.isEmpty();
   }
 
-  private record Inputs(Set<String> tables, Set<ParsedQuery> temporaryViews) {}
+  private record Inputs(
+      Set<String> tables,
+      Set<ParsedQuery> temporaryViews,
+      Set<String> namedTables,
+      Map<String, String> owners) {}
 
   private Inputs collectInputs() {
-    Inputs inputs = new Inputs(new LinkedHashSet<>(), new HashSet<>());
+    Inputs inputs =
+        new Inputs(new LinkedHashSet<>(), new HashSet<>(), new HashSet<>(), new HashMap<>());
     collectInputs(root, Set.of(), inputs);
     return inputs;
   }
@@ -163,10 +261,18 @@ public final class ParsedQuery {
       case TableName table -> {
         if (!(scope.temporaryViews().get(TableScope.joinName(table.parts()))
             instanceof ParsedQuery view)) {
-          inputs.tables.add(scope.resolveName(table.parts()));
-          Stream.ofNullable(scope.findOwningTable(table.parts())).forEach(inputs.tables::add);
+          String name = scope.resolveName(table.parts());
+          inputs.tables.add(name);
+          inputs.namedTables.add(name);
+          if (scope.findOwningTable(table.parts()) instanceof String owner) {
+            inputs.tables.add(owner);
+            inputs.owners.put(name, owner);
+          }
         } else if (inputs.temporaryViews.add(view)) {
           view.collectInputs(view.root, Set.of(), inputs);
+          if (view.findOriginalQuery() instanceof ParsedQuery original) {
+            original.collectInputs(original.root, Set.of(), inputs);
+          }
         }
       }
       case FileTable table ->

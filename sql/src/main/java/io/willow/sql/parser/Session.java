@@ -1,8 +1,14 @@
 package io.willow.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.QueryNode.Select;
+import io.willow.sql.syntax.RelationNode.AliasedRelation;
+import java.util.AbstractMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +16,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.spark.sql.catalyst.parser.SqlBaseParser.IdentifierReferenceContext;
+import org.jspecify.annotations.Nullable;
 
 /** The variables, settings, current database and temporary views that apply to a statement. */
 final class Session {
@@ -21,6 +29,7 @@ final class Session {
   private final Map<String, String> variables = new HashMap<>();
   private final Map<String, ParsedQuery> temporaryViews = new HashMap<>();
   private final Set<String> usedNames = new TreeSet<>();
+  private final List<ViewColumns.Addition> columnAdditions = new ArrayList<>();
   private String database = "";
   private final Map<String, Definition> definitions = new HashMap<>();
 
@@ -28,15 +37,62 @@ final class Session {
     this.parameters = parameters;
   }
 
-  /**
-   * As in Spark, a temporary view keeps its database, but sees later definitions of other views.
-   */
   TableScope getTableScope() {
     return new TableScope(database, temporaryViews, usedNames);
   }
 
   ParsedQuery wrapQuery(QueryNode query, ParseContext context) {
     return new ParsedQuery(query, context.source, context.settings, getTableScope());
+  }
+
+  /**
+   * As in Spark, a temporary view keeps its database and its columns. It sees later definitions of
+   * the temporary views that it reads, but a name that was a table stays one.
+   */
+  void defineView(String name, QueryNode query, List<String> columnAliases, ParseContext context) {
+    Map<String, ParsedQuery> readViews = new HashMap<>();
+    for (String writtenName : ParsedQuery.listWrittenNames(query)) {
+      if (temporaryViews.get(writtenName) instanceof ParsedQuery view) {
+        readViews.put(writtenName, view);
+      }
+    }
+    Map<String, ParsedQuery> latestViews =
+        new AbstractMap<>() {
+          @Override
+          public Set<Entry<String, ParsedQuery>> entrySet() {
+            return readViews.keySet().stream()
+                .filter(temporaryViews::containsKey)
+                .map(key -> Map.entry(key, requireNonNull(temporaryViews.get(key))))
+                .collect(Collectors.toSet());
+          }
+
+          @Override
+          public @Nullable ParsedQuery get(Object key) {
+            return readViews.containsKey(key) ? temporaryViews.get(key) : null;
+          }
+        };
+    int additionCount = columnAdditions.size();
+    QueryNode root =
+        columnAliases.isEmpty()
+            ? query
+            : Select.createAll(new AliasedRelation(query.span(), query, name, columnAliases));
+    temporaryViews.put(
+        name,
+        new ParsedQuery(
+                root,
+                context.source,
+                context.settings,
+                new TableScope(database, latestViews, usedNames))
+            .withOrigin(
+                new ViewOrigin(
+                    query,
+                    columnAliases,
+                    readViews,
+                    () -> columnAdditions.subList(additionCount, columnAdditions.size()))));
+  }
+
+  void addColumns(ViewColumns.Addition addition) {
+    columnAdditions.add(addition);
   }
 
   /** Reads the name of a table to change, which a temporary view must not hide. */

@@ -6,8 +6,6 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression.Literal;
 import io.willow.sql.syntax.QueryNode;
-import io.willow.sql.syntax.QueryNode.Select;
-import io.willow.sql.syntax.RelationNode.AliasedRelation;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +52,13 @@ record SessionStatements(ParseContext context, Session session) {
           defineView(
               qualifyViewName(view.GLOBAL(), List.of(context.readName(view.tableIdentifier()))),
               new CreateBuilder(context, session).buildFileQuery(view));
+      case AlterViewQueryContext view -> {
+        String name = TableScope.joinName(context.readParts(view.identifierReference()));
+        if (!getViews().containsKey(name)) {
+          return false;
+        }
+        defineView(name, new QueryBuilder(context).buildQuery(view.query()));
+      }
       case DropViewContext drop -> {
         return dropView(drop.identifierReference());
       }
@@ -86,7 +91,7 @@ record SessionStatements(ParseContext context, Session session) {
   private void setVariable(ParserRuleContext tree, String name, String value) {
     try {
       if (name.startsWith(ViewColumns.SETTING_PREFIX)) {
-        ViewColumns.applySetting(name, value, getViews());
+        session.addColumns(ViewColumns.parseSetting(name, value));
       } else {
         session.setVariable(name, value);
       }
@@ -133,11 +138,7 @@ record SessionStatements(ParseContext context, Session session) {
     }
     QueryNode query = new QueryBuilder(context).buildQuery(tree.query());
     List<String> columns = new CreateBuilder(context, session).readViewColumns(tree);
-    defineView(
-        name,
-        columns.isEmpty()
-            ? query
-            : Select.createAll(new AliasedRelation(query.span(), query, name, columns)));
+    session.defineView(name, query, columns, context);
   }
 
   private static String qualifyViewName(@Nullable Object globalKeyword, List<String> parts) {
@@ -145,7 +146,7 @@ record SessionStatements(ParseContext context, Session session) {
   }
 
   private void defineView(String name, QueryNode query) {
-    getViews().put(name, session.wrapQuery(query, context));
+    session.defineView(name, query, List.of(), context);
   }
 
   private boolean dropView(IdentifierReferenceContext name) {

@@ -3,12 +3,8 @@ package io.willow.sql.parser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.willow.sql.syntax.ExpressionNode;
-import io.willow.sql.syntax.QueryNode;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
-import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.spark.sql.catalyst.parser.SqlBaseParser.AddTableColumnsContext;
 
@@ -18,6 +14,8 @@ import org.apache.spark.sql.catalyst.parser.SqlBaseParser.AddTableColumnsContext
  */
 final class ViewColumns {
   static final String SETTING_PREFIX = "willow.addedColumns.";
+
+  record Addition(String table, Pattern columnNames) {}
 
   private ViewColumns() {}
 
@@ -35,20 +33,11 @@ final class ViewColumns {
     return URLEncoder.encode(text, UTF_8).replace("-", "%2D");
   }
 
-  static void applySetting(String name, String value, Map<String, ParsedQuery> views) {
-    String table = URLDecoder.decode(name.substring(SETTING_PREFIX.length()), UTF_8);
-    String otherNames = "(?s)(?!(?:" + URLDecoder.decode(value, UTF_8) + ")\\z).*";
-    views.replaceAll(
-        (_, view) -> {
-          QueryNode root = view.getRoot();
-          return view.hasStar() && view.listTableNames().contains(table)
-              ? view.withRoot(
-                  QueryNode.Select.create(
-                      root.span(),
-                      List.of(
-                          new ExpressionNode.Star(root.span(), List.of(), List.of(), otherNames)),
-                      root))
-              : view;
-        });
+  /** Returns the addition that the setting {@code name} describes. */
+  static Addition parseSetting(String name, String value) {
+    return new Addition(
+        URLDecoder.decode(name.substring(SETTING_PREFIX.length()), UTF_8),
+        Pattern.compile(
+            URLDecoder.decode(value, UTF_8), Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE));
   }
 }

@@ -13,6 +13,7 @@ import io.willow.sql.PlanningContext;
 import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.Statement.MergeSource;
@@ -80,9 +81,11 @@ final class RowChangePlanner {
     new JobPlanner(context).bindQuery(createRowQuery(change.target()));
     JobPlanner planner = new JobPlanner(context);
     Dialect dialect = Dialect.getCurrent();
+    TimestampParameters parameters = TimestampParameters.getCurrent();
     return new PlannedStatement.RewriteFiles(
         planner.planResult(planner.bindQuery(createFileQuery())),
-        affectedFiles -> dialect.runInScope(() -> planRows(affectedFiles)));
+        affectedFiles ->
+            dialect.runInScope(() -> parameters.runInScope(() -> planRows(affectedFiles))));
   }
 
   private boolean hasJoin() {

@@ -12,6 +12,8 @@ import io.willow.sql.PlannedStatement.IfExists;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
+import io.willow.sql.logical.TimestampParameters;
+import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.RowScopes;
 import io.willow.sql.parser.Statement;
@@ -42,7 +44,10 @@ public final class SqlPlanner {
                   : null,
               RowScopes.findReadScopes(statement),
               RowScopes.findWriteScope(statement),
-              findTargetFiles(statement));
+              findTargetFiles(statement),
+              statement.query() instanceof ParsedQuery query
+                  ? query.findImpliedTables()
+                  : Map.of());
         });
   }
 
@@ -78,12 +83,14 @@ public final class SqlPlanner {
     return limitRecursion(
         () -> {
           ParsedStatement parsed = StatementParser.parseStatement(sql, context.getParameters());
-          StatementPlanner planner = new StatementPlanner(context, parsed.session());
+          Supplier<PlannedStatement> planner =
+              () ->
+                  new StatementPlanner(context, parsed.session()).planStatement(parsed.statement());
           return parsed
               .session()
               .getSettings()
               .createDialect(context.getStartTime())
-              .runInScope(() -> planner.planStatement(parsed.statement()));
+              .runInScope(() -> TimestampParameters.planWithInferredTypes(sql, planner));
         });
   }
 

@@ -1,0 +1,200 @@
+package io.willow.sql.logical;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.TypeKind;
+import io.willow.plan.EvaluationMode;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.TimestampParameters.Parameter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Follows the values of {@link TimestampParameters} through a bound statement. Expressions are
+ * compared by identity: equal literals can be different parameters, and column ids repeat in the
+ * queries of one statement.
+ */
+public final class TimestampFlow {
+  /** Values that derive from {@code parameters} are combined with others of {@code types}. */
+  record Use(Set<Parameter> parameters, Set<DataType> types) {}
+
+  /** The part of {@code value} that has {@code type}, or a target column if it is a NULL. */
+  private record Operand(Expression value, DataType type, boolean isTarget) {
+    Operand selectChild(int index) {
+      return new Operand(
+          value instanceof Call call && call.function() == ScalarFunction.MAKE_STRUCT
+              ? call.arguments().get(index)
+              : value,
+          type.childType(index),
+          isTarget);
+    }
+  }
+
+  private final IdentityHashMap<Expression, Parameter> parameters = new IdentityHashMap<>();
+
+  /** The definitions of columns, and the calls behind folded literals. */
+  private final IdentityHashMap<Expression, List<Expression>> sources = new IdentityHashMap<>();
+
+  private final Set<Relation> relations = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final List<List<Operand>> combinations = new ArrayList<>();
+
+  TimestampFlow() {}
+
+  void addParameter(Expression value, Parameter parameter) {
+    parameters.put(value, parameter);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  public void addSource(Expression value, Expression source) {
+    if (value != source) {
+      sources.computeIfAbsent(value, _ -> new ArrayList<>()).add(source);
+    }
+  }
+
+  /** Records the definitions of the columns of {@code relation} and its inputs. */
+  public void addRelation(Relation relation) {
+    if (!relations.add(relation)) {
+      return;
+    }
+    relation.inputs().forEach(this::addRelation);
+    switch (relation) {
+      case Relation.Project project -> project.assignments().forEach(this::addSource);
+      case Relation.Values values -> addRows(values.columns(), values.rows());
+      case Relation.Expand expand -> addRows(expand.columns(), expand.projections());
+      case Relation.Aggregate aggregate ->
+          aggregate
+              .measures()
+              .forEach((column, measure) -> addFirstSource(column, measure.arguments()));
+      case Relation.Window window ->
+          window.operands().forEach(operand -> addSource(window.output(), operand));
+      case Relation.Explode explode ->
+          explode.outputs().forEach(output -> addSource(output, explode.collection()));
+      default -> {}
+    }
+  }
+
+  /** Further arguments of an aggregate, as in {@code max_by}, only select the value. */
+  private void addFirstSource(Expression column, List<? extends Expression> arguments) {
+    arguments.stream().limit(1).forEach(argument -> addSource(column, argument));
+  }
+
+  private void addRows(
+      List<? extends Expression> columns, List<? extends List<? extends Expression>> rows) {
+    for (List<? extends Expression> row : rows) {
+      for (int index = 0; index < columns.size(); index++) {
+        addSource(columns.get(index), row.get(index));
+      }
+    }
+  }
+
+  /** Records that {@code value} is cast or assigned to {@code type}. */
+  public void addConversion(Expression value, DataType type) {
+    addOperands(List.of(createOperand(value), new Operand(new Literal(null, type), type, true)));
+  }
+
+  /** Records that {@code values} are coerced to one type. */
+  void addCoercion(List<? extends Expression> values) {
+    addOperands(Lists.map(values, TimestampFlow::createOperand));
+  }
+
+  /** Records that the arguments with equal {@code parameterTypes} are combined. */
+  void addCall(ScalarFunction function, List<Expression> arguments, List<DataType> parameterTypes) {
+    if (function == ScalarFunction.JSON_ROW) {
+      return;
+    }
+    Map<DataType, List<Operand>> operandsByType = new LinkedHashMap<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      Operand operand = createOperand(arguments.get(index));
+      DataType type = parameterTypes.get(index);
+      while (type.kind() == TypeKind.ARRAY && operand.type().kind() == TypeKind.ARRAY) {
+        type = type.childType(0);
+        operand = operand.selectChild(0);
+      }
+      operandsByType.computeIfAbsent(type, _ -> new ArrayList<>()).add(operand);
+    }
+    operandsByType.values().forEach(this::addOperands);
+  }
+
+  private static Operand createOperand(Expression value) {
+    return new Operand(value, value.type(), false);
+  }
+
+  private void addOperands(List<Operand> operands) {
+    if (operands.size() < 2
+        || operands.stream()
+            .noneMatch(operand -> operand.type().containsType(DataType.TIMESTAMP::equals))) {
+      return;
+    }
+    combinations.add(Lists.filter(operands, operand -> operand.type().isDatetime()));
+    List<Operand> nested = Lists.filter(operands, operand -> operand.type().isNested());
+    int childCount =
+        nested.stream().mapToInt(operand -> operand.type().children().size()).min().orElse(0);
+    for (int index = 0; index < childCount; index++) {
+      int childIndex = index;
+      addOperands(Lists.map(nested, operand -> operand.selectChild(childIndex)));
+    }
+  }
+
+  /** Call after the statement is bound, when every column has its definition. */
+  List<Use> listUses() {
+    List<Use> uses = new ArrayList<>();
+    for (List<Operand> operands : combinations) {
+      Use use = new Use(new LinkedHashSet<>(), new HashSet<>());
+      for (Operand operand : operands) {
+        if (!operand.type().equals(DataType.TIMESTAMP)) {
+          use.types().add(operand.type());
+        } else if (findParameters(operand.value()) instanceof Set<Parameter> found
+            && !found.isEmpty()) {
+          use.parameters().addAll(found);
+        } else if (operand.isTarget() || isStoredInstant(operand.value())) {
+          use.types().add(DataType.TIMESTAMP);
+        }
+      }
+      if (!use.parameters().isEmpty()) {
+        uses.add(use);
+      }
+    }
+    return uses;
+  }
+
+  /** A constant such as {@code now()}, or a coerced local time, suits parameters of both types. */
+  private static boolean isStoredInstant(Expression value) {
+    boolean isCoerced =
+        value instanceof Call call
+            && EvaluationMode.decodeCall(call).call() instanceof Call cast
+            && cast.function() == ScalarFunction.CAST
+            && cast.arguments().getFirst().type().containsType(TimestampParameters::isLocal);
+    return !isCoerced && !Expressions.findColumns(value).isEmpty();
+  }
+
+  private Set<Parameter> findParameters(Expression root) {
+    Set<Parameter> found = new LinkedHashSet<>();
+    Set<Expression> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+    Deque<Expression> pending = new ArrayDeque<>(List.of(root));
+    while (pending.poll() instanceof Expression value) {
+      if (parameters.get(value) instanceof Parameter parameter) {
+        found.add(parameter);
+      } else if (mayCarryTime(value.type()) && visited.add(value)) {
+        pending.addAll(sources.getOrDefault(value, List.of()));
+        pending.addAll(value instanceof Call call ? call.arguments() : List.of());
+      }
+    }
+    return found;
+  }
+
+  /** The binder computes some datetime functions on microseconds. */
+  private static boolean mayCarryTime(DataType type) {
+    return type.equals(DataType.BIGINT) || type.containsType(DataType::isTimestamp);
+  }
+}

@@ -1,0 +1,43 @@
+package io.willow.sql.parser;
+
+import io.willow.sql.syntax.QueryNode;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** What a temporary view read when it was created, which fixes the columns of its stars. */
+public final class ViewOrigin {
+  private final QueryNode query;
+  private final List<String> columnAliases;
+  private final Map<String, ParsedQuery> views;
+  private final Supplier<List<ViewColumns.Addition>> laterAdditions;
+
+  ViewOrigin(
+      QueryNode query,
+      List<String> columnAliases,
+      Map<String, ParsedQuery> views,
+      Supplier<List<ViewColumns.Addition>> laterAdditions) {
+    this.query = query;
+    this.columnAliases = columnAliases;
+    this.views = views;
+    this.laterAdditions = laterAdditions;
+  }
+
+  /** Returns the view's query without its column list. */
+  public QueryNode getQuery() {
+    return query;
+  }
+
+  public List<String> getColumnAliases() {
+    return columnAliases;
+  }
+
+  /** Returns the temporary views that the query names, as they were defined then. */
+  Map<String, ParsedQuery> getViews() {
+    return views;
+  }
+
+  List<ViewColumns.Addition> listLaterAdditions() {
+    return laterAdditions.get();
+  }
+}

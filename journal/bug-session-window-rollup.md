@@ -4,6 +4,6 @@ Found by a model that did not write the code (optimizer-26).
 
 - **Symptom:** 2,400 sessions instead of 1.
 - **Cause:** Sessions were computed once, for the keys of all sets.
-- **Fix:** The combination is refused by name. Sessions for each set are not implemented; a `UNION ALL` of the sets gives them.
-- **Test:** `QueryRewriteTest.sessionWindowWithGroupingSetsIsRefused`.
-- **Cost:** Such a query fails.
+- **Fix:** Each row is repeated for each set first, and the sessions are those of the set and its keys. A first fix refused the combination, and so also queries that had been right.
+- **Test:** `QueryRewriteTest.sessionsMergeWithinEachGroupingSet`.
+- **Cost:** The sort for the sessions has each row once per set.

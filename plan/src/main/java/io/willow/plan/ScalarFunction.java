@@ -190,7 +190,7 @@ public enum ScalarFunction {
   REGEXP_LIKE("regexp_like regexp rlike", "VARCHAR, VARCHAR -> BOOLEAN"),
   REGEXP_EXTRACT("regexp_extract", "VARCHAR, VARCHAR, INTEGER? -> VARCHAR"),
   REGEXP_EXTRACT_ALL("regexp_extract_all", "VARCHAR, VARCHAR, INTEGER? -> ARRAY<VARCHAR>"),
-  REGEXP_REPLACE("regexp_replace", "VARCHAR, VARCHAR, VARCHAR -> VARCHAR"),
+  REGEXP_REPLACE("regexp_replace", "VARCHAR, VARCHAR, VARCHAR, INTEGER? -> VARCHAR"),
   REGEXP_COUNT("regexp_count", "VARCHAR, VARCHAR -> INTEGER"),
   REGEXP_INSTR("regexp_instr", "VARCHAR, VARCHAR -> INTEGER"),
   REGEXP_SUBSTR("regexp_substr", "VARCHAR, VARCHAR -> VARCHAR"),

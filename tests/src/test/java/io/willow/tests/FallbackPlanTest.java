@@ -130,8 +130,10 @@ class FallbackPlanTest {
     String query =
         """
         SELECT *, row_number() OVER (PARTITION BY key ORDER BY moment) AS c FROM (
-          SELECT *, row_number() OVER (PARTITION BY key, moment ORDER BY id DESC) AS b FROM (
-            SELECT id, key, moment, row_number() OVER (PARTITION BY key ORDER BY id) AS a FROM readings))
+          SELECT *, row_number() OVER (PARTITION BY key, moment ORDER BY price DESC, id) AS b FROM (
+            SELECT id, key, moment, id % 31 AS bucket, price, row_number() OVER (PARTITION BY key ORDER BY id) AS a FROM readings)
+          WHERE a > 1)
+        WHERE b % 2 = 1
         """;
     createResult(query, "SortedLookup");
     assertEqualsUnsplitResult("result", query);

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compares the queries of rewritten-queries.sql with DuckDB, on tables that are large enough for
@@ -126,7 +125,6 @@ class QueryRewriteTest {
   }
 
   @Test
-  @ExpectedToFail("A key of grouping sets is not recognized with a reordered IN list")
   void equivalentGroupingKeyIsNullInSubtotals() {
     assertThat(
             CLUSTER.queryRows(
@@ -135,12 +133,11 @@ class QueryRewriteTest {
   }
 
   @Test
-  void sessionWindowWithGroupingSetsIsRefused() {
-    assertThatThrownBy(
-            () ->
-                CLUSTER.queryRows(
-                    "SELECT count(*) FROM zones GROUP BY session_window(timestamp_seconds(zone_id), '1 second'), ROLLUP (region)"))
-        .hasMessageContaining("session_window with grouping sets is not supported");
+  void sessionsMergeWithinEachGroupingSet() {
+    assertThat(
+            CLUSTER.queryRows(
+                "SELECT count(*), count(g), max(n) FROM (SELECT g, count(*) AS n FROM (SELECT id % 2 AS g, timestamp_seconds(id * 600) AS t FROM range(100)) GROUP BY session_window(t, '15 minutes'), ROLLUP (g))"))
+        .containsExactly(List.of("101", "100", "100"));
   }
 
   @Test

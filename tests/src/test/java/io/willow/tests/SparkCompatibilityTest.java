@@ -10,6 +10,8 @@ import io.willow.api.ApiException;
 import io.willow.api.QueryResult;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -123,6 +125,27 @@ class SparkCompatibilityTest {
             cluster.queryRows(
                 "SELECT length(to_csv(struct(*))) FROM (SELECT " + columns + " FROM range(1))"))
         .containsExactly(List.of("1999"));
+  }
+
+  @Test
+  void doctypeLoadsNoFileAndExpandsWithinALimit() throws IOException {
+    Path file = Files.writeString(cluster.getFilesDirectory().resolve("entity.txt"), "content");
+    assertThat(
+            cluster.queryRows(
+                "SELECT xpath_string('<!DOCTYPE a SYSTEM \"%1$s\" [<!ENTITY e SYSTEM \"%1$s\">]><a>x&e;</a>', '/a')"
+                    .formatted(file.toUri())))
+        .containsExactly(List.of("x"));
+    assertThatThrownBy(
+            () ->
+                cluster.queryRows(
+                    "SELECT xpath_string('<!DOCTYPE a [<!ENTITY e \"' || repeat('x', 1000) || '\">]><a>' || repeat('&e;', 100) || '</a>', '/a')"))
+        .hasMessageContaining("size of entities");
+  }
+
+  @Test
+  void endAnchorBeforeALineBreakTakesLinearTime() {
+    assertThat(cluster.queryRows("SELECT repeat('a', 100000) || '!\\n' RLIKE '^(a+)+$'"))
+        .containsExactly(List.of("false"));
   }
 
   @Test

@@ -159,7 +159,8 @@ final class Normalizer {
       case IN -> expandIn(arguments);
       case ILIKE -> {
         List<Expression> operands = new ArrayList<>(arguments);
-        operands.replaceAll(operand -> call(ScalarFunction.LOWER, operand));
+        // As in Spark, the escape character keeps its case.
+        operands.subList(0, 2).replaceAll(operand -> call(ScalarFunction.LOWER, operand));
         yield call(ScalarFunction.LIKE, operands);
       }
       case REGEXP_LIKE,

@@ -2,6 +2,7 @@ package io.willow.exec.function;
 
 import io.willow.columnar.ErrorCode;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -14,7 +15,7 @@ final class BacktrackingMatcher implements RegexMatcher {
   /** The heap per byte of text: its characters and their offsets. */
   static final int HEAP_FACTOR = 6;
 
-  private static final long MAX_READ_COUNT = 500_000_000;
+  static final long MAX_READ_COUNT = 500_000_000;
 
   /** A repeated group recurses per repetition. This many frames fit a thread's stack. */
   private static final int MAX_STACK_DEPTH = 4000;
@@ -27,11 +28,13 @@ final class BacktrackingMatcher implements RegexMatcher {
   private final Matcher matcher;
   private final boolean checksDepth;
   private final int row;
+  private final long maxReadCount;
   private int length;
   private long readCount;
 
-  BacktrackingMatcher(Pattern pattern, long data, int byteCount, int row) {
+  BacktrackingMatcher(Pattern pattern, long data, int byteCount, int row, long maxReadCount) {
     this.row = row;
+    this.maxReadCount = maxReadCount;
     characters = new char[byteCount];
     offsets = new int[byteCount + 1];
     for (int offset = 0; offset < byteCount; ) {
@@ -66,6 +69,11 @@ final class BacktrackingMatcher implements RegexMatcher {
   }
 
   @Override
+  public Map<String, Integer> namedGroups() {
+    return matcher.namedGroups();
+  }
+
+  @Override
   public int start(int group) {
     return matcher.start(group) < 0 ? -1 : offsets[matcher.start(group)];
   }
@@ -76,11 +84,11 @@ final class BacktrackingMatcher implements RegexMatcher {
   }
 
   private void checkLimits() {
-    if (readCount > MAX_READ_COUNT) {
+    if (readCount > maxReadCount) {
       throw new RowException(
           ErrorCode.LIMIT_EXCEEDED,
           row,
-          "The regular expression backtracks over more than " + MAX_READ_COUNT + " characters");
+          "The regular expression backtracks over more than " + maxReadCount + " characters");
     }
     if (checksDepth
         && StackWalker.getInstance()

@@ -69,15 +69,17 @@ record JsonWriter(ValueText valueText, boolean omitsNullFields, @Nullable JsonPa
       writeEscaped(StringView.dataAddress(address), StringView.length(address), writer);
     } else if (type.kind() == TypeKind.BINARY) {
       writeBase64(StringView.dataAddress(address), StringView.length(address), writer);
-    } else if (patterns != null && patterns.findPattern(type) instanceof DatePattern pattern) {
-      writer.writeUtf8(
-          pattern.format(
-              type.isTimestamp()
-                  ? NativeMemory.getLong(address)
-                  : Math.multiplyExact(Dates.MICROS_PER_DAY, NativeMemory.getInt(address))));
     } else {
       ByteWriter text = buffer.getWriter();
-      valueText.write(type, address, text, buffer.next());
+      if (patterns != null && patterns.findPattern(type) instanceof DatePattern pattern) {
+        text.writeUtf8(
+            pattern.format(
+                type.isTimestamp()
+                    ? NativeMemory.getLong(address)
+                    : Math.multiplyExact(Dates.MICROS_PER_DAY, NativeMemory.getInt(address))));
+      } else {
+        valueText.write(type, address, text, buffer.next());
+      }
       writeEscaped(text.address(), text.length(), writer);
       text.truncate(0);
     }

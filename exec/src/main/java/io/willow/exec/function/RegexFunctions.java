@@ -6,6 +6,7 @@ import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.StringView;
 import io.willow.memory.NativeMemory;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -29,7 +30,8 @@ final class RegexFunctions {
     }
   }
 
-  private record LinearMatcher(Utf8Matcher matcher) implements RegexMatcher {
+  private record LinearMatcher(Utf8Matcher matcher, Map<String, Integer> namedGroups)
+      implements RegexMatcher {
     @Override
     public boolean find() {
       return matcher.find();
@@ -71,7 +73,10 @@ final class RegexFunctions {
                           ? 1L + Utf8.countUtf16Units(call.getData(0), matcher.start())
                           : 0));
       case REGEXP_COUNT -> withMatcher(RegexFunctions::countMatches);
-      case REGEXP_REPLACE -> withMatcher(RegexFunctions::replaceAll);
+      case REGEXP_REPLACE ->
+          bound.argumentTypes().size() == 3
+              ? withMatcher((call, matcher) -> replaceAll(call, matcher, 0))
+              : createReplaceFromPosition();
       case SPLIT -> createSplit();
       case STR_TO_MAP -> {
         ParsedArgument<Regex> entryDelimiter =
@@ -103,13 +108,34 @@ final class RegexFunctions {
     int heapBytes = RegexBudget.checkPattern(pattern);
     try {
       Pattern linear = Pattern.compile(pattern);
-      return (call, text, start, end) -> {
-        call.reserveHeap(heapBytes);
-        return new LinearMatcher(linear.matcher(Utf8Input.trusted(text, start, end - start)));
-      };
+      Map<String, Integer> namedGroups = linear.namedGroups();
+      return correctBoundaries(
+          pattern,
+          (call, text, start, end) -> {
+            call.reserveHeap(heapBytes);
+            return new LinearMatcher(
+                linear.matcher(Utf8Input.trusted(text, start, end - start)), namedGroups);
+          });
     } catch (PatternSyntaxException unsupported) {
       return compileBacktracking(pattern);
     }
+  }
+
+  private static Regex correctBoundaries(String pattern, Regex linear) {
+    BoundaryMatcher.Trigger trigger = BoundaryMatcher.Trigger.create(pattern);
+    if (!trigger.isPossible()) {
+      return linear;
+    }
+    java.util.regex.Pattern compiled = java.util.regex.Pattern.compile(pattern);
+    return (call, text, start, end) -> {
+      long data = call.getData(0) + start;
+      if (!trigger.appliesTo(data, end - start)) {
+        return linear.createMatcher(call, text, start, end);
+      }
+      call.reserveHeap((1L + BacktrackingMatcher.HEAP_FACTOR) * text.length);
+      return new BoundaryMatcher(
+          compiled, data, end - start, () -> linear.createMatcher(call, text, start, end));
+    };
   }
 
   private static Regex compileBacktracking(String pattern) {
@@ -126,7 +152,11 @@ final class RegexFunctions {
         }
         call.reserveHeap((1L + BacktrackingMatcher.HEAP_FACTOR) * text.length);
         return new BacktrackingMatcher(
-            compiled, call.getData(0) + start, end - start, call.getRow());
+            compiled,
+            call.getData(0) + start,
+            end - start,
+            call.getRow(),
+            BacktrackingMatcher.MAX_READ_COUNT);
       };
     } catch (PatternSyntaxException e) {
       throw new IllegalArgumentException(
@@ -174,19 +204,47 @@ final class RegexFunctions {
     call.setInteger(count);
   }
 
-  private static void replaceAll(Invocation call, RegexMatcher matcher) {
+  /** As in Spark, the position counts UTF-16 units. */
+  private static RowFunction createReplaceFromPosition() {
+    ParsedArgument<Regex> regex = new ParsedArgument<>(1, RegexFunctions::compile);
+    return call -> {
+      if (call.getInt(3) < 1) {
+        throw new IllegalArgumentException("The position must be at least 1");
+      }
+      int length = call.getLength(0);
+      int start = 0;
+      int position = 1;
+      while (position < call.getInt(3) && start < length) {
+        int next = Utf8.findNextCharacter(call.getData(0), length, start);
+        position += Utf8.countUtf16Units(call.getData(0) + start, next - start);
+        start = next;
+      }
+      if (start == length && call.getInt(3) > 1) {
+        call.setToArgument(0);
+      } else {
+        replaceAll(
+            call, regex.get(call).createMatcher(call, call.getBytes(0), start, length), start);
+      }
+    };
+  }
+
+  /** The offsets of {@code matcher} count from byte {@code base}. */
+  private static void replaceAll(Invocation call, RegexMatcher matcher, int base) {
     int offset = 0;
     while (matcher.find()) {
-      writeSlice(call, offset, matcher.start());
-      writeReplacement(call, matcher);
-      offset = matcher.end();
+      writeSlice(call, offset, base + matcher.start());
+      writeReplacement(call, matcher, base);
+      offset = base + matcher.end();
     }
     writeSlice(call, offset, call.getLength(0));
     call.setWritten();
   }
 
-  /** In the replacement, {@code $n} is a group and a backslash quotes the next character. */
-  private static void writeReplacement(Invocation call, RegexMatcher matcher) {
+  /**
+   * In the replacement, {@code $n} or <code>${name}</code> is a group and a backslash quotes the
+   * next character.
+   */
+  private static void writeReplacement(Invocation call, RegexMatcher matcher, int base) {
     long position = call.getData(2);
     long end = position + call.getLength(2);
     while (position < end) {
@@ -197,7 +255,17 @@ final class RegexFunctions {
             && 10 * group + readDigit(position, end) <= matcher.groupCount()) {
           group = 10 * group + readDigit(position++, end);
         }
-        writeSlice(call, matcher.start(group), matcher.end(group));
+        writeSlice(call, base + matcher.start(group), base + matcher.end(group));
+      } else if (character == '$' && position < end && NativeMemory.getByte(position) == '{') {
+        int nameLength =
+            Utf8.indexOf(position + 1, (int) (end - position - 1), 0, new byte[] {'}'});
+        String name = ValueText.decode(position + 1, Math.max(nameLength, 0));
+        Integer group = matcher.namedGroups().get(name);
+        if (group == null) {
+          throw new IllegalArgumentException("The pattern has no group named '" + name + "'");
+        }
+        writeSlice(call, base + matcher.start(group), base + matcher.end(group));
+        position += nameLength + 2;
       } else if (character == '$' || (character == '\\' && position == end)) {
         throw new IllegalArgumentException("Unescaped " + (char) character + " in the replacement");
       } else {

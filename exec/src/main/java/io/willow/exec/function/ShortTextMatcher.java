@@ -1,6 +1,7 @@
 package io.willow.exec.function;
 
 import io.willow.memory.NativeMemory;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -80,6 +81,11 @@ final class ShortTextMatcher implements RegexMatcher {
   @Override
   public int groupCount() {
     return matcher.groupCount();
+  }
+
+  @Override
+  public Map<String, Integer> namedGroups() {
+    return matcher.namedGroups();
   }
 
   @Override

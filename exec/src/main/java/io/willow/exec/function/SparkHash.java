@@ -4,7 +4,10 @@ import io.airlift.compress.v3.xxhash.XxHash64Hasher;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Decimals;
 import io.willow.columnar.StringView;
+import io.willow.columnar.Values;
 import io.willow.memory.NativeMemory;
+import io.willow.plan.TypeCoercion;
+import java.util.List;
 
 /**
  * The functions {@code hash} and {@code xxhash64}, with the same results as in Spark, because jobs
@@ -54,6 +57,9 @@ enum SparkHash implements RowFunction.NullAware {
   }
 
   private long hashValue(DataType type, long address, long seed, ValueBuffer buffer) {
+    if (type.equals(TypeCoercion.CALENDAR_INTERVAL)) {
+      return hashInterval((List<?>) Values.read(type, address), seed, buffer);
+    }
     return switch (type.physicalType()) {
       case BOOLEAN -> hashWord(NativeMemory.getByte(address), 4, seed, buffer);
       case INT32 -> hashBytes(address, 4, seed);
@@ -72,6 +78,12 @@ enum SparkHash implements RowFunction.NullAware {
               ? hashElements(new ElementCursor(type, address, buffer), seed, buffer.next())
               : hashBytes(StringView.dataAddress(address), StringView.length(address), seed);
     };
+  }
+
+  /** Spark's generated code hashes the microseconds and the months, but not the days. */
+  private long hashInterval(List<?> parts, long seed, ValueBuffer buffer) {
+    long hash = hashWord((Long) parts.getLast(), 8, seed, buffer);
+    return hashWord((Long) parts.getFirst(), 4, hash, buffer);
   }
 
   private long hashWord(long word, int byteCount, long seed, ValueBuffer buffer) {

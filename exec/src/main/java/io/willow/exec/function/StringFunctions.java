@@ -3,6 +3,7 @@ package io.willow.exec.function;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.TypeKind;
 import io.willow.memory.NativeMemory;
+import java.nio.charset.StandardCharsets;
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;
 import java.text.NumberFormat;
@@ -21,6 +22,8 @@ final class StringFunctions {
   private static final int MAX_EDIT_DISTANCE_BYTES = 16 << 10;
 
   private static final int CHUNK_BYTES = 16 << 10;
+  private static final byte[] CAPITAL_SIGMA = "Σ".getBytes(StandardCharsets.UTF_8);
+  private static final int SIGMA_CONTEXT_BYTES = 64;
   private static final int MAX_FORMAT_WIDTH = 9999;
 
   /** By letter. H and W do not separate equal digits. */
@@ -100,13 +103,27 @@ final class StringFunctions {
     int length = call.getLength(0);
     int start = 0;
     while (start < length) {
-      int end = Utf8.findNextCharacter(data, length, Math.min(start + CHUNK_BYTES, length - 1));
+      int end = findChunkEnd(data, length, start);
       boolean startsWord = start == 0 || NativeMemory.getByte(data + start - 1) == ' ';
       call.getWriter()
           .writeUtf8(mapper.apply(ValueText.decode(data + start, end - start), startsWord));
       start = end;
     }
     call.setWritten();
+  }
+
+  /** The lower case of a sigma depends on its neighbors, so no chunk ends close to one. */
+  private static int findChunkEnd(long data, int length, int start) {
+    int end = Utf8.findNextCharacter(data, length, Math.min(start + CHUNK_BYTES, length - 1));
+    while (end < length && end - start < 2 * CHUNK_BYTES) {
+      int contextEnd = Math.min(length, end + SIGMA_CONTEXT_BYTES);
+      if (Utf8.indexOf(data, contextEnd, end - SIGMA_CONTEXT_BYTES, CAPITAL_SIGMA) < 0
+          || NativeMemory.getByte(data + end - 1) == ' ') {
+        break;
+      }
+      end = Utf8.findNextCharacter(data, length, end);
+    }
+    return end;
   }
 
   private static String capitalizeWords(String text, boolean startsWord) {
@@ -285,7 +302,8 @@ final class StringFunctions {
       Integer index = sourceIndexes.get(Utf8.readCodePoint(data + offset, byteCount));
       if (index == null) {
         call.getWriter().writeBytes(data + offset, byteCount);
-      } else if (index < targets.length) {
+      } else if (index < targets.length && targets[index] != 0) {
+        // Spark marks a deletion by NUL.
         Utf8.writeCodePoint(targets[index], call.getWriter());
       }
       offset += byteCount;
@@ -392,6 +410,16 @@ final class StringFunctions {
     return format;
   }
 
+  /** The class of a negative integer determines its number of hexadecimal or octal digits. */
+  private static Object readFormatArgument(Invocation call, int index) {
+    return switch (call.getType(index).kind()) {
+      case TINYINT -> Byte.valueOf((byte) call.getLong(index));
+      case SMALLINT -> Short.valueOf((short) call.getLong(index));
+      default ->
+          call.getType(index).isDatetime() ? (Object) call.getLong(index) : call.getObject(index);
+    };
+  }
+
   private static void formatArguments(Invocation call, String format) {
     @Nullable Object[] values = new Object[call.getArgumentCount() - 1];
     for (int index = 1; index < call.getArgumentCount(); index++) {
@@ -400,11 +428,7 @@ final class StringFunctions {
             call.getType(index).kind() == TypeKind.VARCHAR
                 && call.getLength(index) > Invocation.MAX_SMALL_VALUE_BYTES;
         values[index - 1] =
-            isLarge
-                ? new LargeFormatArgument(call, index)
-                : call.getType(index).isDatetime()
-                    ? (Object) call.getLong(index)
-                    : call.getObject(index);
+            isLarge ? new LargeFormatArgument(call, index) : readFormatArgument(call, index);
       }
     }
     new Formatter(new OffHeapText(call.getWriter()), Locale.US).format(format, values).flush();

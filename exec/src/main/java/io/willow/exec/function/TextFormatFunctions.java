@@ -3,13 +3,13 @@ package io.willow.exec.function;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Decimals;
 import io.willow.columnar.NestedEncoding;
+import io.willow.format.text.CsvLineSplitter;
 import io.willow.plan.NumberPattern;
 import org.jspecify.annotations.Nullable;
 
 /** Number patterns, the fields of CSV records, and UTF-8 validation. */
 final class TextFormatFunctions {
   private static final char QUOTE = '"';
-  private static final char ESCAPE = '\\';
 
   private TextFormatFunctions() {}
 
@@ -31,7 +31,10 @@ final class TextFormatFunctions {
             call.setString(
                 pattern.get(call).formatNumber(Decimals.read(call.getType(0), call.getAddress(0))));
       }
-      case SPLIT_CSV -> TextFormatFunctions::splitRecord;
+      case SPLIT_CSV -> {
+        ParsedArgument<CsvLineSplitter> splitter = new ParsedArgument<>(1, CsvLineSplitter::new);
+        yield call -> splitRecord(call, splitter.get(call));
+      }
       case QUOTE_CSV -> call -> call.setString(quoteField(call.getString(0), call.getString(1)));
       case MAKE_VALID_UTF8 ->
           call -> {
@@ -58,45 +61,17 @@ final class TextFormatFunctions {
     return QUOTE + field.replace("\\", "\\\\").replace("\"", "\\\"") + QUOTE;
   }
 
-  private static void splitRecord(Invocation call) {
-    String record = call.getString(0);
-    String separator = call.getString(1);
-    ValueBuffer field = call.getBuffer().next();
-    for (int start = 0; start <= record.length(); ) {
-      StringBuilder unquoted = new StringBuilder();
-      int quoteEnd = readQuoted(record, start, unquoted);
-      int end = record.indexOf(separator, quoteEnd);
-      end = end < 0 ? record.length() : end;
-      // Text after the closing quote makes the quotes ordinary characters.
-      field
-          .getWriter()
-          .writeUtf8(quoteEnd == end ? unquoted.toString() : record.substring(start, end));
-      field.getWriter().finish(field.getSlot());
-      NestedEncoding.writeElement(DataType.VARCHAR, field.getSlot(), call.getWriter());
-      start = end + separator.length();
+  private static void splitRecord(Invocation call, CsvLineSplitter splitter) {
+    ValueBuffer buffer = call.getBuffer().next();
+    for (String field : splitter.splitFields(call.getString(0))) {
+      if (field == null) {
+        call.getWriter().writeByte(NestedEncoding.NULL);
+      } else {
+        buffer.getWriter().writeUtf8(field);
+        buffer.getWriter().finish(buffer.getSlot());
+        NestedEncoding.writeElement(DataType.VARCHAR, buffer.getSlot(), call.getWriter());
+      }
     }
     call.setWritten();
-  }
-
-  /**
-   * Returns the offset after the quoted text at {@code start}, or {@code start} if there is none.
-   */
-  private static int readQuoted(String record, int start, StringBuilder unquoted) {
-    if (start == record.length() || record.charAt(start) != QUOTE) {
-      return start;
-    }
-    int offset = start + 1;
-    while (offset < record.length()) {
-      char character = record.charAt(offset++);
-      if (character == QUOTE) {
-        break;
-      }
-      boolean escapes =
-          character == ESCAPE
-              && offset < record.length()
-              && (record.charAt(offset) == QUOTE || record.charAt(offset) == ESCAPE);
-      unquoted.append(escapes ? record.charAt(offset++) : character);
-    }
-    return offset;
   }
 }

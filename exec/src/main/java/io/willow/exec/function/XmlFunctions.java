@@ -27,6 +27,13 @@ final class XmlFunctions {
   /** The heap of a document's tree and of XPath's index of it, per byte of text. */
   private static final int TREE_HEAP_FACTOR = 64;
 
+  private static final int TEXT_HEAP_FACTOR = 12;
+
+  /** An element and a text node take at least five characters. */
+  private static final int MARKUP_HEAP_BYTES = 5 * TREE_HEAP_FACTOR;
+
+  private static final int MAX_ENTITY_CHARACTERS = 16 << 10;
+
   private XmlFunctions() {}
 
   static @Nullable RowFunction create(BoundCall bound) {
@@ -54,13 +61,13 @@ final class XmlFunctions {
         return;
       }
       String text = call.getString(0);
-      long heapBytes = (long) TREE_HEAP_FACTOR * text.length();
+      long heapBytes = estimateHeapBytes(text);
       if (heapBytes > HeapLease.CAPACITY_BYTES) {
         throw new RowException(
             ErrorCode.LIMIT_EXCEEDED,
             call.getRow(),
-            "An XML document exceeds %d characters, the limit for this --worker-memory,"
-                .formatted(HeapLease.CAPACITY_BYTES / TREE_HEAP_FACTOR));
+            "An XML document needs more than %d bytes of heap, the limit for this --worker-memory,"
+                .formatted(HeapLease.CAPACITY_BYTES));
       }
       call.reserveHeap(heapBytes);
       try {
@@ -74,6 +81,16 @@ final class XmlFunctions {
     };
   }
 
+  /** Each node starts or ends at one of three characters. Entities can expand to further nodes. */
+  private static long estimateHeapBytes(String text) {
+    long markupCount = text.chars().filter(c -> c == '<' || c == '=' || c == '&').count();
+    long entityLength = text.contains("<!ENTITY") ? MAX_ENTITY_CHARACTERS : 0;
+    return TREE_HEAP_FACTOR * entityLength
+        + Math.min(
+            (long) TREE_HEAP_FACTOR * text.length(),
+            (long) TEXT_HEAP_FACTOR * text.length() + MARKUP_HEAP_BYTES * markupCount);
+  }
+
   private static XPathExpression compilePath(String path) {
     try {
       return XPathFactory.newDefaultInstance().newXPath().compile(path);
@@ -82,12 +99,15 @@ final class XmlFunctions {
     }
   }
 
-  /** Without a DOCTYPE, a document can neither name a file or host nor expand entities. */
+  /** A DOCTYPE can neither load a file or URL nor expand entities beyond a small size. */
   private static DocumentBuilder createParser() {
     try {
       DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultInstance();
       factory.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
-      factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      factory.setFeature("http://xml.org/sax/features/external-general-entities", false);
+      factory.setFeature("http://xml.org/sax/features/external-parameter-entities", false);
+      factory.setFeature("http://apache.org/xml/features/nonvalidating/load-external-dtd", false);
+      factory.setAttribute("jdk.xml.totalEntitySizeLimit", Integer.toString(MAX_ENTITY_CHARACTERS));
       DocumentBuilder parser = factory.newDocumentBuilder();
       // The default handler would also print each error.
       parser.setErrorHandler(new DefaultHandler());

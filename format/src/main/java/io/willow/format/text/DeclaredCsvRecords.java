@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * treatment of stray quotes is part of the result.
  */
 final class DeclaredCsvRecords {
-  private static final int MAX_COLUMNS = 20_480;
+  static final int MAX_COLUMNS = 20_480;
 
   private final CsvParser parser;
   private final char comment;

@@ -1,5 +1,6 @@
 package io.willow.sql.binder;
 
+import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createInteger;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +9,8 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.GroupingSetRewriter;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
@@ -31,7 +34,9 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds GROUP BY and the aggregate calls of a SELECT. */
 record AggregationBinder(ExpressionBinder binder) {
@@ -45,7 +50,7 @@ record AggregationBinder(ExpressionBinder binder) {
     if (calls.isEmpty() && select.groupBy().items().isEmpty() && select.having() == null) {
       return;
     }
-    bindSessionWindow(select);
+    ColumnReference rowSetIndex = bindSessionWindow(select);
     List<List<GroupingKey>> sets = List.of(List.of());
     Map<GroupingKey, ColumnReference> keys = new LinkedHashMap<>();
     for (ExpressionNode item : select.groupBy().declaredKeys()) {
@@ -64,7 +69,14 @@ record AggregationBinder(ExpressionBinder binder) {
         keys.isEmpty()
             && select.groupBy().items().stream().anyMatch(GroupingSets.class::isInstance);
     boolean isPlain =
-        !hasOnlyEmptySet && sets.size() == 1 && sets.getFirst().containsAll(keys.keySet());
+        rowSetIndex == null
+            && !hasOnlyEmptySet
+            && sets.size() == 1
+            && sets.getFirst().containsAll(keys.keySet());
+    if (rowSetIndex != null) {
+      List<List<GroupingKey>> allSets = sets;
+      keys.replaceAll((key, _) -> assignKeyOfSets(key, allSets, rowSetIndex));
+    }
     if (!isPlain) {
       Set<ColumnReference> usedColumns = new HashSet<>();
       keys.replaceAll((_, column) -> usedColumns.add(column) ? column : binder.copyColumn(column));
@@ -84,11 +96,17 @@ record AggregationBinder(ExpressionBinder binder) {
     SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>();
     measureColumns.forEach((measure, column) -> measures.put(column, measure));
     Aggregate aggregate =
-        new Aggregate(binder.getRelation(), keys.values().stream().distinct().toList(), measures);
-    if (isPlain) {
+        new Aggregate(
+            binder.getRelation(),
+            Stream.concat(keys.values().stream(), Stream.ofNullable(rowSetIndex))
+                .distinct()
+                .toList(),
+            measures);
+    if (isPlain || rowSetIndex != null) {
       binder.setAggregation(
           RowAlignment.alignMeasures(aggregate, binder.environment.allocator(), aligned -> aligned),
-          Grouping.create(keys, results, sets, createInteger(0)));
+          Grouping.create(
+              keys, results, sets, rowSetIndex == null ? createInteger(0) : rowSetIndex));
       return;
     }
     Map<GroupingKey, ColumnReference> outputKeys = new LinkedHashMap<>();
@@ -108,25 +126,50 @@ record AggregationBinder(ExpressionBinder binder) {
         Grouping.create(outputKeys, results, sets, setIndex));
   }
 
-  /** The sessions are those of each combination of the other keys. */
-  private void bindSessionWindow(Select select) {
+  /**
+   * The sessions are those of each combination of the other keys. With grouping sets, this repeats
+   * each row for each set first, and returns the column with the set's index.
+   */
+  private @Nullable ColumnReference bindSessionWindow(Select select) {
     List<ExpressionNode> items = listGroupItems(select);
+    ColumnReference setIndex = null;
     for (ExpressionNode item : items) {
-      if (item instanceof FunctionCall call && call.name().equals("session_window")) {
-        if (items.stream().anyMatch(GroupingSets.class::isInstance)) {
-          throw Errors.createUnsupported("session_window with grouping sets");
-        }
-        binder.timeWindows.addSessions(
-            binder.bindArguments(call.arguments()),
-            items.stream()
-                .filter(other -> !other.equals(item))
-                .flatMap(other -> bindSets(other, select).stream())
-                .flatMap(List::stream)
-                .map(this::assignKey)
-                .distinct()
-                .toList());
+      if (!(item instanceof FunctionCall call && call.name().equals("session_window"))) {
+        continue;
       }
+      List<List<GroupingKey>> sets = List.of(List.of());
+      for (ExpressionNode other : Lists.filter(items, other -> !other.equals(item))) {
+        sets = multiplySets(sets, bindItem(other, select));
+      }
+      List<ColumnReference> keys = new ArrayList<>();
+      if (items.stream().anyMatch(GroupingSets.class::isInstance)) {
+        Expression indexes =
+            createCall(ScalarFunction.SEQUENCE, createInteger(0), createInteger(sets.size() - 1));
+        setIndex = Generators.appendExplode(indexes, /* outer= */ false, binder).getLast();
+        keys.add(setIndex);
+      }
+      for (GroupingKey key : sets.stream().flatMap(List::stream).distinct().toList()) {
+        keys.add(setIndex == null ? assignKey(key) : assignKeyOfSets(key, sets, setIndex));
+      }
+      binder.timeWindows.addSessions(
+          binder.bindArguments(call.arguments()), keys.stream().distinct().toList());
     }
+    return setIndex;
+  }
+
+  /** Returns a column that is NULL in the rows of the sets that lack {@code key}. */
+  private ColumnReference assignKeyOfSets(
+      GroupingKey key, List<List<GroupingKey>> sets, ColumnReference setIndex) {
+    List<Expression> operands = new ArrayList<>(List.of(setIndex));
+    IntStream.range(0, sets.size())
+        .filter(index -> sets.get(index).contains(key))
+        .forEach(index -> operands.add(createInteger(index)));
+    return binder.assignColumn(
+        createCall(
+            ScalarFunction.IF,
+            createCall(ScalarFunction.IN, operands),
+            assignKey(key),
+            Expressions.UNTYPED_NULL));
   }
 
   /** Maps with the same entries form one group. */

@@ -81,7 +81,10 @@ final class Arithmetic {
   /** Binds {@code try_add} and the like. */
   static Expression createNullOnError(ScalarFunction function, Expression left, Expression right) {
     Expression operation = createOperation(function, left, right);
-    return operation.type().isNested() ? operation : Expressions.returnNullOnError(operation);
+    // Adding a zero interval gives the other operand itself, which may have no kernel.
+    return operation.type().isNested() || operation.equals(left) || operation.equals(right)
+        ? operation
+        : Expressions.returnNullOnError(operation);
   }
 
   /** Binds {@code pmod}, which has the type of {@code %}. */

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * Binds {@code array_sort} with a comparator. If that depends only on how one expression of the
- * left element compares with the same expression of the right, it is a stable sort by that key.
+ * left element compares with the same expression of the right, it is a sort by that key. Spark
+ * passes the later element as the left one, so ties keep their order unless their sign is negative.
  * Otherwise, or if a key is NULL, all pairs are compared.
  */
 record ComparatorSort(Expression leftKey, Expression rightKey) {
@@ -58,7 +59,12 @@ record ComparatorSort(Expression leftKey, Expression rightKey) {
             ScalarFunction.IF,
             hasNullKey,
             byRank,
-            sortByKey(array, depth, key, /* ascending= */ signIfLess < 0));
+            sortByKey(
+                array,
+                depth,
+                key,
+                /* ascending= */ signIfLess < 0,
+                /* reversesTies= */ sort.evaluateSign(body, 0).orElseThrow() < 0));
       }
     }
     return byRank;
@@ -139,7 +145,7 @@ record ComparatorSort(Expression leftKey, Expression rightKey) {
   }
 
   private static Expression sortByKey(
-      Expression array, int depth, Expression key, boolean ascending) {
+      Expression array, int depth, Expression key, boolean ascending, boolean reversesTies) {
     Expression entries =
         HigherOrderFunctions.createTransform(
             array,
@@ -149,7 +155,7 @@ record ComparatorSort(Expression leftKey, Expression rightKey) {
                     List.of("key", "position", "element"),
                     List.of(
                         key,
-                        ascending
+                        ascending != reversesTies
                             ? parameters.getFirst()
                             : createCall(ScalarFunction.NEGATE, parameters.getFirst()),
                         parameters.getLast())));

@@ -20,8 +20,8 @@ public final class Comparisons {
   static Expression createComparison(ScalarFunction function, Expression left, Expression right) {
     return createCall(
         function,
-        normalizeKey(convertOperand(left, right.type())),
-        normalizeKey(convertOperand(right, left.type())));
+        normalizeKey(convertOperand(Arithmetic.narrowLiteral(left, right), right.type())),
+        normalizeKey(convertOperand(Arithmetic.narrowLiteral(right, left), left.type())));
   }
 
   /** Like {@link #createComparison}, but a CHAR column ignores trailing spaces. */

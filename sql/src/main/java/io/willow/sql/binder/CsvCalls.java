@@ -37,12 +37,15 @@ final class CsvCalls {
 
   private CsvCalls(List<Expression> optionArguments) {
     options = JsonCalls.readOptions(optionArguments, OPTIONS, DEFAULT_OPTION);
-    String text =
-        options.getOrDefault("sep", options.getOrDefault("delimiter", ",")).replace("\\t", "\t");
+    String text = options.getOrDefault("sep", options.getOrDefault("delimiter", ","));
     if (text.isEmpty()) {
       throw Errors.createInvalid("The CSV separator is empty");
     }
-    separator = createString(text);
+    try {
+      separator = createString(text.replace("\\u0000", "\0").translateEscapes());
+    } catch (IllegalArgumentException e) {
+      throw Errors.createInvalid("The CSV separator " + text + " has an invalid escape sequence");
+    }
   }
 
   static Expression createFromCsv(List<Expression> arguments, SessionSettings settings) {
@@ -83,9 +86,7 @@ final class CsvCalls {
   private Expression parseField(Expression field, DataType type) {
     Expression text =
         createCall(
-            ScalarFunction.NULLIF,
-            createCall(ScalarFunction.NULLIF, field, createString("")),
-            createString(options.getOrDefault("nullValue", "")));
+            ScalarFunction.NULLIF, field, createString(options.getOrDefault("nullValue", "")));
     if (type.isInteger() || type.equals(DataType.BOOLEAN)) {
       text =
           createCall(

@@ -129,7 +129,7 @@ final class DateArithmetic {
             value ->
                 Expressions.reinterpret(
                     createCast(
-                        value.type().isDatetime() ? value : createCast(value, type),
+                        value.type().isTimestamp() ? value : createCast(value, type),
                         DataType.TIMESTAMP_NTZ),
                     DataType.INTERVAL_DAY_TIME)),
         DataType.INTERVAL_DAY_TIME);

@@ -120,7 +120,13 @@ final class DatetimeCalls {
     Errors.checkArgumentCount(name, arguments, 1, 2);
     Expression value = arguments.getFirst();
     boolean isTry = name.startsWith("try_");
-    if (arguments.size() == 1 || value.type().isDatetime()) {
+    if (arguments.size() == 2 && value.type().isDatetime()) {
+      // With a pattern, Spark keeps the microseconds of an instant or a local time unconverted.
+      Expression time = value.type().isTimestamp() ? value : createCast(value, DataType.TIMESTAMP);
+      return createCast(
+          Expressions.reinterpret(time, type.isTimestamp() ? type : DataType.TIMESTAMP), type);
+    }
+    if (arguments.size() == 1) {
       Expression source =
           value.type().isNumeric() && !type.equals(DataType.TIMESTAMP)
               ? createCast(value, DataType.VARCHAR)

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What expressions above an aggregation may use.
@@ -47,6 +48,16 @@ record Grouping(
         .sorted(Comparator.comparingInt(output -> output.getKey().nodeCount()))
         .forEach(output -> keys.putIfAbsent(output.getKey().value(), output.getValue()));
     return new Grouping(outputs, keys, results, sets, setIndex);
+  }
+
+  @Nullable ColumnReference findOutput(GroupingKey key) {
+    return outputs.get(
+        outputs.containsKey(key)
+            ? key
+            : outputs.keySet().stream()
+                .filter(other -> other.isEquivalentTo(key))
+                .findFirst()
+                .orElse(key));
   }
 
   /** Returns whether the output of a key can be NULL instead of the key's value. */

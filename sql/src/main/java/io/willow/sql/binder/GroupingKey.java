@@ -4,7 +4,9 @@ import io.willow.plan.Expression;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Operation;
 import io.willow.sql.syntax.Node;
+import io.willow.sql.syntax.Operator;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,17 @@ record GroupingKey(
     return item == null || Expressions.findColumns(value).isEmpty() ? this : create(item, value);
   }
 
+  /** Returns whether {@code other} is this key, up to the order of commutative operands. */
+  boolean isEquivalentTo(GroupingKey other) {
+    return item == null
+        && nodeCount == other.nodeCount
+        && nullName.equals(other.nullName)
+        && CanonicalForm.create(value).equals(CanonicalForm.create(other.value));
+  }
+
+  /** NOT does not count, because {@code NOT a > b} is the key {@code a <= b}. */
   static int countNodes(Node node) {
-    return 1 + node.listChildren().stream().mapToInt(GroupingKey::countNodes).sum();
+    return (node instanceof Operation operation && operation.operator() == Operator.NOT ? 0 : 1)
+        + node.listChildren().stream().mapToInt(GroupingKey::countNodes).sum();
   }
 }

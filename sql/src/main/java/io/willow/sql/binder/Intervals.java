@@ -130,7 +130,7 @@ final class Intervals {
     for (int index = firstIndex; index < firstIndex + amounts.size(); index++) {
       fields.set(
           index,
-          createCast(
+          FunctionCalls.createCheckedCast(
               amounts.get(index - firstIndex),
               index == 6 ? DataType.decimal(18, 6) : DataType.INTEGER));
     }
@@ -150,8 +150,24 @@ final class Intervals {
           createFromAmount(
               addField(microseconds, days, IntervalField.DAY.getLength()),
               DataType.INTERVAL_DAY_TIME);
-      default -> new Parts(months, days, microseconds).toCalendarInterval();
+      default ->
+          new Parts(
+                  checkIntegerRange(months, addField(ZERO, fields.get(0), 12)),
+                  checkIntegerRange(days, addField(ZERO, fields.get(2), 7)),
+                  microseconds)
+              .toCalendarInterval();
     };
+  }
+
+  /** Returns {@code sum}, which overflows unless it and its {@code term} fit an INT. */
+  private static Expression checkIntegerRange(Expression sum, Expression term) {
+    UnaryOperator<Expression> check =
+        value ->
+            createCast(
+                FunctionCalls.createExplicitCast(
+                    value, DataType.INTEGER, /* isTry= */ !Dialect.getCurrent().isAnsi()),
+                DataType.BIGINT);
+    return addField(check.apply(sum), check.apply(term), 0);
   }
 
   private static Expression addField(Expression sum, Expression amount, long length) {

@@ -130,7 +130,7 @@ final class NameResolver {
       if (mayBeKey
           && !(prefersAliases && mentionsAlias)
           && bindOverInput(node) instanceof Expression value
-          && grouping.outputs().get(GroupingKey.create(node, value))
+          && grouping.findOutput(GroupingKey.create(node, value))
               instanceof ColumnReference output) {
         return output;
       }

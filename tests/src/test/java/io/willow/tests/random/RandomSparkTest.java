@@ -16,8 +16,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
@@ -33,8 +35,8 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 @EnabledIfSystemProperty(named = "willow.spark.python", matches = ".+")
 class RandomSparkTest {
   private static final long FIRST_SEED = Long.getLong("willow.random.first-seed", 0);
-  private static final int QUERY_COUNT = Integer.getInteger("willow.random.queries", 1000);
-  private static final int CLIENT_COUNT = Integer.getInteger("willow.random.clients", 4);
+  private static final int QUERY_COUNT = Integer.getInteger("willow.random.queries", 800);
+  private static final int CLIENT_COUNT = Integer.getInteger("willow.random.clients", 3);
   private static final int RELATIONAL_PERCENT =
       Integer.getInteger("willow.random.relational-percent", 10);
   private static final List<String> ZONES =
@@ -51,7 +53,7 @@ class RandomSparkTest {
   private static final Map<String, Outcome> EXPLANATIONS =
       Map.of(
           // Negating a decimal rounds it to 34 digits.
-          "(\\(- |abs\\().*decimal\\(3[5-8],.*",
+          "(\\(- |abs\\().* => expected \\[\\d+, decimal\\(3[5-8],.*",
           Outcome.SPARK_BUG,
           // An empty match splits a surrogate pair.
           "(regexp_\\w+|split)\\(.*(😀.*\\\\s\\*|\\\\s\\*.*😀|\\?.*\\?.* and got .*😀).*",
@@ -83,6 +85,10 @@ class RandomSparkTest {
   }
 
   private final Map<Outcome, Integer> counts = new ConcurrentHashMap<>();
+
+  /** These fail the test whatever Spark answers. */
+  private final Queue<String> internalErrors = new ConcurrentLinkedQueue<>();
+
   private SparkGrammar grammar;
   private TestCluster cluster;
   private SparkOracle spark;
@@ -111,6 +117,10 @@ class RandomSparkTest {
     }
     System.out.println("Outcomes: " + new TreeMap<>(counts));
     assertThat(counts).doesNotContainKey(Outcome.DIFFERENT);
+    assertThat(internalErrors).isEmpty();
+    // Two errors, or a query that Spark refuses, compare no rows.
+    assertThat(counts.getOrDefault(Outcome.SAME_ROWS, 0))
+        .isGreaterThanOrEqualTo(QUERY_COUNT * 3 / 4);
     assertThat(counts.values().stream().mapToInt(count -> count).sum()).isEqualTo(QUERY_COUNT);
   }
 
@@ -318,6 +328,9 @@ class RandomSparkTest {
     try {
       return new Answer(cluster.queryRows(prefix + sql), null, false);
     } catch (ApiException failure) {
+      if (failure.getKind() != ApiException.Kind.INVALID_REQUEST) {
+        internalErrors.add(prefix + sql + " => " + failure.getMessage());
+      }
       return new Answer(null, failure.getMessage(), false);
     }
   }

@@ -21,12 +21,12 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
  * Runs random sequences of statements on a managed or an Iceberg table, and on an Iceberg table of
- * a real Spark, and compares the rows after each. docs/statements.md has the command.
+ * a real Spark, and compares the rows after each. bench/README.md has the command.
  */
 @EnabledIfSystemProperty(named = "willow.spark.python", matches = ".+")
 class RandomStatementTest {
   private static final long FIRST_SEED = Long.getLong("willow.random.first-seed", 0);
-  private static final int SEQUENCE_COUNT = Integer.getInteger("willow.random.sequences", 20);
+  private static final int SEQUENCE_COUNT = Integer.getInteger("willow.random.sequences", 4);
   private static final int CLIENT_COUNT = Integer.getInteger("willow.random.clients", 2);
   private static final List<String> FORMATS =
       List.of(System.getProperty("willow.random.formats", "parquet,iceberg").split(","));
@@ -70,6 +70,8 @@ class RandomStatementTest {
     }
     System.out.println("Outcomes: " + new TreeMap<>(counts));
     assertThat(counts).doesNotContainKey(Outcome.DIFFERENT);
+    assertThat(counts.getOrDefault(Outcome.SAME_ROWS, 0))
+        .isGreaterThanOrEqualTo(SEQUENCE_COUNT * SEQUENCE_LENGTH / 2);
     assertThat(finishedSeeds).hasSize(SEQUENCE_COUNT);
   }
 

@@ -45,6 +45,7 @@ final class SparkOracle implements AutoCloseable {
               .directory(directory.toFile())
               .redirectError(Redirect.appendTo(directory.resolve("spark.log").toFile()));
       builder.environment().put("JAVA_HOME", System.getProperty("willow.spark.java-home"));
+      builder.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
       processes.add(builder.start());
     }
     idleProcesses.addAll(processes);

@@ -110,3 +110,200 @@ One entry per decision: the problem, each option with its numbers, and what fail
 - [Results and exports under faults](result-recovery.md); its exports are superseded by [directory-commit](directory-commit.md)
 - [Idempotency keys and retries](idempotency.md)
 - [Client latency and streaming](clients.md)
+
+## Bugs
+
+One entry per bug: who found it, its cause, the fix, the test and the cost. The ids in parentheses name the testers' reports, which are not part of the project.
+
+### Open
+
+- [After a failover, a job reads files that have arrived in a directory since its start](bug-failover-lists-directory-again.md)
+
+### Fixed
+
+- [ADD COLUMNS shifted the fields of a CSV table](bug-add-columns-shifts-csv.md)
+- [ADD PARTITION hid the rows of an existing partition](bug-add-existing-partition.md)
+- [An added column returned the values of another column](bug-added-column-file-name.md)
+- [aggregate failed for a result of 60 KB](bug-aggregate-string-state.md)
+- [A column was NULL in subtotals if its alias preceded ROLLUP](bug-alias-beside-grouping-sets.md)
+- [An alias changed a GROUP BY expression that was bound again](bug-alias-in-grouping-key.md)
+- [asinh of an invalid string was -Infinity](bug-asinh-of-invalid-string.md)
+- [A backup that started beside its original lost its files](bug-backup-beside-original.md)
+- [The backup procedure omitted `--data-dir`](bug-backup-omits-data-dirs.md)
+- [One DOUBLE file rounded the BIGINT values of the others](bug-bigint-widened-to-double.md)
+- [A BINARY partition column was read as NULL](bug-binary-partition-value.md)
+- [A branch was read with its snapshot's schema](bug-branch-read-with-old-schema.md)
+- [A cached table had different rows in each statement](bug-cached-table-rows.md)
+- [A cancellation during a pending commit was lost](bug-cancellation-during-commit.md)
+- [A cancelled CREATE TABLE AS committed without its files](bug-cancelled-create-commits.md)
+- [A job that was cancelled during a failover left its files](bug-cancelled-job-leaks-files.md)
+- [A catalog's 405 or 406 hung DROP TABLE](bug-catalog-refusal-status.md)
+- [SQL read the cluster's secrets and deleted its data](bug-cluster-files-reachable.md)
+- [Garbage collection obeyed any catalog](bug-collection-obeys-any-catalog.md)
+- [Compressed text lost everything after its first stream](bug-compressed-remainder.md)
+- [A grouping key replaced equal literals and parts of expanded functions](bug-constant-grouping-key.md)
+- [A coordinator that missed a restore could undo later commits](bug-coordinator-misses-restore.md)
+- [Both copies of a file could be on one disk](bug-copies-on-one-disk.md)
+- [CREATE TABLE LIKE lost the format, options and overwrite mode](bug-create-like-loses-clauses.md)
+- [CSV headers lost a column or became rows](bug-csv-header-names.md)
+- [CSV ids became text or were rounded](bug-csv-long-integers.md)
+- [A CSV file was read in another file's notation](bug-csv-notation-of-other-file.md)
+- [A note beside a table dropped the rows above it](bug-csv-rows-as-titles.md)
+- [Damage to the last log entry passed for a torn write](bug-damaged-last-entry.md)
+- [`--data-dir` silently dropped the saved disks](bug-data-dir-drops-saved-disks.md)
+- [A RANGE frame was empty near a decimal type's maximum](bug-decimal-range-boundary.md)
+- [A stage of 140 windows disconnected a worker for good](bug-deep-stage-disconnects-worker.md)
+- [A deeply nested type wrote a log entry that no coordinator could decode](bug-deep-type-in-log.md)
+- [A descending percentile took NaN as the least value](bug-descending-percentile-nan.md)
+- [A job that did not fit the disks kept resetting or blocking others](bug-disk-pressure-victims.md)
+- [A struct field returned the values of a column with a dot in its name](bug-dotted-column-name.md)
+- [A drain silently lowered the copy count](bug-drain-lowers-copy-count.md)
+- [A drained worker held a running job's only files](bug-drained-with-uncommitted-files.md)
+- [DROP VIEW dropped a table of a REST catalog](bug-drop-view-drops-table.md)
+- [dry_run => 'True' deleted files](bug-dry-run-deletes.md)
+- [A dynamic overwrite without rows deleted rows](bug-empty-dynamic-overwrite.md)
+- [A full disk published an empty snapshot that prevented every start](bug-empty-snapshot.md)
+- [An election on a full disk discarded every intact log](bug-empty-vote-discards-log.md)
+- [Two columns of equal value counted as one in ROLLUP and PIVOT](bug-equal-grouping-keys.md)
+- [Jobs that started together generated the same uuid() values](bug-equal-job-seeds.md)
+- [Two references to a view had the same uuid() values](bug-equal-view-seeds.md)
+- [An INSERT committed twice after its mark was evicted](bug-evicted-commit-mark.md)
+- [Expiry did not wait for readers of an earlier name](bug-expiry-after-rename.md)
+- [Expiry removed a concurrently created tag](bug-expiry-drops-concurrent-tag.md)
+- [Expiry evicted a retained version of a managed table](bug-expiry-evicts-history.md)
+- [Expiry ignored the table's retention](bug-expiry-ignores-retention.md)
+- [A failed disk broke `restart-node` and `cluster down`](bug-failed-disk-breaks-restart.md)
+- [After one failed write, a coordinator never wrote again](bug-failed-log-write.md)
+- [After a failover, a job read a later snapshot of a REST catalog's table](bug-failover-reads-later-snapshot.md)
+- [A fence counted toward retain_last](bug-fence-counts-as-retained.md)
+- [A repeated fence rolled back commits](bug-fence-rolls-back-commits.md)
+- [Committed files were deleted after a 404](bug-files-deleted-after-404.md)
+- [Two first(x, true) calls returned values of different rows](bug-first-ignore-nulls-rows.md)
+- [A first start that was stopped at once left a cluster that never started](bug-first-start-stopped-early.md)
+- [One JSON date ended every worker](bug-from-json-date-crash.md)
+- [from_json lost values that Spark reads](bug-from-json-values.md)
+- [A full output file system suspended other jobs](bug-full-output-suspends-jobs.md)
+- [A full queue of row changes deadlocked](bug-full-queue-blocks-row-change.md)
+- [GROUP BY ALL with an integer key returned a row for no input](bug-group-by-all-constant.md)
+- [An index into a collected list failed in an untaken branch](bug-guarded-collection-index.md)
+- [A small Snappy file exhausted the heap](bug-hadoop-chunk-length.md)
+- [An insert-only Hive ACID table returned overwritten rows](bug-hive-insert-only.md)
+- [A host that joined without `--host` could hold both copies](bug-host-added-without-name.md)
+- [One hung data disk kept every node of its host from starting](bug-hung-disk-blocks-start.md)
+- [The files of a hung disk were never repaired](bug-hung-disk-not-repaired.md)
+- [Spark missed Willow's CHAR values in Iceberg tables](bug-iceberg-char-padding.md)
+- [A property of an Iceberg table overrode the script's overwrite mode](bug-iceberg-overwrite-mode-conflict.md)
+- [An INSERT during a replacement made the table unreadable](bug-insert-during-replace.md)
+- [An interrupted first start permitted a second bootstrap](bug-interrupted-first-start.md)
+- [A leader that reached no worker repaired nothing](bug-isolated-leader-stops-repair.md)
+- [JDBC lost session changes and cancellations](bug-jdbc-session.md)
+- [JDBC shifted timestamps and changed numbers](bug-jdbc-values.md)
+- [A job that crashed a coordinator did so after every restart](bug-job-crashes-coordinator.md)
+- [Date keys of a map were misread from JSON](bug-json-date-keys.md)
+- [An attached JSON column rounded its large integers](bug-json-integer-rounded.md)
+- [One malformed byte made a whole JSON document NULL](bug-json-malformed-byte.md)
+- [Large plans were admitted, and then failed with an internal error](bug-large-plan-internal-error.md)
+- [A late request undid a reported outcome](bug-late-requests.md)
+- [Exploding a list of a lateral subquery paired all rows](bug-lateral-collection.md)
+- [collect_list above a lateral join made it a cross join](bug-lateral-row-order.md)
+- [collect_list ignored the order of a left join's right input](bug-left-join-row-order.md)
+- [The legacy time parser wrote wrong fractions](bug-legacy-fraction.md)
+- [Dropping a field of a map's key left equal keys](bug-map-key-field-dropped.md)
+- [A window in MERGE counted the unmatched rows of the affected files](bug-merge-window.md)
+- [A value that a file lacked was NULL instead of its DEFAULT](bug-missing-value-with-default.md)
+- [The branches of a multi-insert numbered tied rows differently](bug-multi-insert-ties.md)
+- [A one-host cluster with `--host` kept one copy](bug-named-host-one-copy.md)
+- [Names that differ only in case became one column](bug-names-differing-in-case.md)
+- [NOT of a flag kept the rows whose IN subquery is unknown](bug-negated-in-flag.md)
+- [NOT NULL on a field of a struct was ignored](bug-nested-not-null-ignored.md)
+- [Nodes of a deleted directory deleted a new cluster's files](bug-nodes-of-deleted-directory.md)
+- [A file whose name is not UTF-8 was skipped](bug-non-utf8-file-name.md)
+- [NOT NULL was not Iceberg's required](bug-not-null-is-not-required.md)
+- [Nodes of the previous release were accepted](bug-old-release-not-refused.md)
+- [A table's location became its only subdirectory](bug-only-subdirectory.md)
+- [An expression in ORDER BY read the input column of an output name](bug-order-by-output-name.md)
+- [Orphan removal deleted other tables](bug-orphan-removal-deletes-other-tables.md)
+- [Eight stalled jobs stopped the planning of all outside tables](bug-outage-blocks-planning.md)
+- [Overlapping starts lost a pid](bug-overlapping-starts.md)
+- [An overwrite of streaming output hid its own rows](bug-overwrite-streaming-output.md)
+- [An overwrite deleted files behind a symbolic link](bug-overwrite-through-link.md)
+- [PARTITION (column) on an ordinary column replaced the table](bug-partition-clause-unchecked.md)
+- [A PARTITION constant selected the wrong partition](bug-partition-constant-conversion.md)
+- [A filter dropped a partition whose value had another type](bug-partition-of-another-type-pruned.md)
+- [Files were read twice or under another partition](bug-partition-read-twice.md)
+- [A declared column was NULL although its directory named the value](bug-partitions-after-creation.md)
+- [A path pattern read part of a commit](bug-pattern-reads-part-of-commit.md)
+- [A candidate reopened its log in the middle of an election](bug-pending-vote-taken-for-failed.md)
+- [Commits deleted a pinned metadata file](bug-pinned-metadata-deleted.md)
+- [PIVOT dropped IGNORE NULLS](bug-pivot-ignore-nulls.md)
+- [QUALIFY filtered rows before its later windows](bug-qualify-conjuncts.md)
+- [A run's query saw a later DROP or TRUNCATE](bug-query-sees-later-writer.md)
+- [The text of queued jobs exhausted every coordinator](bug-queued-text-exhausts-heap.md)
+- [(SELECT uuid()) had one value for all rows](bug-random-scalar-subquery.md)
+- [RANGE INTERVAL frames differed from Spark's at the end of a month](bug-range-bound-moves-back.md)
+- [A range join failed only after a worker was lost](bug-range-join-error-depends-on-tasks.md)
+- [A write to a read-only catalog hung](bug-read-only-catalog-hang.md)
+- [The rebase mode shifted Iceberg dates](bug-rebase-shifts-iceberg-dates.md)
+- [A refused repetition was taken as final](bug-refusal-taken-as-final.md)
+- [A refused worker of a backup took over when the original restarted](bug-refused-backup-takes-over.md)
+- [A refused start left coordinators running](bug-refused-start-leaves-coordinators.md)
+- [A lost uncommitted entry blocked every election](bug-rejoin-bound-blocks-election.md)
+- [Relative locations named files in a node's directory](bug-relative-location.md)
+- [A rename with both names taken never ended](bug-rename-with-both-names-taken.md)
+- [A renamed CSV header emptied a table](bug-renamed-csv-header.md)
+- [A repeated DROP hid the next table](bug-repeated-drop.md)
+- [A replaced table's files and definition changed separately](bug-replace-definition-not-atomic.md)
+- [CREATE OR REPLACE emptied a directory that was not the table's](bug-replace-deletes-foreign-files.md)
+- [Replacing a version 1 table swapped partition values](bug-replace-swaps-partitions.md)
+- [REPLACE WHERE assigned struct fields by name](bug-replace-where-struct-fields.md)
+- [Parameters of finished runs exhausted every coordinator](bug-retained-parameters.md)
+- [A retry lost rows or passed a failed statement](bug-retry-identity.md)
+- [A retry repeated a commit whose outcome was unknown](bug-retry-repeats-unknown-commit.md)
+- [A rollback reopened a fenced request](bug-rollback-reopens-request.md)
+- [rollback_to_timestamp restored another snapshot than Spark](bug-rollback-to-timestamp.md)
+- [Rows were compared column by column under ANY and ALL](bug-row-any-comparison.md)
+- [UPDATE and DELETE skipped rows](bug-row-change-evaluated-twice.md)
+- [Row changes missed two conflicts](bug-row-change-misses-conflicts.md)
+- [A gateway's 404 counted as a deletion](bug-s3-gateway-404.md)
+- [A gateway's page counted as an S3 reply](bug-s3-gateway-page.md)
+- [An S3 location with a repeated slash read no rows](bug-s3-repeated-slash.md)
+- [Splitting a script took memory quadratic in its length](bug-script-padding.md)
+- [Two calls of rand(7) in one row differed](bug-seeded-calls-differ.md)
+- [A semi join saw -0.0 as 0.0](bug-semi-join-negative-zero.md)
+- [A session gap of '1 day' was 24 hours](bug-session-gap-days.md)
+- [session_window beside ROLLUP did not merge sessions in subtotals](bug-session-window-rollup.md)
+- [A cut result looked complete](bug-short-result.md)
+- [uuid() before a sliding window() repeated its values](bug-sliding-window-binding-order.md)
+- [A snapshot of a small catalog did not fit the heap](bug-snapshot-exceeds-heap.md)
+- [sort_array put a struct with -0.0 before one with 0.0](bug-sort-array-negative-zero.md)
+- [A LIMIT in sort_order deleted rows](bug-sort-order-drops-rows.md)
+- [A worker that started on a full disk could never spill](bug-spill-budget-fixed-at-start.md)
+- [Staged writes changed main](bug-staged-write-changes-main.md)
+- [Rules of an earlier column applied to a new one](bug-stale-column-rules.md)
+- [A replaced Parquet file was pruned by its predecessor's statistics](bug-stale-footer.md)
+- [Readers committed stale rows](bug-stale-readers.md)
+- [A leader whose disk hung stopped the cluster](bug-stalled-leader-log.md)
+- [A scan confused the struct field `u.id` with a column of that name](bug-struct-field-or-dotted-column.md)
+- [The supervisor used outdated settings](bug-supervisor-keeps-old-settings.md)
+- [The supervisor leaked a port per restart](bug-supervisor-leaks-ports.md)
+- [The supervisor undid `cluster down` and `stop-node`](bug-supervisor-undoes-stop.md)
+- [A fallback plan numbered tied rows differently](bug-ties-depend-on-plan.md)
+- [The copies of a limit or window broke ties differently](bug-ties-in-copies.md)
+- [The calls of one window used different orders of tied rows](bug-ties-within-window.md)
+- [Time travel failed after a partition column's type was replaced](bug-time-travel-partition-type.md)
+- [DROPMALFORMED kept the first elements of a truncated array](bug-truncated-json-array.md)
+- [A commit that could not be applied blocked its table forever](bug-unappliable-directory-commit.md)
+- [DROP was unfenced if the catalog refused renames](bug-unfenced-drop.md)
+- [A join after a UNION lost rows](bug-union-distribution.md)
+- [An unmounted disk was reported as healthy](bug-unmounted-disk-at-start.md)
+- [Two scans of one job saw different files](bug-unpinned-listing.md)
+- [Committed files were invisible to their own table](bug-unreadable-committed-files.md)
+- [The log was purged before a received snapshot was synced](bug-unsynced-received-snapshot.md)
+- [An UPDATE undid a concurrent equality delete](bug-update-undoes-equality-delete.md)
+- [USE of a catalog was ignored](bug-use-catalog-ignored.md)
+- [UTF-32 text was read as UTF-16](bug-utf32-text.md)
+- [Values after the sample were changed or dropped](bug-value-after-sample.md)
+- [A view over a join swapped columns after ALTER COLUMN FIRST](bug-view-with-repeated-names.md)
+- [Appends to more than 512 partitions were never compacted](bug-wide-appends-never-compacted.md)
+- [to_csv of a wide struct exhausted the heap](bug-wide-to-csv.md)
+- [Two max_by calls over one window chose different rows](bug-window-max-by-rows.md)

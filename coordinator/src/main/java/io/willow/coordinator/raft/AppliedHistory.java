@@ -40,6 +40,20 @@ record AppliedHistory(List<TermRange> ranges) {
         extended.subList(Math.max(0, extended.size() - MAX_RANGE_COUNT), extended.size()));
   }
 
+  AppliedHistory truncateAfter(long index) {
+    return new AppliedHistory(
+        ranges.stream()
+            .filter(range -> range.firstIndex <= index)
+            .map(
+                range ->
+                    new TermRange(
+                        range.term,
+                        range.firstIndex,
+                        Math.min(range.lastIndex, index),
+                        range.firstEntryHash))
+            .toList());
+  }
+
   /** Returns true only if no single log can have committed both histories. */
   boolean contradicts(AppliedHistory other) {
     return ranges.stream().anyMatch(range -> other.ranges.stream().anyMatch(range::contradicts));

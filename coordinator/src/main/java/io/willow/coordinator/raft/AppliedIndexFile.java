@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -37,12 +38,9 @@ final class AppliedIndexFile {
   void writeHistory(AppliedHistory history) {
     byte[] body = history.encode();
     ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + body.length);
-    try {
-      Files.write(
-          path,
-          bytes.putInt(computeChecksum(ByteBuffer.wrap(body))).put(body).array(),
-          CREATE,
-          WRITE);
+    try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+      channel.write(bytes.putInt(computeChecksum(ByteBuffer.wrap(body))).put(body).flip());
+      channel.truncate(bytes.limit()); // An inherited history can have fewer terms.
     } catch (IOException e) {
       LOG.debug("Cannot write {}", path, e);
     }

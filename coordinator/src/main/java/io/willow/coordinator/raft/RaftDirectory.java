@@ -108,6 +108,11 @@ final class RaftDirectory {
     return isLost;
   }
 
+  /** Returns whether the path leads to another directory than the one whose log is lost. */
+  synchronized boolean isReplaced() {
+    return isLost && Files.notExists(lossMarker);
+  }
+
   /** Returns whether the stored term may be lower than one in which this node has voted. */
   boolean isVoteLost() {
     return isVoteLost;
@@ -122,7 +127,7 @@ final class RaftDirectory {
    * The recovered log supersedes the quarantined ones, unless the recovery was forced. The latest
    * of them stays for diagnosis.
    */
-  void markRecovered() throws IOException {
+  synchronized void markRecovered() throws IOException {
     if (options.startMode() != RaftNode.StartMode.FORCE_REJOIN) {
       for (Path path : listQuarantines().reversed().stream().skip(1).toList()) {
         FileUtils.deleteFully(path);
@@ -221,11 +226,7 @@ final class RaftDirectory {
    */
   private List<SegmentFile> prepareSegments(long snapshotIndex, List<SnapshotFile> snapshots)
       throws IOException {
-    List<SegmentFile> segments = new ArrayList<>();
-    for (Path file : listFiles(logDirectory, SegmentFile::isSegment)) {
-      segments.add(new SegmentFile(file));
-    }
-    segments.sort(Comparator.comparingLong(segment -> segment.firstIndex));
+    List<SegmentFile> segments = listDistinctSegments();
     List<SegmentFile> usable = new ArrayList<>();
     long lastIndex = snapshotIndex;
     String lossCause = null;
@@ -268,7 +269,7 @@ final class RaftDirectory {
     }
     for (SegmentFile segment : segments.reversed()) {
       if (usable.contains(segment)) {
-        segment.truncateInvalidTail();
+        segment.truncateInvalidTail(segment.equals(usable.getLast()));
       } else {
         Files.delete(segment.path);
       }
@@ -276,11 +277,31 @@ final class RaftDirectory {
     return usable;
   }
 
+  /** A backup that is copied over the directory brings back a segment that was closed since. */
+  private List<SegmentFile> listDistinctSegments() throws IOException {
+    List<SegmentFile> segments = new ArrayList<>();
+    for (Path file : listFiles(logDirectory, SegmentFile::isSegment)) {
+      segments.add(new SegmentFile(file));
+    }
+    // The sort is stable, and the name of a closed segment precedes that of an open one.
+    segments.sort(Comparator.comparingLong(segment -> segment.firstIndex));
+    List<SegmentFile> distinct = new ArrayList<>();
+    for (SegmentFile segment : segments) {
+      if (!distinct.isEmpty() && segment.isPrefixOf(distinct.getLast())) {
+        quarantineFile(segment.path);
+      } else {
+        distinct.add(segment);
+      }
+    }
+    return distinct;
+  }
+
   /**
-   * Replaces an invalid vote with one that grants no other member a vote in {@code lastLogTerm}.
+   * Replaces an invalid or outdated vote with one that grants no other member a vote in {@code
+   * lastLogTerm}.
    */
   private void prepareVote(long lastLogTerm) throws IOException {
-    if (!Files.exists(voteFile) || !isValidVote(Files.readAllBytes(voteFile))) {
+    if (!Files.exists(voteFile) || !isValidVote(Files.readAllBytes(voteFile), lastLogTerm)) {
       LOG.warn("{} is corrupt; continuing from term {} of the log", voteFile, lastLogTerm);
       writeMarker(voteLossMarker, voteFile + " is corrupt");
       Files.createDirectories(logDirectory);
@@ -290,14 +311,17 @@ final class RaftDirectory {
     }
   }
 
-  private static boolean isValidVote(byte[] bytes) throws IOException {
+  private static boolean isValidVote(byte[] bytes, long lastLogTerm) throws IOException {
     Properties vote = new Properties();
     try {
       vote.load(new ByteArrayInputStream(bytes));
     } catch (IllegalArgumentException malformed) {
       return false;
     }
-    return vote.getProperty("term", "").matches("\\d+") && vote.containsKey("votedFor");
+    String term = vote.getProperty("term", "");
+    return term.matches("\\d{1,18}")
+        && Long.parseLong(term) >= lastLogTerm
+        && vote.containsKey("votedFor");
   }
 
   private void markLost(String cause, boolean keepsEntries) throws IOException {

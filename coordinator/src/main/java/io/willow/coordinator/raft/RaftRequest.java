@@ -2,7 +2,7 @@ package io.willow.coordinator.raft;
 
 /** A request from one coordinator to another. The {@code payload} encoding depends on the kind. */
 public record RaftRequest(Kind kind, byte[] payload) {
-  /** The first four kinds carry Ratis protocol buffers. */
+  /** The first four kinds carry Ratis protocol buffers, one within a {@link SnapshotTransfer}. */
   public enum Kind {
     REQUEST_VOTE,
     APPEND_ENTRIES,

@@ -63,6 +63,7 @@ final class RatisMember implements AutoCloseable {
   private final Options options;
   private final List<String> peerIds;
   private final PeerTransport transport;
+  private final AtomicLong consumedIndex;
   private final RaftDirectory directory;
   private final RejoinGuard guard;
   private final StorageSync sync;
@@ -86,6 +87,7 @@ final class RatisMember implements AutoCloseable {
       throws IOException {
     this.options = options;
     this.transport = transport;
+    this.consumedIndex = consumedIndex;
     peerIds = options.memberIds().stream().filter(id -> !id.equals(options.nodeId())).toList();
     directory = new RaftDirectory(options, consumer::isSnapshotIntact);
     guard =
@@ -225,6 +227,11 @@ final class RatisMember implements AutoCloseable {
       }
       sync.syncLogDirectory();
     }
+    if (request.kind() == RaftRequest.Kind.INSTALL_SNAPSHOT) {
+      SnapshotTransfer transfer =
+          new SnapshotTransfer(stateMachine.getHistory(), request.payload());
+      return transport.call(peerId, new RaftRequest(request.kind(), transfer.encode()));
+    }
     return transport.call(peerId, request);
   }
 
@@ -251,13 +258,16 @@ final class RatisMember implements AutoCloseable {
         yield appendEntries(append);
       }
       case INSTALL_SNAPSHOT -> {
-        InstallSnapshotRequestProto install = InstallSnapshotRequestProto.parseFrom(payload);
+        SnapshotTransfer transfer = SnapshotTransfer.decode(payload);
+        InstallSnapshotRequestProto install =
+            InstallSnapshotRequestProto.parseFrom(transfer.request());
         guard.checkLeader(install.getLeaderTerm());
         // Ratis would drop the second request to reload, and never apply an entry again.
         if (server.getDivision(GROUP_ID).getStateMachine().getLifeCycleState()
             != LifeCycle.State.RUNNING) {
           throw new IOException(options.nodeId() + " is still loading the previous snapshot");
         }
+        stateMachine.setLeaderHistory(transfer.leaderHistory());
         yield server.installSnapshot(install).toByteArray();
       }
       case START_ELECTION ->
@@ -415,6 +425,10 @@ final class RatisMember implements AutoCloseable {
     // candidate writes outside the server's lock, so only time tells that from a pending write.
     if (voteProgress.isStalled()) {
       return "the term and vote were not stored";
+    }
+    // A state that has entries of one log could not continue with another.
+    if (consumedIndex.get() == RaftLog.INVALID_LOG_INDEX && directory.isReplaced()) {
+      return options.directory() + " was replaced";
     }
     RaftServer.Division current = division;
     return current == null || current.getInfo().isAlive() ? null : "the Raft server has stopped";

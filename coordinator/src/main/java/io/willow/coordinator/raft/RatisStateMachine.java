@@ -45,6 +45,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private volatile @Nullable PendingSnapshot pendingSnapshot;
   private volatile @Nullable Throwable logFailure;
   private volatile AppliedHistory history = AppliedHistory.EMPTY;
+  private volatile AppliedHistory leaderHistory = AppliedHistory.EMPTY;
   private long snapshotBytes;
   private long bytesSinceSnapshot;
 
@@ -103,6 +104,11 @@ final class RatisStateMachine extends BaseStateMachine {
       MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
     }
     sync.syncSnapshot(file.toPath());
+    AppliedHistory inherited = leaderHistory.truncateAfter(snapshot.getIndex());
+    if (inherited.getLastIndex() > history.getLastIndex()) {
+      appliedIndexFile.writeHistory(inherited);
+      history = inherited;
+    }
     if (snapshot.getIndex() > consumedIndex.get()) {
       consumer.restoreSnapshot(Files.readAllBytes(file.toPath()));
       consumedIndex.set(snapshot.getIndex());
@@ -202,6 +208,11 @@ final class RatisStateMachine extends BaseStateMachine {
 
   AppliedHistory getHistory() {
     return history;
+  }
+
+  /** A received snapshot counts as having applied the entries of the leader that sent it. */
+  void setLeaderHistory(AppliedHistory leaderHistory) {
+    this.leaderHistory = leaderHistory;
   }
 
   @Nullable Throwable getLogFailure() {

@@ -89,25 +89,37 @@ final class SegmentFile {
     return isCorrupt && declaredLastIndex > snapshotIndex;
   }
 
+  /** Returns whether {@code other} starts with all valid entries of this file. */
+  boolean isPrefixOf(SegmentFile other) throws IOException {
+    long mismatchOffset = Files.mismatch(path, other.path);
+    return firstIndex == other.firstIndex
+        && lastIndex <= other.lastIndex
+        && (lastIndex < firstIndex || mismatchOffset < 0 || mismatchOffset >= validBytes);
+  }
+
   String describeCorruption() {
     return path + " is corrupt at offset " + validBytes;
   }
 
-  /** Leaves only the valid entries, under a name that agrees with them. */
-  void truncateInvalidTail() throws IOException {
+  /**
+   * Leaves only the valid entries, under a name that agrees with them. Only the last may be open.
+   */
+  void truncateInvalidTail(boolean isLast) throws IOException {
     if (lastIndex < firstIndex) {
       Files.delete(path);
-    } else if (hasInvalidTail || isCorrupt) {
+      return;
+    }
+    if (hasInvalidTail || isCorrupt) {
       LOG.warn("Truncating {} at offset {}", path, validBytes);
       try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
         channel.truncate(validBytes).force(true);
       }
-      if (!isOpen) {
-        Files.move(path, path.resolveSibling("log_" + firstIndex + "-" + lastIndex));
-      }
     } else if (isOpen) {
       // Ratis takes every entry that it finds for synced, but the last process may have died first.
       StorageSync.syncPath(path);
+    }
+    if (isOpen ? !isLast : isCorrupt) {
+      Files.move(path, path.resolveSibling("log_" + firstIndex + "-" + lastIndex));
     }
   }
 }

@@ -106,11 +106,12 @@ class RaftDirectoryTest {
 
   @Test
   void overlappingSegmentsAreReportedAndKept() throws IOException {
-    byte[] firstEntry = Files.readAllBytes(segment);
     Path closed = Files.write(segment.resolveSibling("log_0-1"), appendEntry(1, 20));
+    Files.delete(segment);
+    byte[] otherEntry = appendEntry(0, 11);
 
     assertThatIOException()
-        .isThrownBy(() -> prepareSegment(firstEntry))
+        .isThrownBy(() -> prepareSegment(otherEntry))
         .withMessageContaining("overlaps");
     assertThat(closed).exists();
   }

@@ -8,6 +8,7 @@ import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -441,17 +442,25 @@ class RaftNodeTest {
     commitValue("second", 0);
   }
 
-  @Test
-  void memberThatMissedARestoreIsRefused() throws Exception {
+  /** A member that was erased has applied none of the entries at which the two logs diverge. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberThatMissedARestoreIsRefused(boolean wasErased) throws Exception {
     commitValuesAndStop(1);
-    for (String id : List.of("a", "b")) {
-      for (Path file : findFiles(id, ".*")) {
-        Files.copy(file, directory.resolve("backup-" + directory.relativize(file)));
-      }
-    }
+    copyDisk("a", "backup-a");
+    copyDisk("b", "backup-b");
     for (int restart = 0; restart < 3; restart++) {
       startAllMembers();
       commitValue("abandoned-" + restart, 0);
+      stopMembers();
+    }
+    if (wasErased) {
+      commitPurgedValues();
+      stopMember("c");
+      FileUtils.deleteFully(directory.resolve("c"));
+      startMember("c", "c");
+      commitValue("after-erase", 0);
+      waitUntil(() -> !Files.exists(directory.resolve("c-lost")));
       stopMembers();
     }
     restartMode = RaftNode.StartMode.FORCE_REJOIN;
@@ -467,6 +476,58 @@ class RaftNodeTest {
     waitUntil(() -> members.get("b").state().values.contains("after-restore"));
     waitUntil(() -> hasWaitReason("Cannot verify its log: a has a different history"));
     assertThat(members.get("b").state().values).containsOnly("value-0", "after-restore");
+  }
+
+  private void commitPurgedValues() throws Exception {
+    startAllMembers();
+    for (int index = 0; index < 30; index++) {
+      commitValue("purged-" + index, 400_000);
+    }
+  }
+
+  @Test
+  void backupThatIsCopiedOverTheDirectoriesLosesNoCommit() throws Exception {
+    commitValuesAndStop(1);
+    for (String id : MEMBER_IDS) {
+      copyDisk(id, "backup-" + id);
+    }
+    startAllMembers();
+    commitValue("after-backup", 0);
+    stopMembers();
+    for (String id : MEMBER_IDS) {
+      copyDisk("backup-" + id, id);
+    }
+
+    assertValuesSurviveRestart(2);
+  }
+
+  /** Redirecting a link hides the open files, as a mount does. */
+  @Test
+  void membersThatWaitForTheirLogsLoadThemAfterAMount() throws Exception {
+    commitValuesAndStop(3);
+    Path mountPoint = directory.resolve("mount");
+    Files.createSymbolicLink(mountPoint, Files.createDirectory(directory.resolve("unmounted")));
+    for (String id : MEMBER_IDS) {
+      startMember(id, "mount/" + id);
+    }
+    waitUntil(() -> hasWaitReason("Cannot verify its log: a has lost its log"));
+    Files.move(
+        Files.createSymbolicLink(directory.resolve("link"), directory),
+        mountPoint,
+        StandardCopyOption.ATOMIC_MOVE);
+    commitValue("after-mount", 0);
+
+    assertThat(members.values()).allMatch(member -> member.state().values.size() == 4);
+  }
+
+  private void copyDisk(String sourceName, String targetName) throws IOException {
+    for (Path file : findFiles(sourceName, ".*")) {
+      Path target =
+          directory.resolve(targetName).resolve(directory.resolve(sourceName).relativize(file));
+      if (!Files.isDirectory(target)) {
+        Files.copy(file, target, StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
   }
 
   @Test

@@ -18,6 +18,20 @@ class TableDefinitionTest {
   private final TestCluster cluster = TestCluster.getShared();
 
   @Test
+  void columnListMatchesStructFieldsByPositionOutsideArraysAndMaps() {
+    assertThat(
+            cluster.queryRows(
+                """
+                CREATE TABLE listed_points (p STRUCT<x: INT, y: INT>, m MAP<INT, STRUCT<x: INT, y: INT>>,
+                  n STRUCT<u: STRUCT<x: INT, y: INT>, v: ARRAY<STRUCT<x: INT, y: INT>>>);
+                INSERT INTO listed_points (p, m, n) SELECT s, map(1, s), named_struct('v', s, 'u', array(s))
+                FROM (SELECT named_struct('y', 1, 'x', 2) AS s);
+                SELECT string(struct(*)) FROM listed_points
+                """))
+        .containsExactly(List.of("{{1, 2}, {1 -> {2, 1}}, {{1, 2}, [{2, 1}]}}"));
+  }
+
+  @Test
   void lengthsDefaultsAndNotNullApply() {
     queryText(
         """

@@ -340,6 +340,7 @@ final class FunctionCalls {
   /** Binds {@code decode(value, search, result, ...[, default])}. */
   private static Expression createDecode(List<Expression> arguments, Environment environment) {
     List<Expression> pairs = arguments.subList(1, (arguments.size() - 1) | 1);
+    List<Expression> results = selectAlternating(pairs, 1);
     return Operators.createCase(
         Lists.map(
             selectAlternating(pairs, 0),
@@ -349,8 +350,21 @@ final class FunctionCalls {
                     List.of(arguments.getFirst(), search),
                     environment)),
         Lists.concat(
-            selectAlternating(pairs, 1),
-            List.of(arguments.size() % 2 == 0 ? arguments.getLast() : Expressions.UNTYPED_NULL)));
+            results,
+            List.of(
+                arguments.size() % 2 == 0 ? arguments.getLast() : createDecodeDefault(results))));
+  }
+
+  /** In Spark, a missing default is a NULL string, which takes part in the type of the result. */
+  private static Expression createDecodeDefault(List<Expression> results) {
+    boolean isAnsi = Dialect.getCurrent().isAnsi();
+    return results.stream()
+            .allMatch(
+                result ->
+                    TypeCoercion.findCommonType(result.type(), DataType.VARCHAR, isAnsi)
+                        .isPresent())
+        ? new Literal(null, DataType.VARCHAR)
+        : Expressions.UNTYPED_NULL;
   }
 
   static long requireConstantLong(Expression expression) {

@@ -82,6 +82,32 @@ public final class NestedReordering {
     };
   }
 
+  /**
+   * Gives a struct, and the structs among its fields, the field names of {@code target} by
+   * position.
+   */
+  public static Expression renameFields(Expression value, DataType target) {
+    DataType type = renameFields(value.type(), target);
+    return type.equals(value.type()) ? value : Expressions.createCast(value, type);
+  }
+
+  private static DataType renameFields(DataType source, DataType target) {
+    if (source.kind() != TypeKind.STRUCT
+        || source.equals(DataType.VOID)
+        || target.kind() != TypeKind.STRUCT
+        || source.children().size() != target.children().size()) {
+      return source;
+    }
+    return DataType.struct(
+        IntStream.range(0, source.children().size())
+            .mapToObj(
+                index ->
+                    new Field(
+                        target.children().get(index).name(),
+                        renameFields(source.childType(index), target.childType(index))))
+            .toList());
+  }
+
   /** Returns {@code struct} without the field at {@code path}. */
   static Expression removeField(Expression struct, List<String> path) {
     List<Field> fields = struct.type().children();

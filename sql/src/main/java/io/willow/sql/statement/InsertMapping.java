@@ -15,6 +15,7 @@ import io.willow.plan.Expression.Literal;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.binder.ColumnValues;
+import io.willow.sql.binder.NestedReordering;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
@@ -119,6 +120,7 @@ final class InsertMapping {
   /** Returns a value for each column of the table. */
   List<Expression> createRow(
       List<String> columns,
+      boolean byName,
       List<Expression> queryValues,
       Function<Field, Expression> defaults,
       SessionSettings settings) {
@@ -132,10 +134,13 @@ final class InsertMapping {
     Map<Integer, Expression> values = new HashMap<>(constants);
     for (int index = 0; index < targets.size(); index++) {
       Field column = targets.get(index);
-      // As in Spark, naming the columns also matches the fields of structs by name.
+      // As in Spark, a column list matches fields by name only inside arrays and maps.
+      Expression source =
+          byName || columns.isEmpty()
+              ? queryValues.get(index)
+              : NestedReordering.renameFields(queryValues.get(index), column.type());
       Expression value =
-          ColumnValues.assignValue(
-              queryValues.get(index), column, /* byName= */ !columns.isEmpty(), settings);
+          ColumnValues.assignValue(source, column, /* byName= */ !columns.isEmpty(), settings);
       if (values.put(schema.indexOf(column.name()), value) != null) {
         throw new WillowException(
             ErrorCode.INVALID_QUERY, "The column " + column.name() + " is assigned twice");

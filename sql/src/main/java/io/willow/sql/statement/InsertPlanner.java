@@ -58,6 +58,7 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
     List<Expression> row =
         mapping.createRow(
             insert.byName() ? Lists.map(query.columns(), NamedColumn::name) : insert.columns(),
+            insert.byName(),
             JobPlanner.listValues(query),
             column -> bindDefault(column, table.properties(), context, session),
             session.getSettings());

@@ -32,6 +32,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -208,6 +209,8 @@ public final class Worker implements AutoCloseable {
           maintenance.startCopy(blockId, target, sender::send);
       case WorkerCommand.DeleteBlocks(List<BlockId> blockIds) ->
           maintenance.startDeletion(blockIds);
+      case WorkerCommand.DeleteAttemptBlocks deletion ->
+          maintenance.startDeletionByWriter(Set.copyOf(deletion.attempts()));
       case WorkerCommand.SetHeartbeatInterval(int busyMillis) ->
           busyHeartbeatInterval = Duration.ofMillis(busyMillis);
       case WorkerCommand.SetMemoryBudget(long budgetBytes) ->

@@ -1,6 +1,7 @@
 package io.willow.coordinator.driver;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.willow.coordinator.membership.BlockLocator;
 import io.willow.coordinator.membership.WorkerRegistry;
@@ -20,6 +21,8 @@ import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkerSlots;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,6 +67,11 @@ final class AttemptLauncher {
   private final TaskDivision division;
   private final TaskInputs taskInputs;
   private final TaskLocality locality;
+  private final WorkerExclusions exclusions;
+
+  /** The attempts of table stages that were started since {@link #takeTableAttempts}. */
+  private final Map<StageExecution, List<TaskAttemptId>> tableAttempts = new HashMap<>();
+
   private @Nullable String waitReason;
   private long startedTaskCount;
   private long taskRetryCount;
@@ -101,6 +109,15 @@ final class AttemptLauncher {
     this.division = division;
     taskInputs = new TaskInputs(workers, locator);
     locality = new TaskLocality(state, workers, taskInputs, forwarding);
+    exclusions = new WorkerExclusions(loop);
+  }
+
+  WorkerExclusions getExclusions() {
+    return exclusions;
+  }
+
+  List<TaskAttemptId> takeTableAttempts(StageExecution stage) {
+    return requireNonNullElse(tableAttempts.remove(stage), List.of());
   }
 
   boolean hasStartedTask() {
@@ -172,6 +189,7 @@ final class AttemptLauncher {
                     List.of(),
                     slots -> isEligible(getSession(slots), stage)));
     if (local != null
+        && !exclusions.isExcluded(local.worker().getWorkerId())
         && tryStartAttempt(stage, local.task(), false, local.worker(), _ -> true) == null) {
       waitReason = null;
       return;
@@ -268,6 +286,9 @@ final class AttemptLauncher {
                 demand,
                 isolation.mustIsolate(stage, task)),
             replicaCandidates));
+    if (stage.plan.output() == PreparedStage.Output.TABLE) {
+      tableAttempts.computeIfAbsent(stage, _ -> new ArrayList<>()).add(id);
+    }
     startedTaskCount++;
     if (!task.attempts.isEmpty()) {
       speculativeTaskCount++;
@@ -290,6 +311,7 @@ final class AttemptLauncher {
     // Tasks that wait for a large minimum would otherwise take the slots of tasks that can run.
 
     return !links.isAdopting(worker)
+        && !exclusions.isExcluded(worker.getId())
         && stage.plan.fitsWorker(worker.getInfo())
         && (worker.getSlots().getMinimumBytes() <= worker.getInfo().maxMinimumBytes()
             || !hasLargeMinimum(stage, worker));

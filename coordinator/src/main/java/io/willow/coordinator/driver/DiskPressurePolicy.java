@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Coordinators decide independently. So that their jobs cannot displace each other forever, all
  * of them protect the cluster's oldest running job, which yields only if it does not fit alone. It
- * is then oversized: its retries displace no other job.
+ * is then oversized: its retries displace only other oversized jobs.
  */
 final class DiskPressurePolicy {
   /** The time that released data takes to show up as free space in heartbeats. */
@@ -101,7 +101,8 @@ final class DiskPressurePolicy {
         .filter(
             driver ->
                 driver.equals(requester)
-                    || (!isOversized(requester) && driver.getProducedBytes() >= MIN_VICTIM_BYTES))
+                    || ((!isOversized(requester) || isOversized(driver))
+                        && driver.getProducedBytes() >= MIN_VICTIM_BYTES))
         .max(
             Comparator.comparing(JobDriver::isCompaction)
                 .thenComparing(this::isOversized)

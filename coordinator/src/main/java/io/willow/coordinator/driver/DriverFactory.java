@@ -17,6 +17,7 @@ import io.willow.scheduler.PushMergePolicy;
 import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.SizingOptions;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a job's driver from its parts, and gives each part only the components that it uses. */
 public final class DriverFactory {
@@ -93,7 +94,17 @@ public final class DriverFactory {
     JobAffinity affinity =
         new JobAffinity(state, workers, graph.getScanBytes(), run.spec().priority());
     JobExecution execution =
-        createExecution(job.id(), assignment.epoch(), rank, share, graph, affinity, changeListener);
+        createExecution(
+            job.id(),
+            assignment.epoch(),
+            rank,
+            share,
+            graph,
+            affinity,
+            plan.committer() == null
+                ? new TableFileRelease(state, proposer, workers, job.id(), assignment.epoch())
+                : null,
+            changeListener);
     AdoptionBarrier adoption = new AdoptionBarrier(loop, job, execution, changeListener);
     adoption.beginAdoption(workers);
     return new RunningJob(
@@ -124,6 +135,7 @@ public final class DriverFactory {
       QueueShares.Share<?> share,
       StageGraph graph,
       JobAffinity affinity,
+      @Nullable TableFileRelease tableFiles,
       Runnable changeListener) {
     // The random session id keeps block ids unique even if a restored catalog reuses job ids.
     long firstAttemptNumber = ((sessionId + epoch) << ATTEMPT_COUNTER_BITS) & Long.MAX_VALUE;
@@ -179,6 +191,7 @@ public final class DriverFactory {
         outputs,
         adoption,
         retention,
+        tableFiles,
         changeListener);
   }
 }

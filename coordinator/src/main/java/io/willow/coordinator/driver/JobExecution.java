@@ -27,8 +27,10 @@ final class JobExecution {
   private final TaskOutputs outputs;
   private final JobAdoption adoption;
   private final ShuffleRetention retention;
+  private final @Nullable TableFileRelease tableFiles;
   private final Runnable changeListener;
 
+  /** {@code tableFiles} is null if the job writes its files outside the cluster. */
   JobExecution(
       BackgroundQueue background,
       StageGraph graph,
@@ -43,6 +45,7 @@ final class JobExecution {
       TaskOutputs outputs,
       JobAdoption adoption,
       ShuffleRetention retention,
+      @Nullable TableFileRelease tableFiles,
       Runnable changeListener) {
     this.background = background;
     this.graph = graph;
@@ -57,6 +60,7 @@ final class JobExecution {
     this.outputs = outputs;
     this.adoption = adoption;
     this.retention = retention;
+    this.tableFiles = tableFiles;
     this.changeListener = changeListener;
   }
 
@@ -90,6 +94,10 @@ final class JobExecution {
 
   RunningAttempts getAttempts() {
     return attempts;
+  }
+
+  WorkerExclusions getExclusions() {
+    return launcher.getExclusions();
   }
 
   TaskOutputs getOutputs() {
@@ -182,11 +190,16 @@ final class JobExecution {
     adoption.onJobAdopted(worker, adopted);
   }
 
-  /** Keeps finished table files: they stay on disk until the job ends, even if forgotten. */
+  /** Keeps only the finished files outside the cluster, which take none of the workers' disks. */
   void releaseIntermediateData() {
     launcher.clearWaitReason();
     for (StageExecution stage : graph.getStages()) {
       if (stage.plan.output() != PreparedStage.Output.TABLE) {
+        releaseStage(stage);
+        continue;
+      }
+      if (tableFiles != null) {
+        tableFiles.startDeletion(stage, launcher.takeTableAttempts(stage));
         releaseStage(stage);
         continue;
       }
@@ -209,6 +222,9 @@ final class JobExecution {
     isolation.onWorkerUnavailable(worker, changeListener);
     merges.onWorkerUnavailable(worker);
     links.removeWorker(worker);
+    if (!getExclusions().isExcluded(worker.getId())) {
+      getExclusions().clearExclusions();
+    }
     graph.streamAllStages().forEach(stage -> attempts.onWorkerUnavailable(stage, worker));
     outputs.onWorkerUnavailable(worker);
   }

@@ -89,6 +89,10 @@ final class RetryPolicy {
 
   private void handleLostInput(WorkerSession reader, Task task, TaskFailure.InputLost lost) {
     if (lost.isUnreachable() && workers.isAvailable(lost.workerId())) {
+      WorkerExclusions exclusions = execution.getExclusions();
+      if (exclusions.isExcluded(reader.getId())) {
+        return;
+      }
       // Either side may be the one that is cut off. An isolated reader must not discard everyone's
       // output, so that takes a second reporter or a task that fails repeatedly.
       String previousReporter = unreachableReporters.put(lost.workerId(), reader.getId());
@@ -97,6 +101,7 @@ final class RetryPolicy {
           && task.failureCount < 3) {
         return;
       }
+      exclusions.excludeWorker(lost.workerId());
     }
     lost.attempts().forEach(id -> execution.getOutputs().onOutputUnreadable(id, lost.workerId()));
   }

@@ -90,6 +90,9 @@ final class StageExecution implements ShuffleClaim.Stage {
 
   int lonePartDiskFullCount;
 
+  /** How often this driver has deleted the stage's table files. */
+  int fileReleaseCount;
+
   /** Cleared if the parts of a task need more memory or disk space than there is. */
   boolean isDivisible = true;
 

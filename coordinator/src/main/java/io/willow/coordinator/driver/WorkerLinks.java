@@ -74,9 +74,16 @@ final class WorkerLinks {
     }
   }
 
-  /** A driver decides each stage's layout at most once, so its epoch identifies the layout. */
-  private static byte[] encodeLayoutId(StageExecution stage) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(stage.getLayout().epoch()).array();
+  /**
+   * A driver decides each stage's layout at most once, so its epoch identifies the layout. The id
+   * changes with each {@link TableFileRelease}, which an unavailable worker may miss.
+   */
+  private byte[] encodeLayoutId(StageExecution stage) {
+    return ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES)
+        .putLong(stage.getLayout().epoch())
+        .putLong(stage.fileReleaseCount == 0 ? 0 : epoch)
+        .putInt(stage.fileReleaseCount)
+        .array();
   }
 
   boolean isAdoptable(WorkerSession worker, TaskAttemptId id) {

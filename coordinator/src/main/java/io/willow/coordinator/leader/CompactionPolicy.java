@@ -41,11 +41,16 @@ public final class CompactionPolicy {
         && job.spec().statement() instanceof JobSpec.Sql
         && job.spec().target() instanceof String name
         && state.getCatalog().findTable(name) instanceof TableVersion table
-        // A compaction would wait for the queued writers anyway, so the last of them submits it.
-        && !state.getJobs().hasUnfinishedWriter(name)) {
+        && !hasQueuedCompaction(state, name)) {
       return findDueCompaction(table);
     }
     return Optional.empty();
+  }
+
+  /** It selects its files when it starts, so it covers the appends that are queued before it. */
+  private static boolean hasQueuedCompaction(ClusterState state, String name) {
+    return state.getJobs().listUnfinishedWriters(name).stream()
+        .anyMatch(writer -> writer.spec().statement() instanceof JobSpec.Compact);
   }
 
   private static Optional<Command.SubmitRun> findDueCompaction(TableVersion table) {

@@ -152,6 +152,7 @@ public final class ClusterState {
       case Command.AssignDriver assign -> jobs.assignDriver(assign, timeMillis);
       case Command.FixLayout fix -> jobs.fixLayout(fix);
       case Command.SetExternalUse set -> jobs.setExternalUse(set);
+      case Command.DiscardLayout discard -> jobs.discardLayout(discard);
       case Command.EndJob end -> endJob(end, timeMillis);
       case Command.SaveProfiles save -> profiles.putProfiles(save.profiles());
       case Command.StageFiles stage -> {

@@ -76,6 +76,9 @@ public sealed interface Command {
   /** Records what the job's plan uses outside the cluster, if {@code epoch} is the job's epoch. */
   record SetExternalUse(long jobId, long epoch, ExternalUse use) implements Command {}
 
+  /** Keeps later drivers from adopting the tasks of a stage that no other stage reads. */
+  record DiscardLayout(long jobId, long epoch, int stageId) implements Command {}
+
   /** Atomically ends a job and applies {@code change}, if {@code epoch} is the job's epoch. */
   record EndJob(
       long jobId, long epoch, JobOutcome outcome, CatalogChange change, List<WrittenBlock> blocks)

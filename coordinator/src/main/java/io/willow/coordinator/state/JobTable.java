@@ -149,10 +149,6 @@ public final class JobTable {
     return locks.getWriters(table).stream().map(this::getJob).toList();
   }
 
-  public boolean hasUnfinishedWriter(String table) {
-    return !locks.getWriters(table).isEmpty();
-  }
-
   public boolean isReady(Job job) {
     return job.getState() == JobState.QUEUED && findBlocker(job) == null;
   }
@@ -304,7 +300,7 @@ public final class JobTable {
   }
 
   /** Returns whether the job is running under the driver of {@code epoch}. */
-  boolean isCurrentDriver(long jobId, long epoch) {
+  public boolean isCurrentDriver(long jobId, long epoch) {
     Job job = jobs.get(jobId);
     return job != null && job.execution() != null && job.execution().epoch() == epoch;
   }
@@ -320,6 +316,21 @@ public final class JobTable {
       layouts.putAll(execution.layouts());
     }
     layouts.put(command.stageId(), command.layout());
+    setLayouts(job, command.planFingerprint(), layouts);
+  }
+
+  void discardLayout(Command.DiscardLayout command) {
+    if (isCurrentDriver(command.jobId(), command.epoch())) {
+      Job job = getJob(command.jobId());
+      Job.Execution execution = requireNonNull(job.execution());
+      Map<Integer, StageLayout> layouts = new TreeMap<>(execution.layouts());
+      layouts.remove(command.stageId());
+      setLayouts(job, execution.planFingerprint(), layouts);
+    }
+  }
+
+  private void setLayouts(Job job, long planFingerprint, Map<Integer, StageLayout> layouts) {
+    Job.Execution execution = requireNonNull(job.execution());
     jobs.put(
         job.id(),
         job.withExecution(
@@ -327,7 +338,7 @@ public final class JobTable {
                 execution.epoch(),
                 execution.sessionId(),
                 execution.snapshot(),
-                command.planFingerprint(),
+                planFingerprint,
                 layouts,
                 execution.externalUse())));
   }

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionPolicyTest {
   private final ClusterState state = new ClusterState(new StateListener() {});
@@ -47,7 +46,6 @@ class CompactionPolicyTest {
   }
 
   @Test
-  @ExpectedToFail("A compaction is submitted only when no writer is queued")
   void tableThatAlwaysHasAQueuedWriterIsCompacted() {
     queueAppend();
 

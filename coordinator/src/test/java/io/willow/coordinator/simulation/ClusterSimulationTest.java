@@ -27,7 +27,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the production control plane in virtual time. {@code -Dwillow.simulation.seeds=N} sets the
@@ -220,7 +219,6 @@ class ClusterSimulationTest {
   }
 
   @Test
-  @ExpectedToFail("Each side keeps recomputing the outputs of the other")
   void shuffleFinishesWhileTheWorkersAreSplitIntoPairs() {
     for (long seed = 0; seed < 10; seed++) {
       SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
@@ -461,14 +459,20 @@ class ClusterSimulationTest {
   /** One job holds up to 48 rows at once, and the five disks together hold 80. */
   @Test
   void fullSpillDisksDelayJobsThatFitAlone() {
-    for (long seed = 0; seed < 40; seed++) {
-      SimulatedCluster cluster = new SimulatedCluster(seed % 20, ProtocolBug.NONE);
-      cluster.continuations.isEnabled = seed >= 20;
-      cluster.workers.forEach(worker -> worker.spillBudgetBytes = 16 * SimulatedWorker.ROW_BYTES);
-      cluster.submitRun(createIndependentJobs(9));
-      cluster.waitForJobs();
-      assertThat(cluster.checker.state.getCatalog().listTables()).hasSize(9);
-    }
+    LongStream.range(0, 2 * Long.getLong("willow.simulation.seeds", 200))
+        .parallel()
+        .forEach(
+            index -> {
+              SimulatedCluster cluster = new SimulatedCluster(index / 2, ProtocolBug.NONE);
+              cluster.continuations.isEnabled = index % 2 == 1;
+              cluster.workers.forEach(
+                  worker -> worker.spillBudgetBytes = 16 * SimulatedWorker.ROW_BYTES);
+              cluster.submitRun(createIndependentJobs(9));
+              assertThatCode(cluster::waitForJobs)
+                  .as("seed %d", index / 2)
+                  .doesNotThrowAnyException();
+              assertThat(cluster.checker.state.getCatalog().listTables()).hasSize(9);
+            });
   }
 
   /** No task fails: a disk with more than 16 rows has room to spill, but not for a replica. */
@@ -481,6 +485,65 @@ class ClusterSimulationTest {
       cluster.waitForJobs();
       assertThat(cluster.checker.state.getCatalog().listTables()).hasSize(20);
     }
+  }
+
+  /** Otherwise the files of jobs that each fit alone can fill the disks, and none can finish. */
+  @Test
+  void suspendedJobReleasesItsTableFiles() {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    cluster.submitRun(createIndependentJobs(1));
+    cluster.waitUntil(() -> cluster.checker.lastBlockId != null, "no file was written");
+    cluster.workers.forEach(worker -> worker.spillBudgetBytes = 0);
+    cluster.waitUntil(
+        () ->
+            isSuspended(cluster, 1)
+                && cluster.workers.stream().allMatch(worker -> worker.disk.isEmpty()),
+        "the suspended job kept its files");
+
+    cluster.workers.forEach(worker -> worker.spillBudgetBytes = 1L << 40);
+    cluster.checkConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writerThatMissedTheReleaseOfItsFileIsNotAdopted(boolean replacesDriver) {
+    for (long seed = 0; seed < 10; seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
+      cluster.submitRun(createIndependentJobs(1));
+      cluster.waitUntil(() -> cluster.checker.lastBlockId != null, "no file was written");
+      cluster.checker.lastBlockReplicas.getFirst().process.freeze(60_000);
+      cluster.workers.forEach(worker -> worker.spillBudgetBytes = 0);
+      cluster.time.runFor(60_000);
+      if (replacesDriver) {
+        cluster.consensus.leader.crash(1_000);
+      }
+      cluster.workers.forEach(worker -> worker.spillBudgetBytes = 1L << 40);
+      cluster.checkConvergence();
+    }
+  }
+
+  /** The checker requires that no commit names a file that a suspension has deleted. */
+  @Test
+  void releasedTableFilesAreNeverAdopted() {
+    long releasedCount =
+        LongStream.range(0, Long.getLong("willow.simulation.seeds", 200))
+            .parallel()
+            .map(
+                seed -> {
+                  SimulatedCluster cluster =
+                      new SimulatedCluster(
+                          seed,
+                          ProtocolBug.NONE,
+                          new PushMergePolicy(Integer.MAX_VALUE, 1),
+                          1,
+                          seed % 2 * 500);
+                  assertThatCode(new RandomFaultScenario(cluster).addFullDisks()::run)
+                      .as("seed %d", seed)
+                      .doesNotThrowAnyException();
+                  return cluster.checker.releasedAttempts.size();
+                })
+            .sum();
+    assertThat(releasedCount).isPositive();
   }
 
   @Test

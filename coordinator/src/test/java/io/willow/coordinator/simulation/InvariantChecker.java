@@ -25,6 +25,7 @@ final class InvariantChecker implements StateListener {
 
   final ClusterState state = new ClusterState(this);
   final Set<TaskAttemptId> attempts = new HashSet<>();
+  final Set<TaskAttemptId> releasedAttempts = new HashSet<>();
   boolean allowsFailedJobs;
   BlockId lastBlockId;
 
@@ -58,6 +59,16 @@ final class InvariantChecker implements StateListener {
         state.getJobs().hasEnded(blockId.getJobId()) && !state.getCatalog().isReferenced(blockId),
         "a live block was deleted",
         blockId);
+  }
+
+  void recordReleasedAttempts(List<TaskAttemptId> writers) {
+    releasedAttempts.addAll(writers);
+    checkDurability();
+  }
+
+  /** Returns whether the job's files stand for files outside the cluster. */
+  boolean isPublishing(long jobId) {
+    return ModelJobs.getOperation(state.getJobs().getJob(jobId)) == ModelJobs.Operation.PUBLISH;
   }
 
   void applyEntry(LogEntry entry) {
@@ -111,6 +122,8 @@ final class InvariantChecker implements StateListener {
   void checkDurability() {
     for (BlockId blockId : StoredBlocks.listBlockIds(state)) {
       check(countCopies(blockId) > 0, "a committed block has no copy", blockId);
+      check(
+          !releasedAttempts.contains(blockId.writer()), "a commit named a released file", blockId);
     }
   }
 

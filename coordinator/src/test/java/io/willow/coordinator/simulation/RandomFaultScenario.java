@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -37,6 +38,30 @@ final class RandomFaultScenario {
           random.nextLong(DURATION_MILLIS), () -> cluster.submitRun(List.of(job)));
     }
     return this;
+  }
+
+  /** Fills all disks soon after some writes, so that jobs are suspended while they have files. */
+  RandomFaultScenario addFullDisks() {
+    scheduleFullDisks(null);
+    cluster.time.schedule(DURATION_MILLIS, () -> setSpillBudget(1L << 40));
+    return this;
+  }
+
+  private void scheduleFullDisks(BlockId previousBlockId) {
+    BlockId blockId = cluster.checker.lastBlockId;
+    boolean isFull = !Objects.equals(blockId, previousBlockId) && random.nextInt(3) == 0;
+    setSpillBudget(isFull ? 0 : 1L << 40);
+    cluster.time.schedule(
+        isFull ? random.nextLong(4_000) : 50,
+        () -> {
+          if (cluster.isNetworkFaulty) {
+            scheduleFullDisks(blockId);
+          }
+        });
+  }
+
+  private void setSpillBudget(long budgetBytes) {
+    cluster.workers.forEach(worker -> worker.spillBudgetBytes = budgetBytes);
   }
 
   RandomFaultScenario(SimulatedCluster cluster) {

@@ -70,6 +70,7 @@ final class SimulatedWorker extends SimulatedNode {
   final String failureDomain;
   final Map<BlockId, List<Long>> disk = new LinkedHashMap<>();
   private final Set<BlockId> unsyncedBlocks = new HashSet<>();
+  private final Set<BlockId> ownBlocks = new HashSet<>();
   private final Map<Long, HeldJob> jobs = new TreeMap<>();
   private final Map<String, SimulatedChannel> channels = new TreeMap<>();
   int slowdownFactor = 1;
@@ -104,16 +105,21 @@ final class SimulatedWorker extends SimulatedNode {
 
   /** As on a real worker, table files take disk space but none of the spill budget. */
   private long getSpillBytes() {
-    return sumOutputBytes(output -> output.event().blocks().isEmpty());
-  }
-
-  private long sumOutputBytes(Predicate<Output> filter) {
     return ROW_BYTES
         * jobs.values().stream()
             .flatMap(job -> job.outputs.values().stream())
-            .filter(filter)
+            .filter(output -> output.event().blocks().isEmpty())
             .mapToLong(output -> output.rows().size())
             .sum();
+  }
+
+  /** Only the writer's copy takes space, until it is deleted or its job ends. */
+  private long getTableFileBytes() {
+    ownBlocks.removeIf(
+        blockId ->
+            !disk.containsKey(blockId)
+                || cluster.checker.state.getJobs().hasEnded(blockId.getJobId()));
+    return ROW_BYTES * ownBlocks.stream().mapToLong(blockId -> disk.get(blockId).size()).sum();
   }
 
   boolean holdsJobState() {
@@ -141,7 +147,7 @@ final class SimulatedWorker extends SimulatedNode {
             spillBudgetBytes,
             cluster.isMemoryShort ? 30 << 20 : 0,
             isHostOverloaded);
-    long freeDiskBytes = Math.max(0, diskBytes - sumOutputBytes(_ -> true));
+    long freeDiskBytes = Math.max(0, diskBytes - getSpillBytes() - getTableFileBytes());
     return new WorkerEvent.Heartbeat(
         stub.memory(),
         freeDiskBytes,
@@ -191,6 +197,10 @@ final class SimulatedWorker extends SimulatedNode {
       case WorkerCommand.DeleteBlocks delete -> {
         delete.blockIds().forEach(cluster.checker::checkDeletable);
         delete.blockIds().forEach(disk::remove);
+      }
+      case WorkerCommand.DeleteAttemptBlocks delete -> {
+        cluster.checker.recordReleasedAttempts(delete.attempts());
+        disk.keySet().removeIf(blockId -> delete.attempts().contains(blockId.writer()));
       }
       case WorkerCommand.ReplicateBlock replicate -> {
         SimulatedWorker target = cluster.getWorker(replicate.target());
@@ -527,6 +537,9 @@ final class SimulatedWorker extends SimulatedNode {
     BlockId blockId = new BlockId(task.attemptId(), 0);
     List<SimulatedWorker> replicas = new ArrayList<>(List.of(this));
     writeBlock(blockId, rows);
+    if (!cluster.checker.isPublishing(blockId.getJobId())) {
+      ownBlocks.add(blockId);
+    }
     if (!task.replicaCandidates().isEmpty()) {
       replicas.add(
           task.replicaCandidates().stream()

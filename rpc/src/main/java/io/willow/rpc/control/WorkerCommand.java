@@ -133,6 +133,9 @@ public sealed interface WorkerCommand {
 
   record DeleteBlocks(List<BlockId> blockIds) implements WorkerCommand {}
 
+  /** Deletes every block that {@code attempts} have written. No commit can name them any more. */
+  record DeleteAttemptBlocks(List<TaskAttemptId> attempts) implements WorkerCommand {}
+
   /** Moves those of {@code blockIds} that are on {@code source} to another disk of the worker. */
   record MoveBlocks(DiskId source, List<BlockId> blockIds) implements WorkerCommand {}
 

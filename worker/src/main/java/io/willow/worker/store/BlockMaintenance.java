@@ -1,6 +1,7 @@
 package io.willow.worker.store;
 
 import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.DiskId;
 import io.willow.rpc.control.WorkerEvent;
@@ -72,6 +73,25 @@ public final class BlockMaintenance implements AutoCloseable {
   public void startDeletion(List<BlockId> blockIds) {
     for (BlockDirectory directory : store.getDirectory().listUsable()) {
       directory.getMaintenanceExecutor().execute(() -> deleteBlocks(directory, blockIds));
+    }
+  }
+
+  public void startDeletionByWriter(Set<TaskAttemptId> writers) {
+    for (BlockDirectory directory : store.getDirectory().listUsable()) {
+      directory.getMaintenanceExecutor().execute(() -> deleteBlocksByWriter(directory, writers));
+    }
+  }
+
+  private static void deleteBlocksByWriter(BlockDirectory directory, Set<TaskAttemptId> writers) {
+    try {
+      directory.visitBlocks(
+          blockId -> {
+            if (writers.contains(blockId.writer())) {
+              directory.deleteBlock(blockId);
+            }
+          });
+    } catch (IOException e) {
+      LOGGER.log(Level.WARNING, "Cannot delete blocks", e);
     }
   }
 

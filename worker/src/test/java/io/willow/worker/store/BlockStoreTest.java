@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -210,6 +211,26 @@ class BlockStoreTest {
       maintenance.startListing(2, laterEvents::add);
       assertThat(takeListing(events)).containsExactly(BLOCK_ID);
       assertThat(takeListing(laterEvents)).isEmpty();
+    }
+  }
+
+  @Test
+  void deletesOnlyTheBlocksOfTheGivenWriters() throws Exception {
+    writeBlock(generateBytes(100), () -> {});
+    TaskAttemptId writer = BLOCK_ID.writer();
+    BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();
+    try (BlockMaintenance maintenance =
+        new BlockMaintenance(nodes.getFirst().blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
+      maintenance.startDeletionByWriter(
+          Set.of(
+              new TaskAttemptId(
+                  writer.jobId(), writer.stageId(), writer.taskIndex(), writer.attempt() + 1)));
+      maintenance.startListing(1, events::add);
+      assertThat(takeListing(events)).containsExactly(BLOCK_ID);
+
+      maintenance.startDeletionByWriter(Set.of(writer));
+      maintenance.startListing(2, events::add);
+      assertThat(takeListing(events)).isEmpty();
     }
   }
 

@@ -1,0 +1,60 @@
+package io.willow.coordinator.driver;
+
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.WorkerCommand;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Deletes the table files of a job that has not begun to commit. No driver may adopt their tasks
+ * afterwards: this one changes the stage's layout id, and later ones find no layout in the log.
+ */
+final class TableFileRelease {
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final WorkerRegistry workers;
+  private final long jobId;
+  private final long epoch;
+
+  TableFileRelease(
+      ClusterState state, Proposer proposer, WorkerRegistry workers, long jobId, long epoch) {
+    this.state = state;
+    this.proposer = proposer;
+    this.workers = workers;
+    this.jobId = jobId;
+    this.epoch = epoch;
+  }
+
+  /**
+   * Deletes the files of {@code startedAttempts} and of the stage's adopted attempts. The caller
+   * releases the stage in the same turn of the event loop.
+   */
+  void startDeletion(StageExecution stage, List<TaskAttemptId> startedAttempts) {
+    List<TaskAttemptId> writers = new ArrayList<>(startedAttempts);
+    for (Task task : stage.listAllParts()) {
+      task.attempts.stream()
+          .filter(Task.Attempt::isAdopted)
+          .forEach(attempt -> writers.add(attempt.id()));
+      if (task.output != null && task.isOutputAdopted) {
+        writers.add(task.output.id());
+      }
+    }
+    if (writers.isEmpty()) {
+      return;
+    }
+    stage.fileReleaseCount++;
+    proposer.propose(
+        new Command.DiscardLayout(jobId, epoch, stage.plan.id()),
+        () -> {
+          // Otherwise the command may have had no effect. The files then stay until the job ends.
+          if (state.getJobs().isCurrentDriver(jobId, epoch)) {
+            WorkerCommand deletion = new WorkerCommand.DeleteAttemptBlocks(writers);
+            workers.listAvailable().forEach(worker -> worker.send(deletion));
+          }
+        });
+  }
+}

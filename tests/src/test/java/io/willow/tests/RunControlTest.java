@@ -28,8 +28,8 @@ class RunControlTest {
 
   @Test
   void anotherScriptUnderTheSameIdHasNoEffect() throws IOException {
-    cluster.queryRows("CREATE TABLE keyed_rows (id INT)");
-    String insert = "INSERT INTO keyed_rows VALUES (1);";
+    cluster.queryRows("CREATE TABLE repeated_script_rows (id INT)");
+    String insert = "INSERT INTO repeated_script_rows VALUES (1);";
     List<String> scripts =
         List.of(insert, insert + insert, "SELECT 1;" + insert, insert + "SELECT 1");
     for (String first : scripts) {
@@ -42,7 +42,8 @@ class RunControlTest {
         }
       }
     }
-    assertThat(cluster.queryRows("SELECT count(*) FROM keyed_rows")).containsExactly(List.of("5"));
+    assertThat(cluster.queryRows("SELECT count(*) FROM repeated_script_rows"))
+        .containsExactly(List.of("5"));
   }
 
   private void executeScript(String id, String sql) throws IOException {

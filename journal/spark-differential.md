@@ -51,3 +51,13 @@ of evaluation order and 9 of Spark's bugs.
 
 At f76ef4e5, `compare_files.py` read 700 random layouts and files from seed 300: 689 agree and 11 fail in both engines. An earlier
 run had found that Spark reads the JSON string `"12"` as an epoch day.
+
+## Bugs of Spark 4.1.2 that are not copied
+
+| Query | Spark | Why that is wrong |
+|---|---|---|
+| `t LEFT JOIN r ON t.k = r.k AND t.x NOT IN (SELECT k FROM r)`, where `r.k` has a NULL | Matches rows | The condition is never true, and Spark's inner join agrees |
+| `(SELECT 1 AS K) NATURAL JOIN (SELECT 2 AS k)` | One row | Names ignore case everywhere else, also in `USING` |
+| `t LEFT JOIN LATERAL (SELECT explode(a))`, where `a` is empty | Drops the row | A left join keeps every left row |
+| A Hive text table with `NULL DEFINED AS`, or with a NULL partition | Ignores the clause, and returns the text `__HIVE_DEFAULT_PARTITION__` | A written NULL is read as a string |
+| `SELECT r.k FROM t LEFT JOIN r USING (k) GROUP BY r.k, t.k HAVING k > 1` | Filters by `r.k` | `k` is the column of `USING`, which is `t.k`. Spark loses that name once `r.k` is read: with `r.k AS j` it reports that `k` does not exist |

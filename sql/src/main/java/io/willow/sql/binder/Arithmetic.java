@@ -56,7 +56,13 @@ final class Arithmetic {
       throw Errors.createInvalid("Cannot apply " + function + " to " + commonType);
     }
     if (commonType.isDecimal()) {
-      List<Expression> operands = List.of(castToDecimal(left), castToDecimal(right));
+      List<Expression> operands =
+          Lists.map(
+              List.of(left, right),
+              operand ->
+                  Expressions.isVoid(operand)
+                      ? createCast(operand, commonType)
+                      : castToDecimal(operand));
       return Expressions.createTypedCall(
           function,
           operands,

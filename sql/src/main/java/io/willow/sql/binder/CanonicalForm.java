@@ -5,6 +5,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,6 +29,22 @@ final class CanonicalForm {
     return mode.errorMode() == EvaluationMode.ErrorMode.TRY
         ? mode.configureCall(canonical)
         : canonical;
+  }
+
+  /**
+   * Replaces each part of {@code expression} that is equivalent to one of {@code keys} by that key.
+   */
+  static Expression respellParts(Expression expression, Collection<Expression> keys) {
+    if (!(expression instanceof Call call)) {
+      return expression;
+    }
+    Expression form = create(call);
+    return keys.stream()
+        .filter(key -> create(key).equals(form))
+        .findFirst()
+        .orElseGet(
+            () ->
+                withArguments(call, Lists.map(call.arguments(), part -> respellParts(part, keys))));
   }
 
   private static Call reorderArguments(Call call) {

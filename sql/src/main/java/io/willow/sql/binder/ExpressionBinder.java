@@ -196,7 +196,11 @@ final class ExpressionBinder {
     if (grouping == null) {
       return expression;
     }
-    findUngroupedColumn(expression)
+    Expression respelled =
+        findUngroupedColumn(expression).isEmpty()
+            ? expression
+            : CanonicalForm.respellParts(expression, grouping.keys().keySet());
+    findUngroupedColumn(respelled)
         .ifPresent(
             column -> {
               throw Errors.createInvalid(
@@ -204,7 +208,7 @@ final class ExpressionBinder {
                       + column.name()
                       + " must be in GROUP BY or inside an aggregate function");
             });
-    return substitute(expression, grouping.keys());
+    return substitute(respelled, grouping.keys());
   }
 
   /** Returns a column that {@code expression} reads, but that the aggregation has removed. */

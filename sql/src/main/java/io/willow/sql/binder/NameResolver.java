@@ -19,9 +19,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +47,27 @@ final class NameResolver {
         aliases.putIfAbsent(alias.names().getFirst(), alias.value());
       }
     }
-    for (ExpressionNode key : select.groupBy().items()) {
+    for (ExpressionNode key :
+        select.groupBy().items().stream().flatMap(NameResolver::streamKeys).toList()) {
       // Spark names a time window after its function.
       if (key instanceof FunctionCall call && TimeWindows.isTimeWindow(call)) {
-        aliases.putIfAbsent(call.name(), key);
+        aliases.putIfAbsent(call.name(), call);
       }
     }
+  }
+
+  private static Stream<ExpressionNode> streamKeys(ExpressionNode item) {
+    return item instanceof ExpressionNode.GroupingSets sets
+        ? sets.elements().stream().flatMap(NameResolver::streamKeys)
+        : item.listRowFields().stream();
+  }
+
+  /** Runs {@code action}, in which {@code k} can also name the selected column {@code t.k}. */
+  void runInHaving(Select select, Runnable action) {
+    Set<String> ownNames = Set.copyOf(aliases.keySet());
+    addQualifiedColumns(select);
+    action.run();
+    aliases.keySet().retainAll(ownNames);
   }
 
   /** Returns the names in a bound {@code subquery} that refer to this query's columns. */
@@ -69,6 +86,12 @@ final class NameResolver {
   void enterOrderBy(Select select, List<NamedColumn> selectOutputs) {
     outputs = selectOutputs;
     prefersAliases = true;
+    // A generator is bound only once, so its alias is found among the outputs.
+    aliases.values().removeIf(Generators::isGenerator);
+    addQualifiedColumns(select);
+  }
+
+  private void addQualifiedColumns(Select select) {
     for (ExpressionNode item : select.items()) {
       if (item instanceof ColumnName name && !name.isSimple()) {
         aliases.putIfAbsent(name.parts().getLast(), name);
@@ -189,11 +212,12 @@ final class NameResolver {
   }
 
   private boolean hasUsableColumn(List<String> names) {
-    return binder
-        .scope
-        .findColumn(names)
-        .filter(column -> binder.findUngroupedColumn(column).isEmpty())
-        .isPresent();
+    return !(binder.grouping != null && binder.scope.isAmbiguous(names.getFirst()))
+        && binder
+            .scope
+            .findColumn(names)
+            .filter(column -> binder.findUngroupedColumn(column).isEmpty())
+            .isPresent();
   }
 
   /** Reads {@code names} as an alias and struct fields. */

@@ -40,6 +40,15 @@ record Scope(List<NamedColumn> columns) {
     return Optional.empty();
   }
 
+  boolean isAmbiguous(String name) {
+    return columns.stream()
+            .filter(matchName(List.of(name), 0))
+            .map(NamedColumn::value)
+            .distinct()
+            .count()
+        > 1;
+  }
+
   /**
    * Returns {@code names} without the longest qualifier that precedes a column; empty without a
    * column.

@@ -43,7 +43,7 @@ final class SelectBinder {
     applyFilter(select.where());
     binder.enterSelectList(select);
     new AggregationBinder(binder).bindAggregation(select, order);
-    applyFilter(select.having());
+    binder.names.runInHaving(select, () -> applyFilter(select.having()));
     List<NamedColumn> outputs = new ArrayList<>();
     Map<ColumnReference, Map<String, ColumnReference>> namesByColumn = new HashMap<>();
     for (NamedColumn item : bindItems()) {

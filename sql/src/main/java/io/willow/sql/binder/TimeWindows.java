@@ -54,18 +54,29 @@ final class TimeWindows {
 
   Expression bindCall(String name, List<Expression> arguments) {
     if (name.equals("window")) {
-      return windowsByArguments.computeIfAbsent(arguments, this::addFixedWindows);
+      return windowsByArguments.computeIfAbsent(
+          normalizeArguments(arguments), this::addFixedWindows);
     }
     return Optional.ofNullable(sessionsByArguments.get(arguments))
         .orElseThrow(() -> Errors.createInvalid("session_window must be an item of GROUP BY"));
   }
 
-  /** Takes the time, the duration, and optionally the slide and the offset. */
-  private Expression addFixedWindows(List<Expression> arguments) {
+  /**
+   * Returns the time, and the duration, slide and offset in microseconds, whatever their spelling.
+   */
+  private static List<Expression> normalizeArguments(List<Expression> arguments) {
     Errors.checkArgumentCount("window", arguments, 2, 4);
     long duration = Intervals.requireMicroseconds(arguments.get(1));
     long slide = arguments.size() > 2 ? Intervals.requireMicroseconds(arguments.get(2)) : duration;
     long offset = arguments.size() > 3 ? Intervals.requireMicroseconds(arguments.get(3)) : 0;
+    return List.of(
+        arguments.getFirst(), createLong(duration), createLong(slide), createLong(offset));
+  }
+
+  private Expression addFixedWindows(List<Expression> arguments) {
+    long duration = FunctionCalls.requireConstantLong(arguments.get(1));
+    long slide = FunctionCalls.requireConstantLong(arguments.get(2));
+    long offset = FunctionCalls.requireConstantLong(arguments.get(3));
     if (slide <= 0 || slide > duration || duration / slide > MAX_WINDOWS_PER_ROW) {
       throw Errors.createInvalid(
           "The duration of a window must be positive, and 1 to "

@@ -72,16 +72,18 @@ function renderBanner() {
   const others = coordinators.filter((node) => new URL(node.url).host !== location.host);
   const downIds = coordinators.filter((node) => node.state === "down").map((node) => node.id);
   const hasNoLeader = coordinators.length > 0 && !coordinators.some((node) => node.leader);
+  const downWorkerCount = listNodes(cluster, "worker").filter((node) => node.state === "down").length;
   const messages = [
     hasNoLeader && ["The coordinators have no leader, so no job can start or commit."],
     downIds.length > 0 && [`Down: ${downIds.join(", ")}.`],
+    downWorkerCount > 0 && [`Workers down: ${downWorkerCount}.`],
     isStale && [`${page.error ?? `The coordinator at ${location.host} has not answered yet`}.`],
     isStale && page.render && [`This data is ${formatDuration(ageMillis / 1000)} old.`],
     isStale && others.length > 0 && ["Other coordinators:", ...others.map(createCoordinatorLink)],
   ];
   const parts = messages.filter(Boolean).map((message) => createElement("span", {}, ...message));
   patchChildren(document.getElementById("banner"), parts);
-  document.getElementById("view").classList.toggle("stale", isStale && page.render !== null);
+  document.getElementById("view").classList.toggle("stale", isStale);
 }
 
 function renderPage() {

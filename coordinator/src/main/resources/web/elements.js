@@ -53,7 +53,9 @@ export function createNote(...children) {
 }
 
 export function createLink(kind, id, text = id) {
-  return createElement("a", { href: `#${kind}/${encodeURIComponent(id)}` }, text);
+  const href = `#${kind}/${encodeURIComponent(id)}`;
+  // With a key, a refresh cannot point a focused link at another job.
+  return createElement("a", { href, "data-key": href }, text);
 }
 
 /** A button that sets one key of the view's state to `value`. */

@@ -105,7 +105,7 @@ export function renderJob({ status, sql, stages }) {
       createNote(
         `Job ${status.id} of run `,
         createLink("run", status.run_id),
-        isActive(status) && createCancelButton("Cancel job", `jobs/${status.id}`),
+        isActive(status) && createCancelButton(`Cancel job ${status.id}`, `jobs/${status.id}`),
       ),
     ),
     ...stages.map((stage) => renderStage(stage, stages)),

@@ -138,7 +138,8 @@ export function renderRun(analysis, state) {
       "run",
       `Run ${summary.id}`,
       createTable(RUN_COLUMNS, [summary]),
-      !summary.finished && createNote(createCancelButton("Cancel run", `runs/${encodeURIComponent(summary.id)}`)),
+      !summary.finished &&
+        createNote(createCancelButton(`Cancel run ${summary.id}`, `runs/${encodeURIComponent(summary.id)}`)),
     ),
     renderCriticalPath(analysis.critical_path, state),
     renderChanges(analysis, state),

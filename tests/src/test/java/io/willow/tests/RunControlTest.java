@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Idempotency keys, retries, cancellation and time limits. */
 class RunControlTest {
@@ -175,5 +176,22 @@ class RunControlTest {
     TestCluster.CommandResult result = cluster.tryCommand("run", file, option, "0.5s");
     assertThat(result.exitCode()).isOne();
     assertThat(result.errors()).contains("limited cancelled", expectedError);
+  }
+
+  @Test
+  @ExpectedToFail("A retry replaces the run's start, duration and critical path")
+  void retriedRunKeepsItsStartTime(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("night.sql"), "CREATE TABLE never_created AS TABLE absent_input");
+    Object[] command = {"run", file, "--id", "retried-start", "--retry-failed"};
+    cluster.tryCommand(command);
+    long startMillis =
+        cluster.getClient().analyzeRun("retried-start").summary().submittedAtMillis();
+
+    cluster.tryCommand(command);
+
+    assertThat(cluster.getClient().analyzeRun("retried-start").summary().submittedAtMillis())
+        .isEqualTo(startMillis);
   }
 }

@@ -1,5 +1,6 @@
 package io.willow.coordinator.history;
 
+import io.willow.api.JobState;
 import io.willow.api.JobStatus;
 import io.willow.api.RunSummary;
 import io.willow.coordinator.history.HistoryStore.Table;
@@ -82,11 +83,16 @@ public final class RunHistory {
         .distinct()
         .filter(id -> !id.equals(runId))
         .flatMap(id -> findRun(id).stream())
+        .filter(run -> !isMostlyCancelled(run.report().jobs()))
         .filter(
             run ->
                 computeSimilarity(keys, RunRecord.listJobKeys(run.report().jobs()))
                     >= MIN_SIMILARITY)
         .max(Comparator.comparingLong(run -> run.summary().submittedAtMillis()));
+  }
+
+  private static boolean isMostlyCancelled(List<JobStatus> jobs) {
+    return 2 * jobs.stream().filter(job -> job.state() == JobState.CANCELLED).count() > jobs.size();
   }
 
   private static double computeSimilarity(Set<String> keys, List<String> otherKeys) {

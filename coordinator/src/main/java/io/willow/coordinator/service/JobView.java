@@ -77,7 +77,7 @@ record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecesso
       return "Waiting for job " + blocker.id() + " (" + blocker.spec().name() + ")";
     }
     if (live.capacity().workerCount() == 0) {
-      return "No worker is up";
+      return "No worker is up, or all are draining";
     }
     if (job.execution() != null) {
       return progress == null ? null : progress.waitReason();

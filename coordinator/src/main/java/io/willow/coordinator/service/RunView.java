@@ -36,7 +36,7 @@ record RunView(Run run, List<JobView> jobs, WorkerTelemetry.RunUsage usage, Live
         JobView.toSeconds(
             run.submittedAtMillis(), run.isFinished() ? run.endedAtMillis() : live.nowMillis());
     Double remainingSeconds =
-        run.isFinished()
+        run.isFinished() || live.capacity().workerCount() == 0
             ? null
             : estimateRemainingSeconds(statuses, previousJobsLoader.apply(statuses), seconds);
     // Tasks do not see shuffle output that is written out after their end. Workers count that too,

@@ -71,6 +71,7 @@ class HistoryTest {
       for (int index = 0; index < 100; index++) {
         history.saveRun(createRun("rerun-" + index, 3 + index, "_20270302", index, index + 1));
       }
+      history.saveRun(createRun("cancelled", 150, "_20270303", 1, 102, JobState.CANCELLED));
       RunRecord tonight = createRun("third", 200, "_20270303", 1, 102);
       RunAnalysis analysis =
           tonight.compareWith(
@@ -120,6 +121,11 @@ class HistoryTest {
 
   private static RunRecord createRun(
       String id, long timeMillis, String suffix, int firstJob, int endJob) {
+    return createRun(id, timeMillis, suffix, firstJob, endJob, JobState.COMMITTED);
+  }
+
+  private static RunRecord createRun(
+      String id, long timeMillis, String suffix, int firstJob, int endJob, JobState state) {
     List<JobStatus> jobs =
         IntStream.range(firstJob, endJob)
             .mapToObj(
@@ -128,7 +134,7 @@ class HistoryTest {
                         id + index,
                         id,
                         "table_" + index + suffix,
-                        JobState.COMMITTED,
+                        state,
                         timeMillis,
                         0,
                         1,

@@ -149,6 +149,8 @@ class OperatorTasksTest {
     cluster.getClient().forceDrain("worker-1");
     openPage(findCoordinator(true), "");
     browser.waitForText(getSection("workers") + " table", "drain");
+    cluster.runCommand("cluster", "stop-node", "worker-1");
+    browser.waitForText("#banner", "Workers down: 1");
   }
 
   @Test
@@ -165,6 +167,11 @@ class OperatorTasksTest {
     cluster.sendSignal("KILL", leader.pid());
     browser.waitForText("#banner", "does not answer");
     browser.saveScreenshot("coordinator-down");
+    browser.driver.executeScript("location.hash = ''");
+    browser.waitForText(getSection("coordinators"), leader.id());
+    assertThat(browser.countElements("#view.stale")).isOne();
+    browser.driver.executeScript("location.hash = arguments[0]", jobPage);
+    browser.waitForScript("document.querySelector('#banner a')?.href.includes('#job')");
     browser.openUrl(browser.driver.findElement(By.linkText(survivor.id())).getDomProperty("href"));
     browser.waitForText("#banner", "Down: " + leader.id());
     browser.waitForText("main", "Stage 0");

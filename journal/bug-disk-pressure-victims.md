@@ -13,6 +13,4 @@ other. A compaction is refused instead of suspended, and is not submitted again 
 **Test.** `ClusterSimulationTest.retriesOfAnOversizedJobSuspendNoOtherJob` and
 `CompactionPolicyTest.compactionThatDidNotCommitIsNotRepeatedAfterEveryAppend`.
 
-The first of these tests also passes without the fix, so no test yet shows the choice of victim.
-
 **Cost.** A job that once failed to fit alone waits for free space instead of making it.

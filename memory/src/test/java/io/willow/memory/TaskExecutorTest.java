@@ -242,6 +242,31 @@ class TaskExecutorTest extends ManagerTestBase {
   }
 
   @Test
+  void watchdogReportsATaskThatPollsBesideAWorkingOne() {
+    startManager(newConfig().watchdogTimeout(Duration.ofMillis(500)));
+    for (boolean isWorking : new boolean[] {true, false}) {
+      var _ =
+          manager.submit(
+              TaskSpec.of(isWorking ? "worker" : "poller", 0),
+              task -> {
+                while (!input.isDone()) {
+                  if (isWorking) {
+                    task.scratch().allocate(0);
+                  }
+                  task.safePoint();
+                }
+                return true;
+              });
+    }
+
+    try {
+      waitUntil(() -> manager.getStatistics().tasks().watchdogReportCount() > 0);
+    } finally {
+      input.complete(0L);
+    }
+  }
+
+  @Test
   void watchdogReportsATaskWithoutSafePoints() {
     startManager(newConfig().watchdogTimeout(Duration.ofMillis(50)));
     AtomicBoolean stopped = new AtomicBoolean();

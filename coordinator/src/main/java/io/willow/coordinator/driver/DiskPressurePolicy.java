@@ -4,17 +4,20 @@ import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.ClusterState;
+import io.willow.rpc.control.DiskReport;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +135,7 @@ final class DiskPressurePolicy {
       return;
     }
     long nowMillis = loop.getElapsedMillis();
-    long freeBytes = sumOverWorkers(DiskPressurePolicy::getFreeBytes);
+    long freeBytes = getFreeBytes();
     suspended.forEach(
         (driver, suspension) -> driver.setWaitReason(describeShortfall(suspension, freeBytes)));
     boolean isIdle =
@@ -181,7 +184,7 @@ final class DiskPressurePolicy {
   }
 
   private boolean isMostlyFree() {
-    return sumOverWorkers(DiskPressurePolicy::getFreeBytes) > getUsedBytes();
+    return getFreeBytes() > getUsedBytes();
   }
 
   private long getUsedBytes() {
@@ -196,7 +199,37 @@ final class DiskPressurePolicy {
         .sum();
   }
 
-  private static long getFreeBytes(WorkerEvent.Heartbeat heartbeat) {
+  private long getFreeBytes() {
+    return sumFreeBytes(
+        workers.listAvailable().stream()
+            .filter(worker -> worker.getHeartbeat() != null)
+            .collect(
+                Collectors.groupingBy(
+                    worker -> worker.getInfo().address().host(),
+                    Collectors.mapping(WorkerSession::getHeartbeat, Collectors.toList()))));
+  }
+
+  /** Counts a file system once, although each worker of its host reports all of its free space. */
+  static long sumFreeBytes(Map<String, List<WorkerEvent.Heartbeat>> heartbeatsByHost) {
+    long totalBytes = 0;
+    for (List<WorkerEvent.Heartbeat> heartbeats : heartbeatsByHost.values()) {
+      Map<Long, Long> freeBytesByDevice = new HashMap<>();
+      heartbeats.stream()
+          .flatMap(heartbeat -> heartbeat.disks().stream())
+          .filter(DiskReport::isUsable)
+          .forEach(
+              disk -> freeBytesByDevice.merge(disk.id().device(), disk.freeBytes(), Math::max));
+      long workerBytes = heartbeats.stream().mapToLong(DiskPressurePolicy::getSpillableBytes).sum();
+      totalBytes +=
+          freeBytesByDevice.values().stream()
+              .reduce(Long::sum)
+              .map(deviceBytes -> Math.min(deviceBytes, workerBytes))
+              .orElse(workerBytes);
+    }
+    return totalBytes;
+  }
+
+  private static long getSpillableBytes(WorkerEvent.Heartbeat heartbeat) {
     var spill = heartbeat.memory().spill();
     return Math.min(heartbeat.freeDiskBytes(), spill.budgetBytes() - spill.usedBytes());
   }

@@ -40,16 +40,27 @@ public final class HttpEndpoint implements AutoCloseable {
   /** A request holds a thread while it waits for its job. */
   private static final int MAX_THREADS = 8_192;
 
+  private static final int THREAD_IDLE_TIMEOUT_MILLIS = 10_000;
+
+  /** For each idle timeout. Jetty's default of one a minute keeps a burst's threads for hours. */
+  private static final int MAX_EVICTED_THREADS = 20;
+
   /** Another site cannot make a browser send this header, since no response allows it by CORS. */
   private static final String SAME_ORIGIN_HEADER = "X-Willow-Request";
 
-  private final Server server = new Server(new QueuedThreadPool(MAX_THREADS, 4));
+  private final Server server = new Server(createThreadPool());
   private final byte[] token;
   private final Routes routes;
 
   private HttpEndpoint(String token, CoordinatorApi api) {
     this.token = token.getBytes(UTF_8);
     this.routes = new Routes(api);
+  }
+
+  private static QueuedThreadPool createThreadPool() {
+    QueuedThreadPool pool = new QueuedThreadPool(MAX_THREADS, 4, THREAD_IDLE_TIMEOUT_MILLIS);
+    pool.setMaxEvictCount(MAX_EVICTED_THREADS);
+    return pool;
   }
 
   /** Serves {@code api} on {@code address}, over TLS if {@code tlsContext} is given. */

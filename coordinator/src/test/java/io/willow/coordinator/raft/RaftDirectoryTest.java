@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A single coordinator must drop a torn last entry, but never an acknowledged one. */
 class RaftDirectoryTest {
@@ -89,6 +90,17 @@ class RaftDirectoryTest {
     startMode = RaftNode.StartMode.FORCE_REJOIN;
     prepareSegment(bytes);
     assertThat(segment).hasSize(lastEntryOffset);
+  }
+
+  @Test
+  @ExpectedToFail("A single coordinator has one copy of its log")
+  void singleCoordinatorRecoversACorruptEntry() throws IOException {
+    byte[] valid = appendEntry(1, 20);
+    byte[] corrupt = valid.clone();
+    corrupt[lastEntryOffset + 10] ^= 1;
+    prepareSegment(corrupt);
+
+    assertThat(segment).hasBinaryContent(valid);
   }
 
   @Test

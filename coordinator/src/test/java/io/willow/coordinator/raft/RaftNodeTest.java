@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs real Ratis servers on real disks, connected by direct calls. */
 @Timeout(300)
@@ -476,6 +477,18 @@ class RaftNodeTest {
     waitUntil(() -> members.get("b").state().values.contains("after-restore"));
     waitUntil(() -> hasWaitReason("Cannot verify its log: a has a different history"));
     assertThat(members.get("b").state().values).containsOnly("value-0", "after-restore");
+  }
+
+  @Test
+  @ExpectedToFail("A restarted member cannot tell that its disk is current without both peers")
+  void majorityCommitsAfterOneOfItsMembersRestarts() throws Exception {
+    startAllMembers();
+    commitValue("first", 0);
+    stopMember("c");
+    stopMember("b");
+    startMember("b", "b");
+
+    commitValue("second", 0);
   }
 
   private void commitPurgedValues() throws Exception {

@@ -562,6 +562,9 @@ class ClusterSimulationTest {
   @Test
   void retriesOfAnOversizedJobSuspendNoOtherJob() {
     SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    // A coordinator suspends only its own jobs, so the leader must drive all of them.
+    cluster.unshardedJobCount = Integer.MAX_VALUE;
+    cluster.coordinators.forEach(coordinator -> coordinator.crash(1));
     cluster.submitRun(
         Collections.nCopies(10, ModelJobs.createSpec(ModelJobs.Operation.APPEND, "a", List.of())));
     cluster.waitForJobs();
@@ -574,10 +577,7 @@ class ClusterSimulationTest {
       cluster.submitRun(createIndependentJobs(1));
       cluster.waitUntil(
           () -> {
-            assertThat(cluster.coordinators)
-                .filteredOn(
-                    coordinator -> coordinator.controlPlane.getDrivers().findDriver(11) != null)
-                .noneMatch(coordinator -> isSuspended(coordinator, jobId));
+            assertThat(isSuspended(cluster, jobId)).as("job %d is suspended", jobId).isFalse();
             return cluster.checker.state.getJobs().hasEnded(jobId);
           },
           "a job that fits did not end");

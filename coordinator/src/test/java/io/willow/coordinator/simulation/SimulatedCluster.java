@@ -43,6 +43,9 @@ final class SimulatedCluster {
   /** Whether messages suffer random losses, duplicates and long delays. */
   boolean isNetworkFaulty;
 
+  /** Applies to a coordinator from its next start. */
+  int unshardedJobCount = 1;
+
   boolean hasCompressedStage;
 
   /** Whether each job's shuffle output exceeds the pools, and the spill disks are slow. */

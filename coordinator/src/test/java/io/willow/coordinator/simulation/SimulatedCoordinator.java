@@ -49,7 +49,7 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog,
         new ControlPlane(
             new Members.Coordinator(id, cluster.random.nextLong(1, Long.MAX_VALUE), 0, ""),
             environment,
-            1,
+            cluster.unshardedJobCount,
             SizingOptions.DEFAULT,
             cluster.pushMergePolicy,
             DemandPredictor.DEFAULT);

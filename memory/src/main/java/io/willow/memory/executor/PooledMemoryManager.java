@@ -69,7 +69,7 @@ public final class PooledMemoryManager implements MemoryManager {
             new LatencyHistogram(),
             new LatencyHistogram(),
             new LatencyHistogram());
-    watchdog = new Watchdog(schedulerLock);
+    watchdog = new Watchdog(schedulerLock, config.watchdogTimeout());
     platformThreads.execute(this::runTicker);
     if (config.processLimit() != null) {
       platformThreads.execute(

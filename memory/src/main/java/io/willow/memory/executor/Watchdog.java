@@ -4,19 +4,24 @@ import io.willow.memory.TaskState;
 import io.willow.memory.arbiter.ScheduledTask;
 import io.willow.memory.arbiter.TaskScheduler;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports, with what every task waits for, when between two checks no task has run, no task has
- * processed data, or one task has held a core without a safe point. It only observes.
+ * processed data, or one task has held a core without a safe point or without processing data. It
+ * only observes.
  */
 final class Watchdog {
   private final SchedulerLock schedulerLock;
+  private final Duration timeout;
   private final AtomicLong reportCount = new AtomicLong();
   private long previousCheckNanos;
   private long previousBusyCoreNanos;
@@ -26,7 +31,11 @@ final class Watchdog {
 
   private Map<Task<?>, Long> previousProgressCounts = Map.of();
 
-  Watchdog(SchedulerLock schedulerLock) {
+  /** How long each task had held a core when its progress count was first seen. */
+  private final Map<Task<?>, Long> runningNanosAtProgress = new HashMap<>();
+
+  Watchdog(SchedulerLock schedulerLock, Duration timeout) {
+    this.timeout = timeout;
     this.schedulerLock = schedulerLock;
   }
 
@@ -43,7 +52,7 @@ final class Watchdog {
     List<ScheduledTask> tasks = scheduler.listTasks();
     long busyCoreNanos = scheduler.getTaskStatistics(0).busyCoreNanos();
     Map<Task<?>, Long> progressCounts = collectProgressCounts(tasks);
-    String cause = null;
+    String cause = findPollingTask(tasks, progressCounts);
     if (!progressCounts.isEmpty() && progressCounts.equals(previousProgressCounts)) {
       cause = "no task has used scratch or pinned a page";
     }
@@ -79,6 +88,25 @@ final class Watchdog {
                         tasks.stream()
                             .map(ScheduledTask::toString)
                             .collect(Collectors.joining("\n  "))));
+  }
+
+  private @Nullable String findPollingTask(
+      List<ScheduledTask> tasks, Map<Task<?>, Long> progressCounts) {
+    runningNanosAtProgress
+        .keySet()
+        .removeIf(
+            task -> !Objects.equals(progressCounts.get(task), previousProgressCounts.get(task)));
+    String cause = null;
+    for (ScheduledTask scheduled : tasks) {
+      long runningNanos = scheduled.getNanosIn(TaskState.RUNNING, schedulerLock.getNowNanos());
+      long startNanos =
+          runningNanosAtProgress.computeIfAbsent(
+              (Task<?>) scheduled.getDriver(), _ -> runningNanos);
+      if (runningNanos - startNanos >= timeout.toNanos()) {
+        cause = "no scratch was used and no page was pinned by " + scheduled;
+      }
+    }
+    return cause;
   }
 
   private static Map<Task<?>, Long> collectProgressCounts(List<ScheduledTask> tasks) {

@@ -36,4 +36,4 @@ the first figures include the second job running alone after the night. Two full
 
 ## Limits
 
-With three queues, what one leaves goes to the incumbent, not to both others. A later queue's task that waits for I/O counts against its share.
+A later queue's task that waits for I/O counts against its share.

@@ -8,6 +8,7 @@ import com.google.gson.JsonParseException;
 import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonSerializer;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON mapping of the API: snake_case fields, lowercase enum constants, explicit nulls. */
@@ -40,6 +41,15 @@ public final class Json {
       }
     }
     throw new JsonParseException("unknown " + type.getSimpleName() + " '" + text + "'");
+  }
+
+  /** Returns the entries of the optional object {@code name}, which must all have a value. */
+  static Map<String, String> copyStrings(@Nullable Map<String, String> values, String name) {
+    if (values == null) {
+      return Map.of();
+    }
+    values.forEach((key, value) -> requireField(value, name + "." + key));
+    return Map.copyOf(values);
   }
 
   /** Gson passes null for an absent field, whatever the record declares. */

@@ -1,7 +1,5 @@
 package io.willow.api;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.Map;
 
 /**
@@ -13,6 +11,6 @@ public record QueryRequest(String id, String sql, Map<String, String> parameters
   public QueryRequest {
     Json.requireField(id, "id");
     Json.requireField(sql, "sql");
-    parameters = Map.copyOf(requireNonNullElse(parameters, Map.of()));
+    parameters = Json.copyStrings(parameters, "parameters");
   }
 }

@@ -42,8 +42,9 @@ public record RunRequest(
   public RunRequest {
     Json.requireField(id, "id");
     Json.requireField(jobs, "jobs");
+    jobs.forEach(job -> Json.requireField(job, "jobs[]"));
     jobs = List.copyOf(jobs);
-    parameters = Map.copyOf(requireNonNullElse(parameters, Map.of()));
+    parameters = Json.copyStrings(parameters, "parameters");
     queue = requireNonNullElse(queue, QueueStatus.DEFAULT_NAME);
     QueueStatus.checkName(queue);
     if (deadlineMillis < 0 || jobTimeoutMillis < 0) {

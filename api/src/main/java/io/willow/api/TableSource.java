@@ -1,7 +1,5 @@
 package io.willow.api;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.Map;
 
 /**
@@ -18,6 +16,6 @@ public record TableSource(
     Json.requireField(id, "id");
     Json.requireField(name, "name");
     Json.requireField(path, "path");
-    options = Map.copyOf(requireNonNullElse(options, Map.of()));
+    options = Json.copyStrings(options, "options");
   }
 }

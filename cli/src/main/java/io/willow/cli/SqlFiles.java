@@ -38,7 +38,7 @@ final class SqlFiles {
                 .sorted()
                 .toList();
         for (Path file : files) {
-          filesByIdentity.putIfAbsent(Files.isRegularFile(file) ? file.toRealPath() : file, file);
+          filesByIdentity.putIfAbsent(resolveEntry(file), file);
         }
       }
     }
@@ -56,6 +56,13 @@ final class SqlFiles {
               readStatement(file)));
     }
     return jobs;
+  }
+
+  /** Identifies a directory entry. A link to another file is a script of its own. */
+  private static Path resolveEntry(Path file) throws IOException {
+    return Files.isRegularFile(file)
+        ? requireNonNull(file.toAbsolutePath().getParent()).toRealPath().resolve(file.getFileName())
+        : file;
   }
 
   private static Path findCommonDirectory(List<Path> paths) {

@@ -117,7 +117,9 @@ final class TableCommand {
 
   private static void printAddedTable(TableInfo table) {
     table.warnings().forEach(warning -> System.err.println("warning: " + warning));
-    System.err.println(formatSummary(table));
+    if (!table.columns().isEmpty()) {
+      System.err.println(formatSummary(table));
+    }
   }
 
   private static String formatSummary(TableInfo table) {

@@ -65,7 +65,11 @@ public final class ByteWriter {
       limit += allocateChunk(bytes - (limit - position));
       return;
     }
-    limit = top + allocateChunk(length + bytes);
+    // Without room in proportion to the value, its copies would take quadratic space.
+    limit =
+        top
+            + allocateChunk(
+                length + Math.max(bytes, Math.min(length / 2, scratch.availableBytes() / 8)));
     NativeMemory.copy(start, top, length);
     start = top;
     position = top + length;

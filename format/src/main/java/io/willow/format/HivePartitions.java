@@ -83,13 +83,24 @@ public final class HivePartitions {
           DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ');
       case String text
           when text.equals(ScanSplit.NULL_PARTITION_VALUE) || text.length() > MAX_VALUE_LENGTH ->
-          throw new WillowException(
-              ErrorCode.INVALID_ARGUMENT,
-              "A partition value cannot be %s or longer than %d characters"
-                  .formatted(ScanSplit.NULL_PARTITION_VALUE, MAX_VALUE_LENGTH));
+          throw newInvalidValueError();
       case byte[] _, List<?> _, Map<?, ?> _ -> throw newUnsupportedTypeError();
       default -> value.toString();
     };
+  }
+
+  /** Refuses a string that is certainly too long, before it is copied to the heap. */
+  public static void checkUtf8Length(int byteCount) {
+    if (byteCount > 4 * MAX_VALUE_LENGTH) {
+      throw newInvalidValueError();
+    }
+  }
+
+  private static WillowException newInvalidValueError() {
+    return new WillowException(
+        ErrorCode.INVALID_ARGUMENT,
+        "A partition value cannot be %s or longer than %d characters"
+            .formatted(ScanSplit.NULL_PARTITION_VALUE, MAX_VALUE_LENGTH));
   }
 
   private static WillowException newUnsupportedTypeError() {

@@ -1,5 +1,6 @@
 package io.willow.plan;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import java.util.List;
 import java.util.function.Function;
@@ -27,6 +28,8 @@ public final class HeapEstimate {
 
   /** A compiled pattern with the DFA states of ordinary text. */
   private static final int REGEX_BYTES = 32 << 10;
+
+  public static final int REGEX_BYTES_PER_CHARACTER = 160;
 
   /** About the ratio of a small worker's largest minimum to the heap that a lone task may take. */
   private static final int POOL_BYTES_PER_HEAP_BYTE = 5;
@@ -96,6 +99,27 @@ public final class HeapEstimate {
     return stateBytes + (long) COLUMN_BYTES * node.types().size();
   }
 
+  private static long estimateRegexBytes(Expression.Call call) {
+    return call.arguments().size() > 1
+            && call.arguments().get(1) instanceof Expression.Literal(String pattern, _)
+        ? Math.max(REGEX_BYTES, (long) REGEX_BYTES_PER_CHARACTER * pattern.length())
+        : REGEX_BYTES;
+  }
+
+  /** A worker compiles each copy of a predicate, but shares the copies of other values. */
+  private static long estimateArgumentBytes(Expression.Call call) {
+    long bytes = 0;
+    for (int index = 0; index < call.arguments().size(); index++) {
+      Expression argument = call.arguments().get(index);
+      bytes +=
+          estimateExpressionBytes(List.of(argument))
+              * (argument.type().equals(DataType.BOOLEAN)
+                  ? ExpressionSizes.countCopies(call, index)
+                  : 1);
+    }
+    return bytes;
+  }
+
   private static long estimateExpressionBytes(List<? extends Expression> expressions) {
     long bytes = 0;
     for (Expression expression : expressions) {
@@ -107,17 +131,18 @@ public final class HeapEstimate {
                     : 0);
       } else if (expression instanceof Expression.Call call) {
         bytes +=
-            estimateExpressionBytes(call.arguments())
+            estimateArgumentBytes(call)
                 + switch (call.function()) {
                   case REGEXP_LIKE,
                       REGEXP_EXTRACT,
                       REGEXP_EXTRACT_ALL,
                       REGEXP_SUBSTR,
                       REGEXP_COUNT,
+                      REGEXP_INSTR,
                       REGEXP_REPLACE,
                       SPLIT,
                       STR_TO_MAP ->
-                      REGEX_BYTES;
+                      estimateRegexBytes(call);
                   default -> CALL_BYTES;
                 };
       }

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Of several queues one, the incumbent, fills the task slots. Each other queue runs at most its
  * share of the cores as guaranteed tasks, which exceed the slots and preempt other tasks on their
- * workers. So a new queue gets its share at once, and the incumbent keeps the rest, including what
- * the others do not use. See journal/weighted-queues.md.
+ * workers. So a new queue gets its share at once, and the incumbent keeps the rest. The queues with
+ * a backlog divide what the others do not use. See journal/weighted-queues.md.
  *
  * @param <T> the caller's representation of a job
  */
@@ -33,6 +33,10 @@ public final class QueueShares<T> {
     private int jobCount;
     private int taskCount;
     private int guaranteedLimit;
+
+    /** This coordinator's part of the cores to which the queue is entitled. */
+    private double entitledCoreCount;
+
     private double clusterFraction = 1;
 
     private Share(String name) {
@@ -102,14 +106,14 @@ public final class QueueShares<T> {
       Share<T> share = shares.get(load.name);
       if (share != null) {
         share.clusterFraction = load.weight / totalWeight;
+        share.entitledCoreCount =
+            coreCount
+                * share.clusterFraction
+                * Math.min(1, (double) share.jobCount / load.runningJobCount);
         share.guaranteedLimit =
             hasIncumbent && share.equals(shares.firstEntry().getValue())
                 ? 0
-                : (int)
-                    Math.ceil(
-                        coreCount
-                            * share.clusterFraction
-                            * Math.min(1, (double) share.jobCount / load.runningJobCount));
+                : (int) Math.ceil(share.entitledCoreCount);
         localJobCount += share.jobCount;
       }
     }
@@ -125,6 +129,7 @@ public final class QueueShares<T> {
 
   /** Returns the job that starts the next task while queues contend, or null if none may. */
   public @Nullable T chooseJob(boolean hasFreeSlot) {
+    divideUnusedCores();
     Share<T> chosen =
         shares.values().stream()
             .filter(share -> share.isNextTaskGuaranteed() && share.hasRunnableJob())
@@ -135,6 +140,30 @@ public final class QueueShares<T> {
     return chosen == null
         ? null
         : chosen.jobs.getNextJob((int) Math.ceil(coreCount * chosen.clusterFraction));
+  }
+
+  /** A single queue with a backlog gets the unused cores as the incumbent. */
+  private void divideUnusedCores() {
+    double unusedCoreCount = 0;
+    double backlogCoreCount = 0;
+    int backlogCount = 0;
+    for (Share<T> share : shares.values()) {
+      if (share.hasRunnableJob()) {
+        backlogCoreCount += share.entitledCoreCount;
+        backlogCount++;
+      } else {
+        unusedCoreCount += Math.max(0, share.entitledCoreCount - share.taskCount);
+      }
+    }
+    for (Share<T> share : shares.values()) {
+      if (share.guaranteedLimit > 0) {
+        double extraFraction =
+            backlogCount > 1 && share.hasRunnableJob() ? unusedCoreCount / backlogCoreCount : 0;
+        share.guaranteedLimit =
+            (int) Math.ceil(share.entitledCoreCount)
+                + (int) (share.entitledCoreCount * extraFraction);
+      }
+    }
   }
 
   /**

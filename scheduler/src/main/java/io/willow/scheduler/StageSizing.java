@@ -26,6 +26,12 @@ public final class StageSizing {
 
   private static final int MAX_SCAN_TASK_COUNT = 20_000;
   private static final int MAX_SCAN_TASKS_PER_CORE = 8;
+
+  /**
+   * An output's entry has about 400 bytes, so one job's scans take at most a quarter of the heap.
+   */
+  private static final int HEAP_BYTES_PER_SCAN_TASK = 1600;
+
   private static final long MIN_TASK_BYTES = 4L << 20;
   private static final long MAX_SCAN_TASK_BYTES = 128L << 20;
 
@@ -110,6 +116,25 @@ public final class StageSizing {
   public StageSizing withMaxScanTaskBytes(long bytes) {
     return new StageSizing(
         capacity, taskBytesLimit, minTaskBytes, 1, Math.max(bytes, MIN_TASK_BYTES), writesTable);
+  }
+
+  /**
+   * Returns the sizing of a stage whose job scans {@code jobScanBytes} in all of its stages. Each
+   * task's output has an entry on its worker's heap until the job ends, which bounds their number.
+   */
+  public StageSizing withJobScanBytes(long jobScanBytes) {
+    int workerCount = Math.max(1, capacity.workerCount());
+    long poolBytes = capacity.poolBytes() / workerCount;
+    // A lower bound of the heap that the launcher gives a worker with this pool.
+    long heapBytes = Math.min((32L << 20) + poolBytes / 16, (140L << 20) + poolBytes / 40);
+    long minBytes = jobScanBytes / (workerCount * heapBytes / HEAP_BYTES_PER_SCAN_TASK);
+    return new StageSizing(
+        capacity,
+        Math.max(taskBytesLimit, minBytes),
+        Math.max(minTaskBytes, minBytes),
+        1,
+        maxScanTaskBytes,
+        writesTable);
   }
 
   /** Returns the sizing of a stage that writes a table, whose files should be large. */

@@ -37,6 +37,19 @@ class QueueSharesTest {
   }
 
   @Test
+  void queuesWithABacklogDivideWhatAnotherLeavesByWeight() {
+    addBacklog("first");
+    addBacklog("second");
+    addBacklog("third");
+    sharesByName.get("third").getJobs().removeJob(1);
+
+    assertThat(
+            startTasks(new Load("first", 1, 1), new Load("second", 2, 1), new Load("third", 3, 1))
+                .get(1))
+        .isEqualTo(CORE_COUNT * 2 / 3);
+  }
+
+  @Test
   void queueTakesTheSlotsOnlyOnceTheIncumbentLeavesCoresIdle() {
     Load[] loads = {new Load("first", 1, 1), new Load("second", 1, 1)};
     addBacklog("first");

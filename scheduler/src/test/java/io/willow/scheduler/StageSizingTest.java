@@ -25,6 +25,17 @@ class StageSizingTest {
   }
 
   @Test
+  void scansOfOneJobHaveNoMoreOutputsThanASmallWorkersHeapHolds() {
+    long[] splitBytes = LongStream.generate(() -> 128L << 20).limit(16_000).toArray();
+    StageSizing small = new StageSizing(new ClusterCapacity(1, 4, 100L << 20), 1);
+
+    assertThat(small.withJobScanBytes(16_000 * (128L << 20)).groupSplits(splitBytes))
+        .hasSize(16_000);
+    assertThat(small.withJobScanBytes(160_000 * (128L << 20)).groupSplits(splitBytes))
+        .hasSizeBetween(2_000, 3_000);
+  }
+
+  @Test
   void largeTableIsWrittenByFewerTasks() {
     long[] splitBytes = LongStream.generate(() -> 64L << 20).limit(1600).toArray();
 

@@ -24,6 +24,7 @@ import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.sql.Statement;
 import java.sql.Timestamp;
+import java.sql.Types;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -462,6 +463,32 @@ class JdbcTest {
         connection.isValid(0);
       }
       assertThatThrownBy(batch::get).hasMessageContaining("the batch was cancelled");
+    }
+  }
+
+  @Test
+  void metadataSelectsTablesByTheirDatabase() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      connection
+          .createStatement()
+          .execute("CREATE TABLE jdbc_same (a INT); CREATE TABLE jdbc_other.jdbc_same (b INT)");
+      ResultSet columns =
+          connection.getMetaData().getColumns(null, "jdbc_other", "jdbc_same", null);
+      columns.next();
+      assertThat(columns.getString("COLUMN_NAME")).isEqualTo("b");
+      assertThat(columns.next()).isFalse();
+    }
+  }
+
+  @Test
+  void stringThatIsSetAsADecimalComparesAsANumber() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      PreparedStatement statement = connection.prepareStatement("SELECT ? < ?");
+      statement.setObject(1, "9", Types.DECIMAL);
+      statement.setObject(2, "10", Types.DECIMAL);
+      ResultSet result = statement.executeQuery();
+      result.next();
+      assertThat(result.getBoolean(1)).isTrue();
     }
   }
 

@@ -5,14 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
 import io.willow.api.MemoryBudget;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -227,6 +234,113 @@ class MemoryLimitsTest {
         .allMatch(job -> job.state() == JobState.COMMITTED);
     for (String table : tables) {
       assertThat(cluster.queryRows("SELECT n FROM " + table)).containsExactly(List.of("3000000"));
+    }
+  }
+
+  private static String createKeywordPattern(int seed, int keywordCount) {
+    Random random = new Random(seed);
+    return Stream.generate(() -> Long.toString(random.nextLong(1L << 36, 1L << 41), 36))
+        .limit(keywordCount)
+        .collect(joining("|"));
+  }
+
+  static Stream<Arguments> listHeapIntensiveExpressions() {
+    String groups =
+        IntStream.range(0, 3000).mapToObj("(site%d[.])"::formatted).collect(joining("|"));
+    return Stream.of(
+        Arguments.of("regexp_extract(concat('site0.', url), '" + groups + "', 1)", 200, null),
+        Arguments.of("url RLIKE '" + createKeywordPattern(0, 4000) + "'", 2000, null),
+        Arguments.of(
+            IntStream.range(0, 10)
+                .mapToObj(seed -> "url RLIKE '" + createKeywordPattern(seed, 2000) + "'")
+                .collect(joining(" OR ")),
+            100_000,
+            "minimum reservation"),
+        Arguments.of(
+            "greatest(" + joinColumns("regexp_instr(url, '(?i)a%d[a-z]*.(com|org)')", 4000) + ")",
+            3000,
+            "minimum reservation"),
+        Arguments.of("url RLIKE '(?U)" + "\\\\w{900}".repeat(8) + "'", 200, "the limit"),
+        Arguments.of(
+            "get_json_object(concat('{\"', repeat(md5(url), 1200), '\":1,\"a\":[2]}'), '$.a[0]')",
+            5000,
+            null),
+        Arguments.of("url LIKE repeat('_', 1000000 + id)", 3, "the limit"),
+        Arguments.of("get_json_object('{}', '$' || repeat('.a', 500000 + id))", 3, "the limit"));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listHeapIntensiveExpressions")
+  void expressionCommitsOrNamesItsLimit(
+      String expression, int rowCount, @Nullable String expectedError) {
+    checkOutcome(
+        "SELECT max(%s) FROM (SELECT id, base64(unhex(sha2(string(id), 512))) AS url FROM range(%d))"
+            .formatted(expression, rowCount),
+        expectedError);
+  }
+
+  @Test
+  void hugePartitionValueFailsOnlyItsJob() {
+    checkOutcome(
+        "CREATE TABLE refused PARTITIONED BY (key) AS SELECT id, repeat(string(id), 20000000) AS key FROM range(2)",
+        "A partition value cannot be");
+  }
+
+  static Stream<Arguments> listHeapIntensiveRecords() {
+    String json = "(id INT, items ARRAY<STRING>) USING json";
+    String multiLine = json + " OPTIONS (multiLine 'true')";
+    String hive =
+        "(id INT, items ARRAY<STRING>) ROW FORMAT DELIMITED FIELDS TERMINATED BY ',' COLLECTION ITEMS TERMINATED BY '|' STORED AS TEXTFILE";
+    IntFunction<String> strings =
+        count -> "{\"id\":1,\"items\":[" + "\"a\",".repeat(count) + "\"a\"]}\n";
+    String limit = "the limit for this --worker-memory";
+    return Stream.of(
+        Arguments.of(json, strings.apply(150_000).repeat(5), null),
+        Arguments.of(json, strings.apply(250_000).repeat(5), limit),
+        Arguments.of(
+            multiLine,
+            "[" + (strings.apply(150_000) + ",").repeat(4) + "{\"id\":1,\"items\":[]}]",
+            null),
+        Arguments.of(multiLine, "{\"other\":[" + "1,".repeat(20_000_000) + "1]}", "is longer than"),
+        Arguments.of(
+            "(id INT, items ARRAY<STRUCT<" + joinColumns("f%d: INT", 600) + ">>) USING json",
+            "{\"items\":[" + "{\"f1\":1},".repeat(80_000) + "{}]}",
+            limit),
+        Arguments.of(hive, ("1," + "a|".repeat(150_000) + "\n").repeat(5), null),
+        Arguments.of(hive, ("1," + "a|".repeat(500_000) + "\n").repeat(5), limit),
+        Arguments.of(
+            "(id STRING, items STRING) ROW FORMAT SERDE 'org.apache.hadoop.hive.serde2.OpenCSVSerde'",
+            ("1," + "a,".repeat(500_000) + "\n").repeat(5),
+            limit));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listHeapIntensiveRecords")
+  void textRecordIsReadOrNamesItsLimit(
+      String definition, String content, @Nullable String expectedError) throws IOException {
+    Path directory = Files.createTempDirectory(cluster.getFilesDirectory(), "records");
+    for (int index = 0; index < (content.length() > 10 << 20 ? 1 : 8); index++) {
+      Files.writeString(directory.resolve("part-" + index), content);
+    }
+    checkOutcome(
+        "DROP TABLE IF EXISTS records; CREATE TABLE records %s LOCATION '%s'; SELECT assert_true(sum(id) = 40), max(hash(items)) FROM records"
+            .formatted(definition, directory),
+        expectedError);
+  }
+
+  /** Runs {@code script}, which must not end the worker. */
+  private static void checkOutcome(String script, @Nullable String expectedError) {
+    ProcessHandle worker = cluster.listProcesses("worker").getFirst();
+    String runId = cluster.submitJobs(List.of(script));
+    TestCluster.waitUntil(
+        "the run or the worker has ended",
+        () -> cluster.getClient().getRun(runId, 100).finished() || !worker.isAlive());
+    assertThat(worker.isAlive()).isTrue();
+    String error = cluster.awaitRun(runId).jobs().getLast().error();
+    if (expectedError == null) {
+      assertThat(error).isNull();
+    } else {
+      assertThat(error).contains(expectedError);
     }
   }
 

@@ -3,6 +3,8 @@ package io.willow.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
+import io.willow.api.JobState;
+import io.willow.api.JobStatus;
 import io.willow.api.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,6 +47,31 @@ class ReleaseCompatibilityTest {
       assertThat(cluster.queryRows("SELECT id FROM snapshot_events ORDER BY id"))
           .map(List::getFirst)
           .containsExactly("-4", "-3", "-1", "7", "8");
+
+      for (String runId : List.of("snapshot", "log")) {
+        assertRetryRunsOnlyUncommittedJobs(cluster, root.resolve("runs").resolve(runId));
+      }
+    }
+  }
+
+  /** A committed job keeps its id, and would fail if it ran again, because its table exists. */
+  private static void assertRetryRunsOnlyUncommittedJobs(TestCluster cluster, Path directory) {
+    String runId = directory.getFileName().toString();
+    List<JobStatus> earlierJobs = cluster.awaitRun(runId).jobs();
+    List<String> committedIds =
+        earlierJobs.stream()
+            .filter(job -> job.state() == JobState.COMMITTED)
+            .map(JobStatus::id)
+            .toList();
+    assertThat(committedIds).isNotEmpty().hasSizeLessThan(earlierJobs.size());
+    for (int attempt = 0; attempt < 2; attempt++) {
+      cluster.runCommand(
+          "run", directory, "--id", runId, "--param", "label=night", "--retry-failed");
+      assertThat(cluster.awaitRun(runId).jobs())
+          .hasSameSizeAs(earlierJobs)
+          .allMatch(job -> job.state() == JobState.COMMITTED)
+          .extracting(JobStatus::id)
+          .containsAll(committedIds);
     }
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.JobState;
 import io.willow.api.Json;
+import io.willow.api.MemoryBudget;
+import io.willow.api.MemorySample;
 import io.willow.api.QueryRequest;
 import io.willow.api.QueueStatus;
 import io.willow.api.RunRequest;
@@ -13,9 +15,13 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,6 +96,47 @@ class RestRequestTest {
     assertThat(cluster.getClient().listQueues()).extracting(QueueStatus::name).doesNotContain(id);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"attachments", "imports", "runs", "queries"})
+  void lateCopyOfACreationDoesNotRecreateADroppedTable(String path) throws IOException {
+    Path file = cluster.getFilesDirectory().resolve(id + ".json");
+    String sql = "CREATE TABLE %s AS SELECT * FROM json.`%s`".formatted(id, file);
+    Function<String, Object> createBody =
+        requestId ->
+            Map.of(
+                "id", requestId,
+                "name", id,
+                "path", file.toString(),
+                "sql", sql,
+                "jobs", List.of(new RunRequest.JobSource("job", sql)));
+    String failed = formatCall("POST", path, createBody.apply(id + "_failed"));
+    sendRequest(failed);
+    cluster.awaitRun(id + "_failed");
+    Files.writeString(file, "{\"v\": 1}");
+    String accepted = formatCall("POST", path, createBody.apply(id));
+    assertThat(sendRequest(accepted)).startsWith("HTTP/1.1 200");
+    cluster.queryRows("DROP TABLE " + id);
+
+    sendRequest(failed);
+    assertThat(sendRequest(accepted)).startsWith("HTTP/1.1 200");
+    // The drop waits for any queued writer of the table.
+    assertThatThrownBy(() -> cluster.queryRows("DROP TABLE " + id))
+        .hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void lateCopyOfAnExportWritesNothing() throws IOException {
+    cluster.queryRows("CREATE TABLE " + id + " AS SELECT 1 AS v");
+    Path directory = cluster.getFilesDirectory().resolve(id);
+    String call =
+        formatCall(
+            "POST", "exports", Map.of("id", id, "name", id, "directory", directory.toString()));
+    assertThat(sendRequest(call)).startsWith("HTTP/1.1 200");
+    Files.move(directory, directory.resolveSibling(id + "_moved"));
+    sendRequest(call);
+    assertThat(directory).doesNotExist();
+  }
+
   @Test
   void resultShowsItsEndOnAConnectionThatCloses() throws IOException {
     String call = formatCall("POST", "queries", new QueryRequest(id, "SELECT 1", Map.of()));
@@ -101,6 +148,15 @@ class RestRequestTest {
         formatCall(
             "POST", "queries", new QueryRequest(id, "SELECT id FROM range(1000000)", Map.of()));
     assertThat(sendRequest(call.replace("HTTP/1.1", "HTTP/1.0"))).contains("needs HTTP/1.1");
+  }
+
+  @Test
+  void parameterWithoutAValueIsRefused() throws IOException {
+    Map<String, Object> query =
+        Map.of("id", id, "sql", "SELECT :day", "parameters", Collections.singletonMap("day", null));
+    assertThat(sendRequest(formatCall("POST", "queries", query)))
+        .startsWith("HTTP/1.1 400")
+        .contains("parameters.day");
   }
 
   @Test
@@ -147,6 +203,22 @@ class RestRequestTest {
   @Test
   void lateCopiesOfWorkerSettingsChangeNothing() throws IOException {
     try (TestCluster own = TestCluster.start("--workers", "1", "--coordinators", "1")) {
+      for (String path : List.of("drain", "forced-drain")) {
+        String drain = formatCall(own, "PUT", "workers/worker-1/" + path, Map.of());
+        assertThat(sendRequest(own, drain)).startsWith("HTTP/1.1 200");
+        own.getClient().setDraining("worker-1", false);
+        sendRequest(own, drain);
+        assertThat(sendRequest(own, formatCall(own, "GET", "cluster", Map.of())))
+            .contains("\"draining\":false");
+      }
+      String budget =
+          formatCall(own, "PUT", "workers/worker-1/memory-budget", new MemoryBudget(40L << 20));
+      assertThat(sendRequest(own, budget)).startsWith("HTTP/1.1 200");
+      long firstLimitBytes = waitForLimitBytes(own);
+      own.getClient().setMemoryBudget("worker-1", new MemoryBudget(80L << 20));
+      sendRequest(own, budget);
+      assertThat(waitForLimitBytes(own)).isGreaterThan(firstLimitBytes);
+
       String undrain = formatCall(own, "DELETE", "workers/worker-1/drain", Map.of());
       assertThat(sendRequest(own, undrain)).startsWith("HTTP/1.1 200");
       own.getClient().setDraining("worker-1", true);
@@ -165,6 +237,20 @@ class RestRequestTest {
       assertThat(sendRequest(own, formatCall(own, "GET", "cluster", Map.of())))
           .contains("\"draining\":true");
     }
+  }
+
+  /** Returns the only worker's memory limit once it has received every earlier command. */
+  private static long waitForLimitBytes(TestCluster target) {
+    // A worker handles commands in order, and sends its heartbeats on the same connection.
+    target.queryRows("SELECT count(*) FROM range(10)");
+    long endMillis = System.currentTimeMillis();
+    Supplier<List<MemorySample>> laterSamples =
+        () ->
+            target.getClient().getMemoryTimeline("worker-1").stream()
+                .filter(sample -> sample.timeMillis() > endMillis)
+                .toList();
+    TestCluster.waitUntil("there are three later samples", () -> laterSamples.get().size() >= 3);
+    return laterSamples.get().getLast().limitBytes();
   }
 
   private RunRequest createEndlessRun() {

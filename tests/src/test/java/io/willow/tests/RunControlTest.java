@@ -115,6 +115,17 @@ class RunControlTest {
   }
 
   @Test
+  @ExpectedToFail("A cancellation logs no counters")
+  void runReportCountsTheTasksOfACancelledJob() {
+    String runId = cluster.submitJobs(List.of(TestCluster.ENDLESS_QUERY));
+    TestCluster.waitUntil(
+        "a task has started",
+        () -> cluster.getClient().getRun(runId, 0).jobs().getFirst().startedTaskCount() > 0);
+    cluster.getClient().cancelRun(runId);
+    assertThat(cluster.awaitRun(runId).jobs().getFirst().startedTaskCount()).isPositive();
+  }
+
+  @Test
   void runIdMayContainAnyCharacter() {
     String id = "night/2027-03-01 a+b;c%20/../é?#";
     cluster

@@ -79,6 +79,16 @@ class RunRetryTest {
   }
 
   @Test
+  void linkToAnotherFileOfTheRunIsAScriptOfItsOwn(@TempDir Path directory) throws IOException {
+    execute("CREATE TABLE t (v INT)");
+    Path file =
+        Files.writeString(directory.resolve("1.sql"), "INSERT INTO " + database + ".t SELECT 1");
+    Files.createSymbolicLink(directory.resolve("2.sql"), file);
+    cluster.runCommand("run", directory);
+    assertThat(execute("TABLE t")).hasSize(2);
+  }
+
+  @Test
   void correctedWriterBeforeACommittedOneIsRefused() {
     execute("CREATE TABLE totals (v INT)");
     runAttempt("INSERT OVERWRITE totlas SELECT 1", "INSERT INTO totals SELECT 2");

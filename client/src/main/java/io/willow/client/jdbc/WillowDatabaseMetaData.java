@@ -35,7 +35,7 @@ public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
     return WillowResultSet.createFromRows(
         "TABLE_CAT TABLE_SCHEM TABLE_NAME TABLE_TYPE REMARKS TYPE_CAT TYPE_SCHEM TYPE_NAME"
             + " SELF_REFERENCING_COL_NAME REF_GENERATION",
-        listTables(tablePattern).stream()
+        listTables(schemaPattern, tablePattern).stream()
             .filter(table -> types == null || List.of(types).contains(getTableType(table)))
             .sorted(Comparator.comparing(WillowDatabaseMetaData::getTableType))
             .map(
@@ -63,7 +63,7 @@ public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
       throws SQLException {
     Predicate<String> columnFilter = compileLikePattern(columnPattern);
     List<List<?>> rows = new ArrayList<>();
-    for (TableInfo table : listTables(tablePattern)) {
+    for (TableInfo table : listTables(schemaPattern, tablePattern)) {
       for (int index = 0; index < table.columns().size(); index++) {
         JdbcColumn column = JdbcColumn.parse(table.columns().get(index));
         if (columnFilter.test(column.name())) {
@@ -110,8 +110,20 @@ public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
     return WillowResultSet.createFromRows("TABLE_TYPE", List.of(List.of("TABLE"), List.of("VIEW")));
   }
 
-  private List<TableInfo> listTables(@Nullable String pattern) throws SQLException {
-    Predicate<String> filter = compileLikePattern(pattern);
+  /** A table's name includes its database, which {@code schemaPattern} may select instead. */
+  private List<TableInfo> listTables(@Nullable String schemaPattern, @Nullable String tablePattern)
+      throws SQLException {
+    Predicate<String> tableFilter = compileLikePattern(tablePattern);
+    Predicate<String> schemaFilter = compileLikePattern(schemaPattern);
+    Predicate<String> filter =
+        name -> {
+          if (schemaPattern == null || schemaPattern.matches("%?")) {
+            return tableFilter.test(name);
+          }
+          int dotIndex = name.lastIndexOf('.');
+          return schemaFilter.test(dotIndex < 0 ? "default" : name.substring(0, dotIndex))
+              && (tableFilter.test(name) || tableFilter.test(name.substring(dotIndex + 1)));
+        };
     return SqlExceptions.callClient(connection.client::listTables).stream()
         .filter(table -> filter.test(table.name()))
         .sorted(Comparator.comparing(TableInfo::name))

@@ -68,7 +68,19 @@ public final class WillowPreparedStatement extends WillowStatement {
   @Override
   public void setObject(int index, @Nullable Object value, int sqlType, int scale)
       throws SQLException {
-    sql.setValue(index, SqlValue.of(value, ZoneId.systemDefault()).castTo(sqlType, scale));
+    Object converted =
+        value instanceof String text && (sqlType == Types.DECIMAL || sqlType == Types.NUMERIC)
+            ? parseDecimal(text)
+            : value;
+    sql.setValue(index, SqlValue.of(converted, ZoneId.systemDefault()).castTo(sqlType, scale));
+  }
+
+  private static BigDecimal parseDecimal(String text) throws SQLException {
+    try {
+      return new BigDecimal(text.strip());
+    } catch (NumberFormatException e) {
+      throw new SQLException("'" + text + "' is not a decimal number", "22018", e);
+    }
   }
 
   @Override

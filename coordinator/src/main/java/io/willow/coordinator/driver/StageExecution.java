@@ -41,6 +41,7 @@ final class StageExecution implements ShuffleClaim.Stage {
   private static final int MAX_SAMPLED_TASKS = 512;
 
   final PreparedStage plan;
+  final long scanCostBytes;
 
   /** Equal for this stage on another night, whose statement differs only in its literals. */
   final long profileKey;
@@ -108,8 +109,9 @@ final class StageExecution implements ShuffleClaim.Stage {
   StageExecution(PreparedStage plan, List<StageExecution> producers) {
     this.plan = plan;
     this.producers = producers;
+    scanCostBytes = Arrays.stream(plan.listGroupCosts()).sum();
     estimatedInputBytes =
-        Arrays.stream(plan.listGroupCosts()).sum()
+        scanCostBytes
             + producers.stream().mapToLong(producer -> producer.estimatedInputBytes / 2).sum();
     // A daily and a monthly job may share a statement, but not their largest task.
     int sizeClass = Long.numberOfLeadingZeros(plan.getScanBytes());

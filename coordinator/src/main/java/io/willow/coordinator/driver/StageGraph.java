@@ -207,7 +207,12 @@ final class StageGraph {
   /** Returns code, for any thread, that decides the tasks of a stage whose inputs are complete. */
   Supplier<StageShape> prepareShape(StageExecution stage, StageSizing jobSizing) {
     List<AdaptiveSlicing.Input> inputs = listPartitionedInputs(stage);
-    StageSizing sizing = jobSizing.withBroadcastBytes(findLargestBroadcastBytes(stage));
+    StageSizing broadcastSizing = jobSizing.withBroadcastBytes(findLargestBroadcastBytes(stage));
+    StageSizing sizing =
+        stage.scanCostBytes == 0
+            ? broadcastSizing
+            : broadcastSizing.withJobScanBytes(
+                streamAllStages().mapToLong(other -> other.scanCostBytes).sum());
     int count = isPartitioned(stage) ? choosePartitionCount(jobSizing) : 1;
     PreparedStage plan = stage.plan;
     List<OutputLocations> locations =

@@ -356,7 +356,25 @@ public final class CoordinatorService implements CoordinatorApi {
         job,
         new TargetFiles(List.of(source.path()), false, false),
         Map.of());
-    TableVersion table = findTable(name);
+    TableVersion table =
+        access
+            .readLatest(() -> Optional.ofNullable(state.getCatalog().findTable(name)))
+            .orElse(null);
+    if (table == null) {
+      // The job has committed, so the request must not fail.
+      return new TableInfo(
+          name,
+          TableInfo.Kind.ATTACHED,
+          List.of(),
+          List.of(),
+          0,
+          0,
+          0,
+          null,
+          List.of(
+              "Table %s was created, but it is in another catalog or has been dropped since, so its columns and size are not reported"
+                  .formatted(name)));
+    }
     return describeTable(
         table,
         table.definition().findRecord() instanceof TableRecord record

@@ -23,7 +23,8 @@ final class JsonFunctions {
           .enable(
               JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
           .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          // The table of canonical names would keep thousands of keys of any length on the heap.
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNestingDepth(MAX_NESTING_DEPTH)

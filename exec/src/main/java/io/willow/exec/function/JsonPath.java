@@ -23,6 +23,9 @@ final class JsonPath {
       Pattern.compile("\\.([^.\\[]+)|\\['([^']+)']|\\[(\\d{1,9})]|\\[\\*]");
   private static final int ALL_ELEMENTS = -1;
 
+  /** Far above the depth of the documents that the parser accepts. */
+  private static final int MAX_STEP_COUNT = 10_000;
+
   /** Selects the field {@code name} of an object or, if that is null, elements of an array. */
   private record Step(@Nullable String name, int index) {}
 
@@ -44,6 +47,10 @@ final class JsonPath {
     Matcher matcher = STEP.matcher(path);
     int offset = 1;
     while (offset < path.length() && matcher.region(offset, path.length()).lookingAt()) {
+      if (steps.size() == MAX_STEP_COUNT) {
+        throw new IllegalArgumentException(
+            "The JSON path exceeds the limit of " + MAX_STEP_COUNT + " steps");
+      }
       String name = matcher.group(1) != null ? matcher.group(1) : matcher.group(2);
       steps.add(
           new Step(

@@ -2,6 +2,7 @@ package io.willow.exec.function;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.willow.memory.HeapLease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PrimitiveIterator;
@@ -14,6 +15,9 @@ import java.util.PrimitiveIterator;
 final class LikePattern {
   private static final int NO_MATCH = -1;
 
+  /** A wildcard takes up to 64 bytes of heap. */
+  private static final int MAX_WILDCARD_COUNT = HeapLease.CAPACITY_BYTES / 64;
+
   private final byte[][][] segments;
 
   /** Compiles {@code pattern}; {@code escape} is the code point of the escape character. */
@@ -23,6 +27,7 @@ final class LikePattern {
     StringBuilder literal = new StringBuilder();
     PrimitiveIterator.OfInt characters = pattern.codePoints().iterator();
     boolean atEnd = false;
+    int wildcardCount = 0;
     while (!atEnd) {
       atEnd = !characters.hasNext();
       int character = atEnd ? '%' : characters.nextInt();
@@ -33,6 +38,11 @@ final class LikePattern {
         }
         literal.appendCodePoint(escaped);
       } else if (character == '%' || character == '_') {
+        if (wildcardCount++ > MAX_WILDCARD_COUNT) {
+          throw new IllegalArgumentException(
+              "The pattern exceeds %d wildcards, the limit for this --worker-memory,"
+                  .formatted(MAX_WILDCARD_COUNT));
+        }
         literals.add(literal.toString().getBytes(UTF_8));
         literal.setLength(0);
         if (character == '%') {

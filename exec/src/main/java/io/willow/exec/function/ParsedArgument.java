@@ -1,17 +1,28 @@
 package io.willow.exec.function;
 
 import io.willow.columnar.Vector;
+import java.lang.ref.SoftReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A string argument, such as a pattern or a time zone, that is parsed again only if it changes. */
+/**
+ * A string argument, such as a pattern or a time zone, that is parsed again only if it changes. No
+ * task's heap estimate covers a large result, so it is used under a lease and softly referenced.
+ */
 final class ParsedArgument<T> {
+  private static final int MAX_RETAINED_BYTES = 32 << 10;
+  private static final int BYTES_PER_CHARACTER = 16;
+
+  private record Parsed<T>(String text, T value, long heapBytes) {}
+
   private final int index;
   private final String defaultText;
   private final Function<String, T> parser;
+  private final ToLongFunction<String> heapEstimator;
   private @Nullable Vector lastConstant;
-  private @Nullable String lastText;
-  private @Nullable T parsed;
+  private Supplier<@Nullable Parsed<T>> last = () -> null;
 
   ParsedArgument(int index, Function<String, T> parser) {
     this(index, "", parser);
@@ -19,22 +30,39 @@ final class ParsedArgument<T> {
 
   /** Describes an optional argument, for which {@code defaultText} stands if it is absent. */
   ParsedArgument(int index, String defaultText, Function<String, T> parser) {
+    this(index, defaultText, parser, text -> (long) BYTES_PER_CHARACTER * text.length());
+  }
+
+  ParsedArgument(
+      int index,
+      String defaultText,
+      Function<String, T> parser,
+      ToLongFunction<String> heapEstimator) {
     this.index = index;
     this.defaultText = defaultText;
     this.parser = parser;
+    this.heapEstimator = heapEstimator;
   }
 
   T get(Invocation call) {
     Vector vector = index < call.getArgumentCount() ? call.getArgument(index) : null;
-    if (parsed != null && vector == lastConstant) {
-      return parsed;
+    Parsed<T> parsed = last.get();
+    if (parsed == null || vector != lastConstant) {
+      String text = vector == null ? defaultText : call.getString(index);
+      if (parsed == null || !text.equals(parsed.text())) {
+        parsed = parseText(call, text);
+      }
+      lastConstant = vector != null && vector.isConstant() ? vector : null;
     }
-    String text = vector == null ? defaultText : call.getString(index);
-    if (parsed == null || !text.equals(lastText)) {
-      parsed = parser.apply(text);
-      lastText = text;
-    }
-    lastConstant = vector != null && vector.isConstant() ? vector : null;
+    call.reserveHeap(parsed.heapBytes());
+    return parsed.value();
+  }
+
+  private Parsed<T> parseText(Invocation call, String text) {
+    long heapBytes = heapEstimator.applyAsLong(text);
+    call.reserveHeap(heapBytes);
+    Parsed<T> parsed = new Parsed<>(text, parser.apply(text), heapBytes);
+    last = heapBytes <= MAX_RETAINED_BYTES ? () -> parsed : new SoftReference<>(parsed)::get;
     return parsed;
   }
 }

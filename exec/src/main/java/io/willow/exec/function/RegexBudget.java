@@ -1,6 +1,7 @@
 package io.willow.exec.function;
 
 import io.willow.memory.HeapLease;
+import io.willow.plan.HeapEstimate;
 import java.util.ArrayDeque;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,22 +25,48 @@ final class RegexBudget {
           "\\{(?:\\d{1,4},)?(\\d{1,4}),?}|(\\\\[pP])(?:\\{[^}]*})?|\\\\x\\{\\w*}|\\\\?.",
           Pattern.DOTALL);
 
-  private RegexBudget() {}
+  private static final int MAX_STATE_COUNT = 10_000;
+
+  /** With this flag, the predefined classes are Unicode classes. */
+  private static final Pattern UNICODE_FLAG = Pattern.compile("\\(\\?[a-zA-Z]*U");
+
+  private static final Pattern PREDEFINED_CLASS = Pattern.compile("\\\\[wWdD]");
 
   /**
-   * Returns the heap to reserve while {@code pattern} matches.
+   * @param programBytes the heap of the compiled pattern
+   * @param matchBytes the further heap of SafeRE while it matches
+   */
+  record Estimate(long programBytes, long matchBytes) {}
+
+  private RegexBudget() {}
+
+  /** Returns the heap to reserve while {@code pattern} matches. See {@link #estimateHeap}. */
+  static int checkPattern(String pattern) {
+    Estimate heap = estimateHeap(pattern);
+    return Math.clamp(heap.programBytes() + heap.matchBytes(), 0, HeapLease.CAPACITY_BYTES);
+  }
+
+  /**
+   * Estimates the heap of {@code pattern}.
    *
    * @throws IllegalArgumentException if its program would exceed {@link #MAX_INSTRUCTIONS}
    */
-  static int checkPattern(String pattern) {
+  static Estimate estimateHeap(String pattern) {
     ArrayDeque<Long> groupStarts = new ArrayDeque<>();
     long instructionCount = 0;
     long operandStart = 0;
     int maxCount = 0;
+    long branchCount = 1;
+    long groupCount = 0;
+    boolean hasUnicodeFlag = UNICODE_FLAG.matcher(pattern).find();
     boolean isInClass = false;
     for (Matcher token = TOKEN.matcher(pattern); token.find(); ) {
       char first = pattern.charAt(token.start());
-      int classInstructions = token.start(2) < 0 ? 0 : UNICODE_CLASS_INSTRUCTIONS;
+      int classInstructions =
+          token.start(2) >= 0
+                  || (hasUnicodeFlag && PREDEFINED_CLASS.matcher(token.group()).matches())
+              ? UNICODE_CLASS_INSTRUCTIONS
+              : 0;
       if (isInClass) {
         isInClass = first != ']';
         instructionCount += classInstructions;
@@ -49,10 +76,12 @@ final class RegexBudget {
         instructionCount = operandStart + (instructionCount - operandStart) * count;
       } else if (first == '(') {
         groupStarts.push(instructionCount++);
+        groupCount += pattern.startsWith("?:", token.end()) ? 0 : 1;
       } else if (first == ')' && !groupStarts.isEmpty()) {
         operandStart = groupStarts.pop();
       } else {
         isInClass = first == '[';
+        branchCount += first == '|' ? 1 : 0;
         operandStart = instructionCount;
         instructionCount += 1 + classInstructions;
       }
@@ -63,6 +92,12 @@ final class RegexBudget {
                 + " characters with its repetitions expanded, the limit for this --worker-memory,");
       }
     }
-    return maxCount < MIN_CACHE_FILLING_COUNT ? 0 : FULL_STATE_CACHE_BYTES;
+    // A DFA state lists the branches that it may be in, and an NFA thread has all group bounds.
+    boolean fillsCache = maxCount >= MIN_CACHE_FILLING_COUNT;
+    long stateCount = fillsCache ? MAX_STATE_COUNT : Math.min(instructionCount, MAX_STATE_COUNT);
+    return new Estimate(
+        instructionCount * HeapEstimate.REGEX_BYTES_PER_CHARACTER,
+        (fillsCache ? FULL_STATE_CACHE_BYTES : 0)
+            + Integer.BYTES * (stateCount * branchCount + 2 * groupCount * instructionCount));
   }
 }

@@ -4,6 +4,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.StringView;
+import io.willow.memory.HeapLease;
 import io.willow.memory.NativeMemory;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -59,7 +60,7 @@ final class RegexFunctions {
     return switch (bound.function()) {
       case REGEXP_LIKE -> {
         // Without positions to report, the linear-time matcher runs as a DFA.
-        ParsedArgument<Regex> regex = new ParsedArgument<>(1, RegexFunctions::compile);
+        ParsedArgument<Regex> regex = parseRegex(1, "");
         yield call -> call.setBoolean(regex.get(call).createMatcher(call, call.getBytes(0)).find());
       }
       case REGEXP_EXTRACT -> withMatcher(RegexFunctions::extractFirst);
@@ -79,17 +80,27 @@ final class RegexFunctions {
               : createReplaceFromPosition();
       case SPLIT -> createSplit();
       case STR_TO_MAP -> {
-        ParsedArgument<Regex> entryDelimiter =
-            new ParsedArgument<>(1, ",", RegexFunctions::compile);
-        ParsedArgument<Regex> keyDelimiter = new ParsedArgument<>(2, ":", RegexFunctions::compile);
+        ParsedArgument<Regex> entryDelimiter = parseRegex(1, ",");
+        ParsedArgument<Regex> keyDelimiter = parseRegex(2, ":");
         yield call -> splitToMap(call, entryDelimiter.get(call), keyDelimiter.get(call));
       }
       default -> null;
     };
   }
 
+  private static ParsedArgument<Regex> parseRegex(int index, String defaultText) {
+    return new ParsedArgument<>(
+        index,
+        defaultText,
+        pattern ->
+            RegexBudget.estimateHeap(pattern).matchBytes() > HeapLease.CAPACITY_BYTES
+                ? compileBacktracking(pattern)
+                : compile(pattern),
+        pattern -> RegexBudget.estimateHeap(pattern).programBytes());
+  }
+
   private static RowFunction withMatcher(BiConsumer<Invocation, RegexMatcher> body) {
-    ParsedArgument<Regex> regex = new ParsedArgument<>(1, RegexFunctions::compile);
+    ParsedArgument<Regex> regex = parseRegex(1, "");
     ParsedArgument<Optional<ShortTextMatcher>> shortText =
         new ParsedArgument<>(1, ShortTextMatcher::tryCompile);
     return call -> {

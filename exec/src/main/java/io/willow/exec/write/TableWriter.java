@@ -109,7 +109,11 @@ public final class TableWriter {
   private Map<String, String> formatPartition(Batch batch, int row) {
     Map<String, String> values = new LinkedHashMap<>();
     for (int column : partitionColumns) {
-      Object value = Values.read(batch.column(column), row);
+      Vector vector = batch.column(column);
+      if (vector.physicalType() == PhysicalType.VIEW && !vector.isNull(row)) {
+        HivePartitions.checkUtf8Length(StringView.length(vector.valueAddress(row)));
+      }
+      Object value = Values.read(vector, row);
       values.put(
           HivePartitions.toKey(schema.field(column).name()),
           keepsEmptyString

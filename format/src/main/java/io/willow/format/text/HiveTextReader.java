@@ -27,8 +27,10 @@ final class HiveTextReader implements RecordReader {
   private final TextScan scan;
   private final int[] fieldIndexes;
   private final HiveDialect dialect;
+  private final RecordHeap heap;
 
-  HiveTextReader(TextInput input, TextScan scan, boolean isFileStart) {
+  HiveTextReader(TextInput input, TextScan scan, boolean isFileStart, RecordHeap heap) {
+    this.heap = heap;
     this.scan = scan;
     lines = new LineReader(input);
     fieldIndexes = scan.getFieldIndexes();
@@ -69,6 +71,7 @@ final class HiveTextReader implements RecordReader {
       if (text.charAt(index) == dialect.escape()) {
         index++;
       } else if (text.charAt(index) == dialect.separators().charAt(level)) {
+        heap.addBytes(RecordHeap.OBJECT_BYTES);
         parts.add(text.substring(start, index));
         start = index + 1;
       }
@@ -93,6 +96,14 @@ final class HiveTextReader implements RecordReader {
       return parseMap(type, parts, level + 1);
     }
     boolean isArray = type.kind() == TypeKind.ARRAY;
+    heap.addBytes(
+        RecordHeap.OBJECT_BYTES
+            + (isArray
+                ? (type.elementType().kind() == TypeKind.VARCHAR
+                        ? RecordHeap.REFERENCE_BYTES
+                        : RecordHeap.NUMBER_BYTES)
+                    * (long) parts.size()
+                : (long) RecordHeap.REFERENCE_BYTES * type.children().size()));
     List<@Nullable Object> elements = new ArrayList<>();
     for (int part = 0; part < (isArray ? parts.size() : type.children().size()); part++) {
       elements.add(parseField(type.childType(isArray ? 0 : part), parts, part, level + 1));
@@ -103,6 +114,7 @@ final class HiveTextReader implements RecordReader {
   private Map<Object, @Nullable Object> parseMap(DataType type, List<String> entries, int level) {
     Map<Object, @Nullable Object> map = new LinkedHashMap<>();
     for (String entry : entries) {
+      heap.addBytes(RecordHeap.OBJECT_BYTES);
       List<String> pair = splitText(entry, level, 2);
       Object key = parseField(type.keyType(), pair, 0, level + 1);
       if (key != null && !map.containsKey(key)) {

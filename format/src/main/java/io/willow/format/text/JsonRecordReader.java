@@ -45,6 +45,7 @@ final class JsonRecordReader implements RecordReader {
 
   private final JsonRecords parser;
   private final BadRecords badRecords;
+  private final RecordHeap heap;
   private final DeclaredValues values;
   private final Notation notation;
   private final boolean isSparkDialect;
@@ -58,13 +59,16 @@ final class JsonRecordReader implements RecordReader {
   /** The table's column that is being read. */
   private Field column = new Field("", DataType.VARCHAR);
 
-  JsonRecordReader(TextFile file, TextInput input, TextScan scan, Set<String> partitionKeys)
+  JsonRecordReader(
+      TextFile file, TextInput input, TextScan scan, Set<String> partitionKeys, RecordHeap heap)
       throws IOException {
     FileOptions options = scan.options();
     this.partitionKeys = partitionKeys;
     badRecords = new BadRecords(options, scan.columns());
     parser =
         new JsonRecords(input, options, JsonRecords.hasRecordPerLine(file, options), badRecords);
+    this.heap = heap;
+    heap.setBeforeLease(parser::loadRestOfRecord);
     values = new DeclaredValues(options, scan.zone(), scan.usesLegacyPatterns());
     notation = Notation.of(options, scan.zone());
     isSparkDialect = options.isSparkDialect();
@@ -144,6 +148,7 @@ final class JsonRecordReader implements RecordReader {
   private @Nullable Object readValue(Field field) throws IOException {
     JsonToken token = parser.currentToken();
     DataType type = field.type();
+    heap.addBytes(estimateValueBytes(token, type));
     if (token == JsonToken.VALUE_NULL) {
       return null;
     }
@@ -185,6 +190,15 @@ final class JsonRecordReader implements RecordReader {
     return new Mismatch();
   }
 
+  private static long estimateValueBytes(@Nullable JsonToken token, DataType type) {
+    if (token == JsonToken.VALUE_NULL) {
+      return RecordHeap.REFERENCE_BYTES;
+    }
+    return type.isInteger() || type.isFloatingPoint()
+        ? RecordHeap.NUMBER_BYTES
+        : RecordHeap.OBJECT_BYTES + (long) RecordHeap.REFERENCE_BYTES * type.children().size();
+  }
+
   private Object readMap(Field field) throws IOException {
     Map<Object, @Nullable Object> map = new LinkedHashMap<>();
     Field valueField = new Field(field.name(), field.type().valueType());
@@ -195,6 +209,7 @@ final class JsonRecordReader implements RecordReader {
         badRecords.reportValue(parser.getLine(), field, parser.currentName());
       }
       parser.nextToken();
+      heap.addBytes(2 * RecordHeap.OBJECT_BYTES);
       Object value = readValue(valueField);
       isValid &= key != null && !(value instanceof Mismatch);
       // A lookup in Spark finds the first of equal keys.

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonRecords extends JsonParserDelegate {
   private static final int MAX_DEPTH = 30;
+  private static final int PARSER_BUFFER_CHARS = 4096;
 
   /** Consumes the object at whose start the parser is. */
   @FunctionalInterface
@@ -58,6 +59,11 @@ final class JsonRecords extends JsonParserDelegate {
 
   private long retainedOffset;
 
+  /** The characters that the parser has taken. {@link #retainedText} may have further ones. */
+  private long parserCharCount;
+
+  private boolean hasLoadedEnd;
+
   JsonRecords(TextInput input, FileOptions options, boolean hasRecordPerLine, BadRecords badRecords)
       throws IOException {
     super(null);
@@ -74,11 +80,35 @@ final class JsonRecords extends JsonParserDelegate {
     return new FilterReader(input) {
       @Override
       public int read(char[] target, int offset, int length) {
-        int count = input.read(target, offset, length);
-        retainedText.append(target, offset, Math.max(0, count));
+        // Skipping a value reads without a call of nextToken.
+        checkRecordLength(PARSER_BUFFER_CHARS);
+        int start = (int) (parserCharCount - retainedOffset);
+        if (start == retainedText.length() && !tryLoadText(target, offset, length)) {
+          return -1;
+        }
+        int count = Math.min(length, retainedText.length() - start);
+        retainedText.getChars(start, start + count, target, offset);
+        parserCharCount += count;
         return count;
       }
     };
+  }
+
+  private boolean tryLoadText(char[] buffer, int offset, int length) {
+    int count = hasLoadedEnd ? -1 : input.read(buffer, offset, length);
+    hasLoadedEnd = count < 0;
+    retainedText.append(buffer, offset, Math.max(0, count));
+    return !hasLoadedEnd;
+  }
+
+  /** Afterwards the current record is parsed without reading input. */
+  void loadRestOfRecord() {
+    char[] buffer = new char[PARSER_BUFFER_CHARS];
+    long end = recordStart + TextInput.MAX_RECORD_CHARS + PARSER_BUFFER_CHARS;
+    boolean hasText = lines == null;
+    while (hasText && retainedOffset + retainedText.length() <= end) {
+      hasText = tryLoadText(buffer, 0, buffer.length);
+    }
   }
 
   private void discardParsedText() {
@@ -108,7 +138,8 @@ final class JsonRecords extends JsonParserDelegate {
                 options.getFlag("allowunquotedcontrolchars", false))
         .forEach(builder::configure);
     return builder
-        .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+        // The table of canonical names would keep thousands of keys of any length on the heap.
+        .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
         .streamReadConstraints(
             StreamReadConstraints.builder()
                 .maxNestingDepth(MAX_DEPTH)
@@ -141,7 +172,7 @@ final class JsonRecords extends JsonParserDelegate {
     try {
       JsonToken token;
       do {
-        recordStart = input.getCharCount();
+        recordStart = parserCharCount;
         if (lines == null) {
           discardParsedText();
         }
@@ -212,12 +243,16 @@ final class JsonRecords extends JsonParserDelegate {
 
   @Override
   public JsonToken nextToken() throws IOException {
-    if (lines == null && input.getCharCount() - recordStart > TextInput.MAX_RECORD_CHARS) {
+    checkRecordLength(0);
+    return super.nextToken();
+  }
+
+  private void checkRecordLength(int toleranceChars) {
+    if (parserCharCount - recordStart > TextInput.MAX_RECORD_CHARS + toleranceChars) {
       throw new MalformedDataException(
           "the record in line %d is longer than %d characters"
               .formatted(getLine(), TextInput.MAX_RECORD_CHARS));
     }
-    return super.nextToken();
   }
 
   long getLine() {

@@ -14,8 +14,12 @@ final class OpenCsvReader implements RecordReader {
   private final LineReader lines;
   private final int[] fieldIndexes;
   private final CSVParser parser;
+  private final RecordHeap heap;
+  private final char separator;
 
-  OpenCsvReader(TextInput input, TextScan scan, boolean isFileStart) {
+  OpenCsvReader(TextInput input, TextScan scan, boolean isFileStart, RecordHeap heap) {
+    this.heap = heap;
+    separator = scan.options().get("separatorchar").orElse(",").charAt(0);
     lines = new LineReader(input);
     fieldIndexes = scan.getFieldIndexes();
     parser = createParser(scan.options());
@@ -42,6 +46,7 @@ final class OpenCsvReader implements RecordReader {
     if (line == null) {
       return Outcome.END;
     }
+    heap.addBytes(RecordHeap.OBJECT_BYTES * line.chars().filter(next -> next == separator).count());
     try {
       String[] fields = line.isEmpty() ? new String[0] : parser.parseLine(line);
       for (int column = 0; column < fieldIndexes.length; column++) {

@@ -32,6 +32,8 @@ public final class TextScanner {
   private final FileFormat.Text format;
   private final InputFile file;
 
+  private final RecordHeap heap = new RecordHeap();
+
   /** Ascends through the file, because a record has at least one byte. */
   private long nextRowId;
 
@@ -65,7 +67,8 @@ public final class TextScanner {
             context.columns(),
             SparkValues.parseZone(context.settings().timeZone()).normalized(),
             context.settings().usesLegacyPatterns());
-    try (TextInput input = text.openRange(start, end)) {
+    try (heap;
+        TextInput input = text.openRange(start, end)) {
       nextRowId = start + context.cursor().getStartRow();
       scanRecords(openRecords(text, input, scan, start == 0), input, filter);
     } catch (MalformedDataException e) {
@@ -83,13 +86,14 @@ public final class TextScanner {
   private RecordReader openRecords(
       TextFile text, TextInput input, TextScan scan, boolean isFileStart) throws IOException {
     return switch (scan.options().getFormat()) {
-      case "json" -> new JsonRecordReader(text, input, scan, split.partitionValues().keySet());
+      case "json" ->
+          new JsonRecordReader(text, input, scan, split.partitionValues().keySet(), heap);
       case "csv" ->
           scan.options().isSparkDialect()
               ? new DeclaredCsvReader(input, scan, isFileStart)
               : new CsvRecordReader(text, input, scan, isFileStart);
-      case "opencsv" -> new OpenCsvReader(input, scan, isFileStart);
-      case "textfile" -> new HiveTextReader(input, scan, isFileStart);
+      case "opencsv" -> new OpenCsvReader(input, scan, isFileStart, heap);
+      case "textfile" -> new HiveTextReader(input, scan, isFileStart, heap);
       default -> openLines(text, input, scan.options(), format.fieldIndexes().indexOf(0));
     };
   }
@@ -114,9 +118,11 @@ public final class TextScanner {
     List<@Nullable Object[]> rows = new ArrayList<>();
     InputCursor cursor = context.cursor();
     for (long index = 0; index < cursor.getStartRow(); index++) {
+      heap.startRecord();
       if (reader.readRecord(new Object[columnCount]) == RecordReader.Outcome.END) {
         return;
       }
+      heap.close();
       context.task().safePoint();
     }
     long nextRow = cursor.getStartRow();
@@ -126,7 +132,11 @@ public final class TextScanner {
       long batchEnd = input.getCharCount() + MAX_BATCH_CHARS;
       // The cursor counts records, including those that give no row.
       int rowCount = 0;
-      while (hasRecords && rowCount < stepRows && input.getCharCount() <= batchEnd) {
+      while (hasRecords
+          && rowCount < stepRows
+          && input.getCharCount() <= batchEnd
+          && !heap.isLeased()) {
+        heap.startRecord();
         @Nullable Object[] row = new Object[columnCount];
         RecordReader.Outcome outcome = reader.readRecord(row);
         hasRecords = outcome != RecordReader.Outcome.END;
@@ -153,8 +163,10 @@ public final class TextScanner {
     for (int column = 0; column < vectors.length; column++) {
       vectors[column] = buildVector(rows, column, scratch);
     }
-    Batch matches = filter.selector().apply(new Batch(vectors, rows.size()));
+    Batch batch = new Batch(vectors, rows.size());
     rows.clear();
+    heap.close();
+    Batch matches = filter.selector().apply(batch);
     if (matches.rowCount() > 0) {
       context.sink().accept(matches);
     }

@@ -48,7 +48,7 @@ final class ClusterCommand {
     if (!directory.isInitialized() && StrayNodes.listProcesses(directory).isEmpty()) {
       ClusterAddress.requireClusterDirectory(directory.path());
     }
-    try (var _ = directory.lockNodes()) {
+    try (var _ = directory.lockNodesIfWritable()) {
       HostLauncher.stopAllNodes(directory);
     }
   }
@@ -93,7 +93,7 @@ final class ClusterCommand {
   void stopNode(@Mixin ClusterOption cluster, @Parameters(paramLabel = "ID") String id)
       throws IOException, InterruptedException {
     HostLauncher launcher = new HostLauncher(cluster.getDirectory());
-    try (var _ = cluster.getDirectory().lockNodes()) {
+    try (var _ = cluster.getDirectory().lockNodesIfWritable()) {
       launcher.stopNode(id);
     }
   }

@@ -36,6 +36,7 @@ import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.PushMergePolicy;
 import io.willow.scheduler.SizingOptions;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -65,6 +66,7 @@ public final class ControlPlane {
       ReplicatedLog log,
       long lazyProposalMillis,
       JobPreparer preparer,
+      List<String> allowedPaths,
       Observer observer) {}
 
   /** Lets the client-facing service follow the control plane. */
@@ -132,7 +134,9 @@ public final class ControlPlane {
         new Proposer(self.sessionId(), loop, environment.log(), environment.lazyProposalMillis());
     workers = new WorkerRegistry(loop, environment.random(), state.getMembers(), router);
     locator = new BlockLocator(state, workers);
-    admission = new WorkerAdmission(state, proposer, workers, () -> leader != null);
+    admission =
+        new WorkerAdmission(
+            state, proposer, workers, environment.allowedPaths(), () -> leader != null);
     this.predictor = predictor;
     reachability = new WorkerReachability(self.sessionId(), loop, state, proposer, workers);
     drivers =

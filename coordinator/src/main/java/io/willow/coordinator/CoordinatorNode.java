@@ -182,6 +182,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 bridge,
                 LAZY_PROPOSAL_MILLIS,
                 preparer,
+                config.allowedPaths(),
                 new ServiceObserver()),
             unshardedJobCount,
             new SizingOptions(

@@ -11,6 +11,7 @@ import io.willow.rpc.control.DiskMark;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,7 @@ final class WorkerAdmission {
   private final ClusterState state;
   private final Proposer proposer;
   private final WorkerRegistry workers;
+  private final List<String> allowedPaths;
   private final BooleanSupplier isLeader;
   private final Map<WorkerChannel, Candidate> candidates = new LinkedHashMap<>();
 
@@ -49,7 +51,12 @@ final class WorkerAdmission {
   private final Map<WorkerInfo, String> conflictsByProcess = new HashMap<>();
 
   WorkerAdmission(
-      ClusterState state, Proposer proposer, WorkerRegistry workers, BooleanSupplier isLeader) {
+      ClusterState state,
+      Proposer proposer,
+      WorkerRegistry workers,
+      List<String> allowedPaths,
+      BooleanSupplier isLeader) {
+    this.allowedPaths = allowedPaths;
     this.state = state;
     this.proposer = proposer;
     this.workers = workers;
@@ -78,6 +85,9 @@ final class WorkerAdmission {
     String conflict =
         conflictsByProcess.getOrDefault(
             candidate.register.worker(), findConflict(candidate.register));
+    if (conflict == null) {
+      conflict = findMissingPaths(candidate.register);
+    }
     CatalogHistory history = state.getHistory();
     List<String> unknownDirectories =
         candidate.register.diskMarks().stream()
@@ -126,6 +136,31 @@ final class WorkerAdmission {
           .formatted(worker.dataDirectory(), running.getInfo().dataDirectory());
     }
     return null;
+  }
+
+  /**
+   * A worker without one of the coordinator's paths would fail every job that uses it. Members are
+   * exempt, or the paths could not change while the nodes restart one at a time.
+   */
+  private @Nullable String findMissingPaths(WorkerEvent.Register register) {
+    List<String> missingPaths =
+        allowedPaths.stream()
+            .filter(
+                path ->
+                    register.allowedPaths().stream().noneMatch(parent -> isWithin(path, parent)))
+            .toList();
+    return missingPaths.isEmpty() || state.getMembers().findWorker(register.worker().id()) != null
+        ? null
+        : "A new worker must allow every path that the coordinators allow. Start it with --allow-path "
+            + String.join(" --allow-path ", missingPaths);
+  }
+
+  private static boolean isWithin(String location, String parent) {
+    return normalizeLocation(location).startsWith(normalizeLocation(parent));
+  }
+
+  private static Path normalizeLocation(String location) {
+    return Path.of(location.replaceFirst("^s3a:", "s3:")).normalize();
   }
 
   private static String describeUnknownDirectories(List<String> directories) {

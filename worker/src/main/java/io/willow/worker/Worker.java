@@ -66,6 +66,7 @@ public final class Worker implements AutoCloseable {
   private final BlockMaintenance maintenance;
   private final DiskAdoption adoption;
   private final boolean isRestored;
+  private final List<String> allowedPaths;
   private final RpcServer dataServer;
   private final WorkerInfo info;
   private final HostLoad hostLoad = new HostLoad(Path.of("/proc"));
@@ -123,6 +124,7 @@ public final class Worker implements AutoCloseable {
         new BlockMaintenance(environment.blocks(), Duration.ofSeconds(scrubIntervalSeconds));
     adoption = new DiskAdoption(environment.blocks(), disks);
     isRestored = config.getBoolean("worker.restored");
+    allowedPaths = config.allowedPaths();
     int maxConnections =
         (int)
             (Runtime.getRuntime().maxMemory()
@@ -180,7 +182,11 @@ public final class Worker implements AutoCloseable {
 
   private WorkerEvent createRegistration() {
     return new WorkerEvent.Register(
-        info, tasks.getJobEpochs(), disks.listMarks(), isRestored && !disks.hasHistory());
+        info,
+        tasks.getJobEpochs(),
+        disks.listMarks(),
+        isRestored && !disks.hasHistory(),
+        allowedPaths);
   }
 
   private void handleCommand(WorkerCommand command, EventSink sender) {

@@ -11,11 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a cluster on one host. Configuration and logs are outside the nodes' data
@@ -144,6 +146,24 @@ public record ClusterDirectory(Path path) {
 
   /** Waits until no other launcher starts or stops nodes here. Closing the result unlocks. */
   public FileChannel lockNodes() throws IOException {
+    checkUserOwnsNodes();
+    return acquireLock();
+  }
+
+  /** The nodes' own user could neither find nor stop a node that another user has started. */
+  private void checkUserOwnsNodes() throws IOException {
+    UserPrincipal user = Files.getOwner(Path.of("/proc/self"));
+    if (Files.exists(getNodesDirectory()) && !Files.getOwner(getNodesDirectory()).equals(user)) {
+      throw new IOException(
+          "%s belongs to the user %s, but this command runs as %s. Run it as that user, or change the owner of the cluster's files"
+              .formatted(
+                  getNodesDirectory(),
+                  Files.getOwner(getNodesDirectory()).getName(),
+                  user.getName()));
+    }
+  }
+
+  private FileChannel acquireLock() throws IOException {
     FileChannel channel = FileChannel.open(createLockFile(), StandardOpenOption.WRITE);
     try {
       channel.lock();
@@ -151,6 +171,19 @@ public record ClusterDirectory(Path path) {
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
+    }
+  }
+
+  /**
+   * Like {@link #lockNodes}, but for a stop, which neither another user nor a read-only file system
+   * prevents.
+   */
+  public @Nullable FileChannel lockNodesIfWritable() {
+    try {
+      return acquireLock();
+    } catch (IOException e) {
+      System.err.println("warning: cannot lock " + getLockFile() + ": " + e);
+      return null;
     }
   }
 
@@ -171,8 +204,12 @@ public record ClusterDirectory(Path path) {
     return path.resolve("nodes");
   }
 
+  Path getDataRoot() {
+    return path.resolve("data");
+  }
+
   Path getDataDirectory(String nodeId) {
-    return path.resolve("data").resolve(nodeId);
+    return getDataRoot().resolve(nodeId);
   }
 
   private Path getMembersFile() {

@@ -1,11 +1,10 @@
 package io.willow.cli.launcher;
 
 import java.io.IOException;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
@@ -14,6 +13,7 @@ import java.util.stream.Stream;
 /** Where a host's workers keep their files: in a subdirectory of each of {@code disks}. */
 record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
   private static final String OWNER_FILE = "cluster-directory";
+  private static final Duration DELETION_TIMEOUT = Duration.ofSeconds(10);
 
   /** Works even if other saved settings are invalid. */
   static DataDirectories readSaved(ClusterDirectory cluster) throws IOException {
@@ -23,15 +23,28 @@ record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
             HostSettings.readProperties(cluster).getProperty("data-dir", "")));
   }
 
-  /** The default directory stays in use while it holds table files from before {@code disks}. */
+  /**
+   * The default directory stays in use while it holds table files from before {@code disks}. All
+   * workers then use it, since two without it could not keep their copies on different disks.
+   */
   List<Path> listDirectories(String workerId) throws IOException {
     List<Path> directories = new ArrayList<>();
     disks.forEach(disk -> directories.add(disk.resolve(workerId)));
     Path defaultDirectory = cluster.getDataDirectory(workerId);
-    if (disks.isEmpty() || hasEntries(defaultDirectory.resolve("blocks"))) {
+    if (disks.isEmpty() || hasTableFiles(cluster.getDataRoot())) {
       directories.add(defaultDirectory);
     }
     return directories.stream().distinct().toList();
+  }
+
+  private static boolean hasTableFiles(Path disk) throws IOException {
+    String[] names = disk.toFile().list((_, name) -> name.startsWith("worker-"));
+    for (String name : names == null ? new String[0] : names) {
+      if (hasEntries(disk.resolve(name).resolve("blocks"))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean hasEntries(Path directory) throws IOException {
@@ -116,16 +129,10 @@ record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
   /** Throws if replacing {@code disks} by {@code newDisks} would hide table files. */
   void checkReplaceable(List<Path> newDisks) throws IOException {
     for (Path disk : disks) {
-      String[] names = disk.toFile().list((_, name) -> name.startsWith("worker-"));
-      if (names == null || newDisks.contains(disk)) {
-        continue;
-      }
-      for (String name : names) {
-        if (hasEntries(disk.resolve(name).resolve("blocks"))) {
-          throw new IllegalArgumentException(
-              "--data-dir replaces the saved list, but omits %s, which holds table files. Name it too; or, to stop using it, remove it from %s"
-                  .formatted(disk, cluster.getSettingsFile()));
-        }
+      if (!newDisks.contains(disk) && hasTableFiles(disk)) {
+        throw new IllegalArgumentException(
+            "--data-dir replaces the saved list, but omits %s, which holds table files. Name it too; or, to stop using it, remove it from %s"
+                .formatted(disk, cluster.getSettingsFile()));
       }
     }
   }
@@ -145,17 +152,22 @@ record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
     return false;
   }
 
-  /** Deletes what a killed worker has spilled. A directory may be a link or a mount point. */
-  void deleteSpillFiles(String nodeId) throws IOException {
-    for (Path directory : listDirectories(nodeId)) {
-      if (Files.isWritable(directory.resolve("spill"))) {
-        try (DirectoryStream<Path> files =
-            Files.newDirectoryStream(directory.resolve("spill"), "*.spill")) {
-          for (Path file : files) {
-            Files.delete(file);
-          }
-        } catch (IOException | DirectoryIteratorException e) {
-          System.err.println("warning: cannot delete the spill files in " + directory + ": " + e);
+  /**
+   * Deletes what a killed worker has spilled. A directory may be a link or a mount point. A child
+   * process does that, since a thread that waits for a hung disk would keep this one from exiting.
+   */
+  void deleteSpillFiles(String nodeId) throws IOException, InterruptedException {
+    for (Path disk : Stream.concat(disks.stream(), Stream.of(cluster.getDataRoot())).toList()) {
+      Path directory = disk.resolve(nodeId).resolve("spill");
+      if (Files.isWritable(directory)) {
+        Process deletion =
+            new ProcessBuilder("sh", "-c", "exec rm -f -- \"$0\"/*.spill", directory.toString())
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        if (!deletion.waitFor(DELETION_TIMEOUT) || deletion.exitValue() != 0) {
+          deletion.destroyForcibly();
+          System.err.println("warning: cannot delete the spill files in " + directory);
         }
       }
     }

@@ -233,8 +233,11 @@ public final class HostLauncher {
   public static void stopAllNodes(ClusterDirectory directory)
       throws IOException, InterruptedException {
     StrayNodes.killProcesses(directory);
+    if (Files.notExists(directory.getNodesDirectory())) {
+      return;
+    }
     List<NodeProcess> processes;
-    try (Stream<Path> paths = Files.list(Files.createDirectories(directory.getNodesDirectory()))) {
+    try (Stream<Path> paths = Files.list(directory.getNodesDirectory())) {
       processes = paths.sorted().map(NodeProcess::new).toList();
     }
     for (NodeProcess process : processes) {

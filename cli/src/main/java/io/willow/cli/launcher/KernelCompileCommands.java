@@ -13,6 +13,7 @@ import java.lang.classfile.instruction.LabelTarget;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -46,14 +47,21 @@ public final class KernelCompileCommands {
 
   /** Writes the file for the installed worker. */
   public static void writeFile() throws IOException {
+    writeFile(NodeProgram.WORKER.getJarDirectory(), getFile());
+  }
+
+  /** Replaces {@code file} atomically, because the workers of another cluster may be reading it. */
+  static void writeFile(Path jarDirectory, Path file) throws IOException {
     Set<String> commands = new TreeSet<>();
-    try (DirectoryStream<Path> jars =
-        Files.newDirectoryStream(NodeProgram.WORKER.getJarDirectory(), "willow-*.jar")) {
+    try (DirectoryStream<Path> jars = Files.newDirectoryStream(jarDirectory, "willow-*.jar")) {
       for (Path jar : jars) {
         addCommands(jar, commands);
       }
     }
-    Files.writeString(getFile(), "quiet\n" + String.join("\n", commands) + "\n");
+    Path temporaryFile = Path.of(file + ".new");
+    Files.writeString(temporaryFile, "quiet\n" + String.join("\n", commands) + "\n");
+    ClusterDirectory.syncPath(temporaryFile);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static void addCommands(Path jar, Set<String> commands) throws IOException {

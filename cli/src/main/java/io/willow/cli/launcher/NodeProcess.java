@@ -163,9 +163,14 @@ public record NodeProcess(Path directory) {
         throw new IOException(getId() + " did not exit after SIGKILL");
       }
     }
-    Files.deleteIfExists(getPidFile());
-    removeCgroup();
-    ClusterDirectory.deleteTree(getTemporaryDirectory());
+    try {
+      removeCgroup();
+      Files.deleteIfExists(getPidFile());
+      ClusterDirectory.deleteTree(getTemporaryDirectory());
+    } catch (IOException e) {
+      // On a read-only file system the other nodes must still stop.
+      System.err.println("warning: cannot clean up after " + getId() + ": " + e);
+    }
   }
 
   /**

@@ -15,6 +15,7 @@ import io.willow.rpc.control.DiskReport;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,17 +39,24 @@ public final class DiskSeparation {
   private static final long LISTED_FILES_PER_MILLI = 100;
   private static final int MAX_MOVES_PER_CHECK = 10_000;
 
-  /** Where a copy is. Disks are equal if their {@code diskKey} is. */
-  private record Location(WorkerSession worker, DiskId disk, Object diskKey) {}
+  /**
+   * Where a copy is. Disks are equal if their {@code diskKey} is.
+   *
+   * @param isMovable whether the worker has another disk that works and has free space
+   */
+  private record Location(WorkerSession worker, DiskId disk, Object diskKey, boolean isMovable) {}
+
+  /** The same copy is chosen in consecutive checks, or both could move to the same disk. */
+  private static final Comparator<Location> MOVE_PREFERENCE =
+      Comparator.comparing(Location::isMovable)
+          .thenComparing(location -> location.worker().getId());
 
   /** The copies of one file that were listed so far. Files with equal values share one object. */
   private record Copies(Location location, boolean hasSecondWorker, boolean hasSecondDisk) {
-    /** The same worker is chosen in every check, or both copies could move to the same disk. */
     Copies addCopy(Location other) {
-      int order = other.worker().getId().compareTo(location.worker().getId());
       return new Copies(
-          order > 0 ? other : location,
-          hasSecondWorker || order != 0,
+          MOVE_PREFERENCE.compare(other, location) > 0 ? other : location,
+          hasSecondWorker || !other.worker().equals(location.worker()),
           hasSecondDisk || !other.diskKey().equals(location.diskKey()));
     }
   }
@@ -84,6 +92,17 @@ public final class DiskSeparation {
     }
     Members.DiskCheck last = members.getDiskCheck();
     return last.fingerprint() == computeFingerprint(workers) ? last.colocatedFileCount() : null;
+  }
+
+  /** Returns false if no worker, not even a draining one, can hold a copy on a second disk. */
+  public static boolean hasSeveralUsableDisks(WorkerRegistry workers) {
+    return workers.listAvailable().stream()
+            .flatMap(worker -> worker.getDisks().stream())
+            .filter(DiskReport::isUsable)
+            .map(disk -> disk.id().path())
+            .distinct()
+            .count()
+        > 1;
   }
 
   private static Stream<DiskId> streamDisks(WorkerRegistry workers) {
@@ -154,6 +173,7 @@ public final class DiskSeparation {
     final long fingerprint = computeFingerprint(workers);
     final List<WorkerSession> pendingWorkers = new ArrayList<>(workers.getTopology().getRing());
     long colocatedCount;
+    private int moveCount;
 
     /** Directories on one file system count as disks only if there is no other file system. */
     private final boolean hasSeveralDevices =
@@ -166,8 +186,13 @@ public final class DiskSeparation {
     private final Map<Location, List<BlockId>> moves = new LinkedHashMap<>();
 
     void addBlocks(WorkerSession worker, DiskId disk, List<BlockId> blockIds) {
-      Location location =
-          new Location(worker, disk, hasSeveralDevices ? disk.device() : disk.path());
+      boolean isMovable =
+          worker.getDisks().stream()
+              .anyMatch(
+                  other ->
+                      other.freeBytes() > DiskReport.MIN_FREE_BYTES
+                          && !getDiskKey(other.id()).equals(getDiskKey(disk)));
+      Location location = new Location(worker, disk, getDiskKey(disk), isMovable);
       for (BlockId blockId : blockIds) {
         Copies uncommitted = uncommittedFiles.get(blockId);
         if (uncommitted == null
@@ -181,6 +206,10 @@ public final class DiskSeparation {
           uncommittedFiles.put(blockId, addCopy(uncommitted, location));
         }
       }
+    }
+
+    private Object getDiskKey(DiskId disk) {
+      return hasSeveralDevices ? disk.device() : disk.path();
     }
 
     private Copies addCopy(@Nullable Copies copies, Location location) {
@@ -210,7 +239,9 @@ public final class DiskSeparation {
     }
 
     private void addMove(BlockId blockId, Copies copies) {
-      if (++colocatedCount <= MAX_MOVES_PER_CHECK) {
+      colocatedCount++;
+      if (copies.location().isMovable() && moveCount < MAX_MOVES_PER_CHECK) {
+        moveCount++;
         moves.computeIfAbsent(copies.location(), _ -> new ArrayList<>()).add(blockId);
       }
     }

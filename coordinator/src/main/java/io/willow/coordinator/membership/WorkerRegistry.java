@@ -96,11 +96,19 @@ public final class WorkerRegistry {
     return findAvailable(workerId) != null;
   }
 
-  /** Returns whether every member that is not draining has been available for this long. */
+  /**
+   * Returns whether every member that is not draining has been available, with all its disks, for
+   * this long.
+   */
   public boolean isCompleteFor(long durationMillis) {
     return loop.getElapsedMillis() - lastChangeMillis >= durationMillis
         && members.getWorkers().stream()
-            .allMatch(worker -> isAvailable(worker.id()) || members.isDraining(worker.id()));
+            .allMatch(worker -> hasAllDisks(worker.id()) || members.isDraining(worker.id()));
+  }
+
+  private boolean hasAllDisks(String workerId) {
+    return findAvailable(workerId) instanceof WorkerSession worker
+        && worker.getDisks().stream().allMatch(DiskReport::isUsable);
   }
 
   /** Returns how many active workers are on time. Others may not be suspected yet. */

@@ -14,7 +14,9 @@ final class ReplicationCensus {
   private final BitSet workerIndexes = new BitSet();
   private long blockCount;
   private long referencedCount;
-  private boolean hasColocatedFiles;
+
+  /** Whether a draining worker may have a file's only copy on a second disk. */
+  private boolean mayLackSecondDisk;
 
   /** Counts in steps, between which the event loop starts tasks. */
   static ReplicationCensus collect(
@@ -34,8 +36,8 @@ final class ReplicationCensus {
         Objects.requireNonNullElse(
             DiskSeparation.countColocatedFiles(state.getMembers(), workers), referencedCount);
     blockCount = Math.min(referencedCount, blockCount + count);
-    hasColocatedFiles = count > 0;
-    return hasColocatedFiles;
+    mayLackSecondDisk = count > 0 && DiskSeparation.hasSeveralUsableDisks(workers);
+    return mayLackSecondDisk;
   }
 
   private boolean countNext(ClusterState state, WorkerRegistry workers) {
@@ -63,6 +65,6 @@ final class ReplicationCensus {
 
   boolean hasBlockOnWorker(ClusterState state, String workerId) {
     return state.getCatalog().getBlocks().findWorkerIndex(workerId) instanceof Integer index
-        && (hasColocatedFiles || workerIndexes.get(index));
+        && (mayLackSecondDisk || workerIndexes.get(index));
   }
 }

@@ -16,6 +16,7 @@ import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.SizingOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the production {@link ControlPlane} as a replica of the {@link SimulatedConsensus}. */
@@ -44,6 +45,7 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog,
             this,
             cluster.lazyProposalMillis,
             this,
+            List.of(),
             new ControlPlane.Observer() {});
     controlPlane =
         new ControlPlane(

@@ -135,7 +135,8 @@ final class SimulatedWorker extends SimulatedNode {
       } else if (canCall(coordinator)) {
         channel = new SimulatedChannel(this, coordinator);
         channels.put(coordinator.id, channel);
-        channel.send(new WorkerEvent.Register(info, getJobEpochs(_ -> true), List.of(), false));
+        channel.send(
+            new WorkerEvent.Register(info, getJobEpochs(_ -> true), List.of(), false, List.of()));
       }
     }
   }

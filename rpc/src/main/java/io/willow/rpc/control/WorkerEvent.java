@@ -19,9 +19,14 @@ public sealed interface WorkerEvent {
    * @param jobEpochs the highest driver epoch of each job for which the worker holds state
    * @param diskMarks one for each usable data directory
    * @param isRestored whether an operator has confirmed that the catalog may be behind the disks
+   * @param allowedPaths the locations that its tasks may read and write
    */
   record Register(
-      WorkerInfo worker, Map<Long, Long> jobEpochs, List<DiskMark> diskMarks, boolean isRestored)
+      WorkerInfo worker,
+      Map<Long, Long> jobEpochs,
+      List<DiskMark> diskMarks,
+      boolean isRestored,
+      List<String> allowedPaths)
       implements WorkerEvent {}
 
   /**

@@ -3,6 +3,8 @@ package io.willow.tests.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.DiskStatus;
+import io.willow.api.JobState;
+import io.willow.api.RunReport;
 import io.willow.cli.launcher.ClusterDirectory;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
@@ -47,14 +49,14 @@ class DiskFaultTest {
       awaitDisks(cluster, true, true);
       assertThat(cluster.runCommand("cluster", "status"))
           .contains("worker-1: " + getDirectory("a") + " was erased; it is in use again");
-      awaitRepair();
+      awaitRepair(cluster);
 
       breakDisk("a");
       cluster.queryRows("INSERT INTO t " + ROWS);
       awaitDisks(cluster, false, true);
       assertThat(cluster.runCommand("cluster", "status")).contains("up, 1 of 2 disks failed");
       assertThat(cluster.queryRows(SPILLING_QUERY)).containsExactly(List.of("800000"));
-      awaitRepair();
+      awaitRepair(cluster);
 
       // Without a second failure domain, the write waits for a disk to return.
       breakDisk("b");
@@ -63,11 +65,40 @@ class DiskFaultTest {
       assertThat(cluster.queryRows("SELECT sum(id) FROM t")).containsExactly(List.of("24006000"));
       Files.delete(getDirectory("b"));
       cluster.awaitRun(runId);
-      awaitRepair();
+      awaitRepair(cluster);
 
       cluster.runCommand("cluster", "restart-node", "worker-1");
       cluster.runCommand("cluster", "stop-node", "worker-2");
       assertThat(cluster.queryRows("SELECT sum(id) FROM t")).containsExactly(List.of("32008000"));
+    }
+  }
+
+  @Test
+  void readerWaitsForADiskThatHoldsTheOnlyCopy() throws IOException {
+    try (TestCluster cluster =
+        SmallClusters.startCluster(
+            "--workers=1",
+            "--data-dir=" + disks.resolve("a"),
+            "--data-dir=" + disks.resolve("b"))) {
+      cluster.queryRows(SmallClusters.CREATE_TABLE);
+      cluster.runCommand("cluster", "stop-node", "worker-1");
+      Path probe = getDirectory("a").resolve("probe");
+      Files.delete(probe);
+      Files.createDirectory(probe);
+      cluster.runCommand("cluster", "restart-node", "worker-1");
+      String runId = cluster.submitJobs(List.of("CREATE TABLE copy AS TABLE t"));
+      // Files count as lost once the workers have been listed for 20 s.
+      TestCluster.waitUntil(
+          "the job has waited for 25 s",
+          () -> {
+            RunReport report = cluster.getClient().getRun(runId, 1_000);
+            return report.finished() || report.seconds() > 25;
+          });
+
+      Files.delete(probe);
+      assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.state() == JobState.COMMITTED);
+      assertThat(cluster.queryRows("SELECT sum(id) FROM copy"))
+          .isEqualTo(SmallClusters.EXPECTED_SUM);
     }
   }
 
@@ -103,10 +134,12 @@ class DiskFaultTest {
                                 .equals(List.of(expectedUsable))));
   }
 
-  private void awaitRepair() {
+  private void awaitRepair(TestCluster cluster) {
+    List<String> files = SmallClusters.listTableFiles(cluster, "t");
     TestCluster.waitUntil(
         "both workers hold every file",
-        () -> listBlocks("worker-1").equals(listBlocks("worker-2")));
+        () ->
+            listBlocks("worker-1").containsAll(files) && listBlocks("worker-2").containsAll(files));
   }
 
   private List<String> listBlocks(String workerId) {

@@ -16,8 +16,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts, stops and supervises nodes after faults and after an operator's mistakes. */
 class LauncherTest {
@@ -213,16 +213,62 @@ class LauncherTest {
   }
 
   @Test
-  @ExpectedToFail("a worker joins with other allowed paths than the coordinators have")
-  void workerWithOtherAllowedPathsIsRefusedOrFailsNoJob() throws IOException {
+  void nodesStopAlthoughTheClusterDirectoryCannotBeWritten() throws IOException {
+    try (TestCluster cluster = startCluster()) {
+      // Directories in place of these files fail each write and deletion, also for root.
+      for (String name :
+          List.of("launcher.lock", "nodes/coordinator-1/cgroup", "nodes/coordinator-1/stopped")) {
+        Files.deleteIfExists(cluster.getDirectory().resolve(name));
+        Files.createDirectories(cluster.getDirectory().resolve(name).resolve("entry"));
+      }
+      cluster.runCommand("cluster", "stop-node", "worker-1");
+      assertThat(listProcesses(cluster, "worker-1")).isEmpty();
+      cluster.runCommand("cluster", "down");
+      assertThat(listProcesses(cluster, "")).isEmpty();
+    }
+  }
+
+  @Test
+  void hungSpillDirectoryPreventsNoStop() throws Exception {
+    try (TestCluster cluster = startCluster("--workers=1", "--data-dir=" + directory)) {
+      cluster.runCommand("cluster", "stop-node", "worker-1");
+      // Opening a named pipe without a writer blocks.
+      Path spill = directory.resolve("worker-1/spill");
+      Files.delete(spill);
+      assertThat(new ProcessBuilder("mkfifo", spill.toString()).start().waitFor()).isZero();
+      try {
+        cluster.runCommand("cluster", "down");
+      } finally {
+        Files.delete(spill);
+      }
+      assertThat(listProcesses(cluster, "")).isEmpty();
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void onlyTheUserOfTheNodesStartsThem() throws IOException {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      List<ProcessHandle> processes = listProcesses(cluster, "");
+      Files.setAttribute(cluster.getDirectory().resolve("nodes"), "unix:uid", 65_534);
+      assertRefused(
+          cluster.tryCommand("cluster", "restart-node", "worker-1"), "belongs to the user");
+      assertRefused(cluster.tryCommand("cluster", "up", "--workers=2"), "belongs to the user");
+      assertThat(listProcesses(cluster, "")).hasSameElementsAs(processes);
+    }
+  }
+
+  @Test
+  void newWorkerThatLacksAnAllowedPathIsRefused() throws IOException {
     try (TestCluster cluster = startCluster("--workers=0")) {
       Path file =
           Files.writeString(cluster.getFilesDirectory().resolve("rows.json"), "{\"id\": 7}");
-      if (cluster.tryCommand("cluster", "up", "--workers=1", "--allow-path", directory).exitCode()
-          == 0) {
-        assertThat(cluster.queryRows("SELECT id FROM json.`" + file + "`"))
-            .containsExactly(List.of("7"));
-      }
+      assertRefused(
+          cluster.tryCommand("cluster", "up", "--workers=1", "--allow-path", directory),
+          "--allow-path " + cluster.getFilesDirectory());
+      cluster.runCommand("cluster", "up", "--allow-path", cluster.getFilesDirectory().getParent());
+      assertThat(cluster.queryRows("SELECT id FROM json.`" + file + "`"))
+          .containsExactly(List.of("7"));
     }
   }
 

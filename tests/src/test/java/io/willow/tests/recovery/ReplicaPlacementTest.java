@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,7 @@ class ReplicaPlacementTest {
   private TestCluster startWithTwoDisks(int workerCount) {
     return startCluster(
         "--workers=" + workerCount,
+        "--set=worker.scrub.interval-seconds=2",
         "--data-dir=" + disks.resolve("a"),
         "--data-dir=" + disks.resolve("b"));
   }
@@ -86,6 +88,97 @@ class ReplicaPlacementTest {
       ClusterDirectory.deleteTree(disks.resolve("a"));
       cluster.runCommand("cluster", "up");
       assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  void copyMovesOnTheWorkerThatHasASecondDisk() throws IOException {
+    Files.createFile(disks.resolve("b"));
+    try (TestCluster cluster = startWithTwoDisks(2)) {
+      cluster.queryRows(CREATE_TABLE);
+      Path disk = Files.createDirectory(disks.resolve("replacement"));
+      Files.createFile(disk.resolve("worker-2"));
+      Files.delete(disks.resolve("b"));
+      Files.move(disk, disks.resolve("b"));
+      awaitReplication(cluster);
+      assertEachDiskHasEveryFile(listTableFiles(cluster, "t"));
+    }
+  }
+
+  @Test
+  void workersThatAreAddedWithADiskShareTheDefaultDirectory() {
+    try (TestCluster cluster = startCluster()) {
+      cluster.queryRows(CREATE_TABLE);
+      cluster.runCommand("cluster", "down");
+      cluster.runCommand("cluster", "up", "--workers=4", "--data-dir", disks);
+      cluster.runCommand("cluster", "drain", "worker-1");
+      cluster.runCommand("cluster", "drain", "worker-2");
+      List<String> files = listTableFiles(cluster, "t");
+      assertThat(listFiles(disks, "blocks")).containsAll(files);
+      assertThat(
+              listFiles(cluster.getDirectory().resolve("data"), "blocks").stream()
+                  .filter(
+                      file ->
+                          Stream.of("worker-3", "worker-4")
+                              .anyMatch(
+                                  id ->
+                                      Files.exists(
+                                          cluster
+                                              .getDirectory()
+                                              .resolve("data", id, "blocks", file)))))
+          .containsAll(files);
+    }
+  }
+
+  @Test
+  void lossOfAThirdCopyLeavesNoPairOnOneDisk() throws IOException {
+    try (TestCluster cluster = startWithTwoDisks(3)) {
+      cluster.queryRows("CREATE TABLE t AS SELECT 7 AS id");
+      List<String> files = listTableFiles(cluster, "t");
+      String holderId =
+          listCopyPaths(files.getFirst())
+              .getFirst()
+              .getParent()
+              .getParent()
+              .getFileName()
+              .toString();
+      cluster.runCommand("cluster", "drain", holderId);
+      cluster.runCommand("cluster", "undrain", holderId);
+      awaitReplication(cluster);
+      assertThat(listCopyPaths(files.getFirst())).hasSize(3);
+
+      // The drain has added a second copy to the holder's disk.
+      Path victim = listCopyPaths(files.getFirst()).getLast();
+      Files.write(victim, new byte[1]);
+      TestCluster.waitUntil("the scrub finds the damage", () -> victim.toFile().length() != 1);
+      TestCluster.waitUntil(
+          "both disks have a copy",
+          () ->
+              listFiles(disks.resolve("b"), "blocks").containsAll(files)
+                  && listFiles(disks.resolve("a"), "blocks").containsAll(files));
+    }
+  }
+
+  private List<Path> listCopyPaths(String file) {
+    return Stream.of("a", "b")
+        .flatMap(
+            disk ->
+                Stream.of("worker-1", "worker-2", "worker-3")
+                    .map(id -> disks.resolve(disk, id, "blocks", file)))
+        .filter(Files::exists)
+        .toList();
+  }
+
+  @Test
+  void drainEndsWhileOnlyOneDiskWorks() throws IOException {
+    Files.createFile(disks.resolve("b"));
+    try (TestCluster cluster = startWithTwoDisks(3)) {
+      cluster.queryRows(CREATE_TABLE);
+      cluster.runCommand("cluster", "drain", "worker-3");
+      cluster.runCommand("cluster", "stop-node", "worker-3");
+      ClusterDirectory.deleteTree(disks.resolve("a/worker-3"));
+      List<String> files = listTableFiles(cluster, "t");
+      assertThat(listCopies(disks.resolve("a"), "blocks", files)).hasSize(2 * files.size());
     }
   }
 

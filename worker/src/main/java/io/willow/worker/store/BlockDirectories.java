@@ -2,6 +2,7 @@ package io.willow.worker.store;
 
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.DiskId;
+import io.willow.rpc.control.DiskReport;
 import io.willow.worker.disk.DataDisk;
 import io.willow.worker.disk.DataDisks;
 import java.io.IOException;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * usable disk. Thread-safe; its methods block.
  */
 final class BlockDirectories {
-  /** A disk with less space takes a replica only if the others have none either. */
-  private static final long MIN_FREE_BYTES = 64L << 20;
-
   private final List<BlockDirectory> directories = new ArrayList<>();
 
   BlockDirectories(DataDisks disks, int threadsPerDisk, Consumer<BlockId> corruptionListener)
@@ -48,12 +46,8 @@ final class BlockDirectories {
         break;
       }
       try {
-        List<BlockDirectory> separate = sourceDisk == null ? usable : listSeparate(sourceDisk);
-        BlockDirectory chosen = chooseDirectory(separate.isEmpty() ? usable : separate);
-        return Thread.currentThread().isVirtual()
-            ? BlockingIo.awaitResult(
-                BlockingIo.startCall(chosen.getWriteExecutor(), chosen::createBlock))
-            : chosen.createBlock();
+        List<BlockDirectory> separate = sourceDisk == null ? usable : listSeparate(sourceDisk, 0);
+        return chooseDirectory(separate.isEmpty() ? usable : separate).createBlock();
       } catch (DiskFaultException _) {
         // The disk has dropped out.
       }
@@ -61,11 +55,16 @@ final class BlockDirectories {
     throw new DiskFaultException("The worker has no usable data directory", null);
   }
 
-  /** Returns the usable disks with free space that do not fail together with {@code sourceDisk}. */
-  List<BlockDirectory> listSeparate(DiskId sourceDisk) {
+  /**
+   * Returns the usable disks with room for {@code blockBytes} that do not fail together with {@code
+   * sourceDisk}.
+   */
+  List<BlockDirectory> listSeparate(DiskId sourceDisk, long blockBytes) {
     return listUsable().stream()
         .filter(directory -> !isSameDisk(directory, sourceDisk))
-        .filter(directory -> directory.getDisk().getFreeBytes() >= MIN_FREE_BYTES)
+        .filter(
+            directory ->
+                directory.getDisk().getFreeBytes() - blockBytes >= DiskReport.MIN_FREE_BYTES)
         .toList();
   }
 
@@ -80,7 +79,7 @@ final class BlockDirectories {
   }
 
   /** Draws in proportion to free space, so that disks share the load and fill up together. */
-  private static BlockDirectory chooseDirectory(List<BlockDirectory> usable) {
+  static BlockDirectory chooseDirectory(List<BlockDirectory> usable) {
     BlockDirectory chosen = usable.getFirst();
     long totalBytes = 0;
     for (int index = 0; usable.size() > 1 && index < usable.size(); index++) {
@@ -102,6 +101,12 @@ final class BlockDirectories {
     for (BlockDirectory directory : directories) {
       if (directory.getDisk().isUsable()
           && (directories.size() == 1 || directory.hasBlock(blockId))) {
+        return directory;
+      }
+    }
+    // The read then finds and reports the damage.
+    for (BlockDirectory directory : listUsable()) {
+      if (directory.mayHaveBlock(blockId)) {
         return directory;
       }
     }

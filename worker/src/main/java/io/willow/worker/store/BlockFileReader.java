@@ -56,6 +56,15 @@ final class BlockFileReader implements AutoCloseable {
     return blockChecksum;
   }
 
+  /** Throws unless every byte of the file passes its checksum. */
+  void verifyFile() throws IOException {
+    readBlockChecksum();
+    ByteBuffer buffer = ByteBuffer.allocate(BlockFileFormat.CHUNK_BYTES);
+    for (long offset = 0; offset < dataBytes; offset += buffer.capacity()) {
+      read(offset, buffer.limit((int) Math.min(buffer.capacity(), dataBytes - offset)));
+    }
+  }
+
   /** No read depends on the padding, but damage there shows that the disk is failing. */
   private void verifyPadding() throws IOException {
     int length = (int) (BlockFileFormat.alignUp(dataBytes) - dataBytes);

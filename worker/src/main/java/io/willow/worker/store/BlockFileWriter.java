@@ -30,9 +30,15 @@ final class BlockFileWriter implements AutoCloseable {
     return file;
   }
 
+  /** Overwrites the page after {@code length} bytes, up to the next multiple of 4 KB. */
+  static void padBuffer(long address, int length) {
+    NativeMemory.fill(address + length, BlockFileFormat.alignUp(length) - length, (byte) 0);
+  }
+
   /**
-   * Appends bytes from the start of a page. Only the last call may pass a {@code length} that is
-   * not a multiple of 4 KB, and it overwrites the page up to the next multiple.
+   * Appends bytes from the start of a page, after {@link #padBuffer}. Only the last call may pass a
+   * {@code length} that is not a multiple of 4 KB. The page is only read, because its owner may
+   * have abandoned this call and released it.
    */
   void append(long address, int length) throws IOException {
     if (dataBytes % BlockFileFormat.ALIGNMENT != 0) {
@@ -40,7 +46,6 @@ final class BlockFileWriter implements AutoCloseable {
     }
     int alignedLength = (int) BlockFileFormat.alignUp(length);
     DirectIo.checkUsableSpace(file, alignedLength);
-    NativeMemory.fill(address + length, alignedLength - length, (byte) 0);
     writeFully(channel, NativeMemory.asByteBuffer(address, alignedLength), dataBytes);
     ByteBuffer data = NativeMemory.asByteBuffer(address, length);
     while (data.position() < length) {

@@ -19,12 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -36,7 +35,6 @@ public final class BlockMaintenance implements AutoCloseable {
   private static final int MAX_CONCURRENT_COPIES = 2;
 
   private static final int LIST_PAGE_SIZE = 2048;
-  private static final long DISK_POLL_MILLIS = 200;
   private static final Duration QUARANTINE_RETENTION = Duration.ofDays(7);
   public static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofHours(24);
   private static final long SCRUB_BYTES_PER_SECOND = 32 << 20;
@@ -96,12 +94,16 @@ public final class BlockMaintenance implements AutoCloseable {
   }
 
   private static void deleteBlocks(BlockDirectory directory, List<BlockId> blockIds) {
-    try {
-      for (BlockId blockId : blockIds) {
+    IOException failure = null;
+    for (BlockId blockId : blockIds) {
+      try {
         directory.deleteBlock(blockId);
+      } catch (IOException e) {
+        failure = e; // One damaged inode must not keep the other blocks.
       }
-    } catch (IOException e) {
-      LOGGER.log(Level.WARNING, "Cannot delete blocks", e);
+    }
+    if (failure != null) {
+      LOGGER.log(Level.WARNING, "Cannot delete blocks", failure);
     }
   }
 
@@ -150,6 +152,7 @@ public final class BlockMaintenance implements AutoCloseable {
   static void sendPages(BlockDirectory directory, long requestId, Consumer<WorkerEvent> reply)
       throws IOException {
     DiskId disk = directory.getDisk().getId();
+    directory.restoreIntactBlocks();
     List<BlockId> page = new ArrayList<>();
     directory.visitBlocks(
         blockId -> {
@@ -166,16 +169,10 @@ public final class BlockMaintenance implements AutoCloseable {
 
   /** A slow listing is not an empty one, so only a fault of the disk ends the wait. */
   private static void awaitWhileUsable(DataDisk disk, CompletableFuture<?> listing) {
-    while (disk.isUsable()) {
-      try {
-        listing.get(DISK_POLL_MILLIS, TimeUnit.MILLISECONDS);
-        return;
-      } catch (TimeoutException _) {
-        // The disk may have been found to hang meanwhile.
-      } catch (ExecutionException | InterruptedException e) {
-        LOGGER.log(Level.WARNING, "Cannot list blocks", e);
-        return;
-      }
+    try {
+      BlockingIo.awaitWhileUsable(disk, listing);
+    } catch (IOException | CompletionException e) {
+      LOGGER.log(Level.WARNING, "Cannot list blocks", e);
     }
   }
 

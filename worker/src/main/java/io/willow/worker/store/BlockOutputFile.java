@@ -72,14 +72,7 @@ final class BlockOutputFile implements OutputFile {
   public void finish(long rowCount) {
     isFinished = true;
     int checksum = writer.endData();
-    CompletableFuture<?> localCopy =
-        BlockingIo.startOperation(
-            writer.getDirectory().getWriteExecutor(),
-            () -> {
-              try (writer) {
-                writer.publish(blockId);
-              }
-            });
+    CompletableFuture<?> localCopy = writer.startPublication(blockId);
     finishListener.accept(
         BlockingIo.startCall(
             BlockingIo.VIRTUAL_THREADS,
@@ -96,7 +89,7 @@ final class BlockOutputFile implements OutputFile {
   private List<String> awaitCopies(CompletableFuture<?> localCopy, int checksum)
       throws IOException {
     boolean isStreamed = tryFinishStream(checksum);
-    BlockingIo.awaitResult(localCopy);
+    BlockingIo.awaitWhileUsable(writer.getDirectory().getDisk(), localCopy);
     if (replicaCandidates.isEmpty()) {
       return List.of(store.getWorkerId());
     }

@@ -171,32 +171,26 @@ public final class BlockStore implements AutoCloseable {
   /** Moves a block from {@code sourceDisk} to a separate disk, if there is one with free space. */
   void moveBlock(BlockId blockId, DiskId sourceDisk) throws IOException {
     BlockDirectory source = findDirectory(blockId);
-    if (!source.getDisk().getId().equals(sourceDisk)
-        || directory.listSeparate(sourceDisk).isEmpty()) {
+    if (!source.getDisk().getId().equals(sourceDisk)) {
       return;
     }
     BlockSummary summary = readSummary(blockId);
-    BlockDirectory.PendingBlock writer = directory.createBlock(sourceDisk);
-    Executor executor = writer.getDirectory().getWriteExecutor();
-    try {
-      if (directory.isSameDisk(writer.getDirectory(), sourceDisk)) {
-        return;
-      }
+    List<BlockDirectory> targets = directory.listSeparate(sourceDisk, summary.dataBytes);
+    if (targets.isEmpty()) {
+      return;
+    }
+    BlockDirectory.PendingBlock writer = BlockDirectories.chooseDirectory(targets).createBlock();
+    try (writer) {
       readChunks(
           workerId,
           blockId,
           0,
           summary.dataBytes,
-          chunk ->
-              BlockingIo.runOperation(
-                  executor,
-                  () -> writer.append(MemorySegment.ofBuffer(chunk).address(), chunk.remaining())));
+          chunk -> writer.append(MemorySegment.ofBuffer(chunk).address(), chunk.remaining()));
       if (writer.endData() != summary.checksum) {
         throw new IOException("Block " + blockId + " fails its checksum after the move");
       }
-      BlockingIo.runOperation(executor, () -> writer.publish(blockId));
-    } finally {
-      BlockingIo.runOperation(executor, writer::close);
+      writer.publish(blockId);
     }
     BlockingIo.runOperation(
         source.getWriteExecutor(),
@@ -208,6 +202,8 @@ public final class BlockStore implements AutoCloseable {
             source.deleteBlock(blockId);
           }
         });
+    // The leader may meanwhile have had the other copy moved to the same disk.
+    writer.getDirectory().getDisk().recordColocatedWrite();
   }
 
   /** Reads a whole local block, calling {@code throttle} with the length of each part. */
@@ -245,9 +241,7 @@ public final class BlockStore implements AutoCloseable {
   public void serveWrite(DataRequest.WriteBlock request, Connection connection) throws IOException {
     disks.awaitEpochCount(request.epochCount());
     DiskId sourceDisk = request.sourceDisk();
-    BlockDirectory.PendingBlock writer = createBlock(request.blockId(), sourceDisk);
-    Executor executor = writer.getDirectory().getWriteExecutor();
-    try {
+    try (BlockDirectory.PendingBlock writer = createBlock(request.blockId(), sourceDisk)) {
       for (int chunkBytes; (chunkBytes = awaitChunk(connection)) > 0; ) {
         receiveChunk(request.clientId(), connection, chunkBytes, writer);
       }
@@ -259,13 +253,11 @@ public final class BlockStore implements AutoCloseable {
                 List.of()));
         return;
       }
-      BlockingIo.runOperation(executor, () -> writer.publish(request.blockId()));
+      writer.publish(request.blockId());
       if (sourceDisk != null && directory.isSameDisk(writer.getDirectory(), sourceDisk)) {
         writer.getDirectory().getDisk().recordColocatedWrite();
       }
       ChunkStream.writeEnd(connection);
-    } finally {
-      BlockingIo.runOperation(executor, writer::close);
     }
   }
 
@@ -285,8 +277,7 @@ public final class BlockStore implements AutoCloseable {
           peerId,
           address -> {
             connection.readFully(NativeMemory.asByteBuffer(address, length));
-            BlockingIo.runOperation(
-                writer.getDirectory().getWriteExecutor(), () -> writer.append(address, length));
+            writer.append(address, length);
           });
     }
   }

@@ -1,19 +1,24 @@
 package io.willow.worker.store;
 
 import io.willow.memory.TaskContext;
+import io.willow.worker.disk.DataDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Runs operations that throw {@link IOException} on an executor. */
 final class BlockingIo {
   /** For network operations, which park a virtual thread without occupying its carrier. */
   static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
+
+  private static final long DISK_POLL_MILLIS = 200;
 
   @FunctionalInterface
   interface Operation {
@@ -66,6 +71,33 @@ final class BlockingIo {
         throw failure.getCause();
       }
       throw e;
+    }
+  }
+
+  /**
+   * Like {@link #awaitResult}, but abandons the operation once {@code disk} is out of use, since a
+   * system call on a hung disk cannot be interrupted. It may still run afterwards.
+   */
+  static <T> T awaitWhileUsable(DataDisk disk, CompletableFuture<T> future) throws IOException {
+    boolean wasInterrupted = false;
+    try {
+      while (!future.isDone()) {
+        try {
+          future.get(DISK_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException _) {
+          wasInterrupted = true;
+        } catch (TimeoutException | ExecutionException _) {
+          if (!future.isDone() && !disk.isUsable()) {
+            throw new DiskFaultException(
+                "The disk of " + disk.getBlockDirectory() + " is out of use", null);
+          }
+        }
+      }
+      return awaitResult(future);
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 

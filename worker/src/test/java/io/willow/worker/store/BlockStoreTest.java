@@ -12,9 +12,12 @@ import io.willow.rpc.control.WrittenBlock;
 import io.willow.rpc.data.DataClient;
 import io.willow.rpc.data.RemoteFailureException;
 import io.willow.worker.DataNode;
+import io.willow.worker.disk.DataDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,8 +30,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -283,10 +288,73 @@ class BlockStoreTest {
       synchronized (disk) {
         maintenance.startDeletion(List.of(BLOCK_ID));
         maintenance.startListing(1, events::add);
-        Files.delete(node.directory.resolve("probe"));
-        Files.createDirectory(node.directory.resolve("probe"));
-        disk.getDisk().probe();
+        failDisk(node);
         assertThat(takeListing(events)).isEmpty();
+      }
+    }
+  }
+
+  private static void failDisk(DataNode node) throws IOException {
+    DataDisk disk = node.blocks.getDirectory().listUsable().getFirst().getDisk();
+    do {
+      Files.deleteIfExists(node.directory.resolve("probe"));
+    } while (!node.directory.resolve("probe").toFile().mkdir());
+    disk.probe();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void writeStopsWaitingForAHungDiskOnceItIsOutOfUse(int hungIndex) throws Exception {
+    BlockDirectory disk = nodes.get(hungIndex).blocks.getDirectory().listUsable().getFirst();
+    FutureTask<WrittenBlock> write =
+        new FutureTask<>(() -> writeBlock(generateBytes(100), () -> {}));
+    // The publication needs this monitor.
+    synchronized (disk) {
+      Thread.startVirtualThread(write);
+      while (!isMonitorContended(disk)) {
+        Thread.sleep(10);
+      }
+      failDisk(nodes.get(hungIndex));
+      if (hungIndex == 0) {
+        assertThat(write)
+            .failsWithin(Duration.ofMinutes(1))
+            .withThrowableThat()
+            .withRootCauseInstanceOf(DiskFaultException.class);
+      } else {
+        assertThat(write.get(1, TimeUnit.MINUTES).workerIds())
+            .containsExactly("worker-0", "worker-2");
+      }
+    }
+  }
+
+  private static boolean isMonitorContended(Object monitor) {
+    return Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false, 0))
+        .anyMatch(
+            thread ->
+                thread.getLockInfo() != null
+                    && thread.getLockInfo().getIdentityHashCode()
+                        == System.identityHashCode(monitor));
+  }
+
+  @Test
+  @ExpectedToFail("a read fills its caller's buffer, so it cannot be abandoned")
+  void readStopsWaitingForAHungDiskOnceItIsOutOfUse() throws Exception {
+    writeBlock(generateBytes(100), () -> {});
+    // Opening a named pipe blocks until it has a writer.
+    Files.delete(getBlockFile(0));
+    assertThat(new ProcessBuilder("mkfifo", getBlockFile(0).toString()).start().waitFor()).isZero();
+    FutureTask<byte[]> read = new FutureTask<>(() -> readRange(0, getAddresses(0, 1), 0, 100));
+    Thread reader = Thread.ofPlatform().daemon().start(read);
+    while (Arrays.stream(reader.getStackTrace())
+        .noneMatch(frame -> frame.getClassName().equals(BlockFileReader.class.getName()))) {
+      Thread.sleep(10);
+    }
+    failDisk(nodes.getFirst());
+    try {
+      assertThat(read).succeedsWithin(Duration.ofSeconds(5));
+    } finally {
+      try (var _ = new RandomAccessFile(getBlockFile(0).toFile(), "rw")) {
+        reader.join();
       }
     }
   }
@@ -314,7 +382,6 @@ class BlockStoreTest {
   }
 
   @Test
-  @ExpectedToFail("one I/O error quarantines an intact copy, and nothing verifies it again")
   void listsAnIntactCopyAfterATransientReadError() throws Exception {
     writeBlock(generateBytes(100), () -> {});
     failRead(nodes.getFirst(), "Input/output error");
@@ -322,11 +389,71 @@ class BlockStoreTest {
   }
 
   @Test
-  @ExpectedToFail("only checksum failures and EIO are reported")
+  void repeatsAReadThatFailsOnce() throws IOException {
+    writeBlock(generateBytes(100), () -> {});
+    AtomicInteger attemptCount = new AtomicInteger();
+    long dataBytes =
+        nodes
+            .getFirst()
+            .blocks
+            .getDirectory()
+            .readBlock(
+                BLOCK_ID,
+                reader -> {
+                  if (attemptCount.getAndIncrement() == 0) {
+                    throw new IOException("Input/output error");
+                  }
+                  return reader.getDataBytes();
+                });
+    assertThat(dataBytes).isEqualTo(100);
+    assertThat(nodes.getFirst().corruptBlocks).isEmpty();
+  }
+
+  @Test
+  void listsAQuarantinedCopyOnlyOnceAllOfItIsIntact() throws Exception {
+    byte[] content = generateBytes(600_000);
+    writeBlock(content, () -> {});
+    DataNode node = nodes.getFirst();
+    long storedBytes = node.blocks.getStoredBytes();
+    flipBit(getBlockFile(0), 599_999);
+    assertThat(readRange(0, getAddresses(0, 1), 0, content.length)).isEqualTo(content);
+    assertThat(listBlocks(node)).isEmpty();
+
+    Files.write(
+        node.directory.resolve("blocks-corrupt").resolve(BLOCK_ID.toString()),
+        Files.readAllBytes(getBlockFile(1)));
+    assertThat(listBlocks(node)).containsExactly(BLOCK_ID);
+    assertThat(readRange(0, getAddresses(0), 0, content.length)).isEqualTo(content);
+    assertThat(node.blocks.getStoredBytes()).isEqualTo(storedBytes);
+  }
+
+  @Test
   void reportsACopyWhoseInodeIsDamaged() throws IOException {
     writeBlock(generateBytes(100), () -> {});
     failRead(nodes.getFirst(), "Bad message");
     assertThat(nodes.getFirst().corruptBlocks).containsExactly(BLOCK_ID);
+  }
+
+  @Test
+  void omitsADamagedCopyThatCannotBeMovedUntilItIsReplaced() throws Exception {
+    writeBlock(generateBytes(100), () -> {});
+    DataNode node = nodes.getFirst();
+    // Like a damaged inode, a link to itself is listed, but cannot be opened or examined.
+    Files.delete(getBlockFile(0));
+    Files.createSymbolicLink(getBlockFile(0), getBlockFile(0));
+    assertThat(readRange(0, getAddresses(0, 1), 0, 100)).hasSize(100);
+    assertThat(node.corruptBlocks).containsExactly(BLOCK_ID);
+    assertThat(listBlocks(node)).isEmpty();
+
+    nodes.get(1).blocks.copyBlock(BLOCK_ID, node.address);
+    assertThat(listBlocks(node)).containsExactly(BLOCK_ID);
+  }
+
+  @Test
+  void keepsACopyWhenTheProcessLacksResourcesToReadIt() throws IOException {
+    writeBlock(generateBytes(100), () -> {});
+    failRead(nodes.getFirst(), "Too many open files");
+    assertThat(nodes.getFirst().corruptBlocks).isEmpty();
   }
 
   private void flipBit(Path file, int offset) throws IOException {

@@ -73,6 +73,7 @@ final class LeaderHarness implements EventLoop, ReplicatedLog, JobPreparer {
                 this,
                 0,
                 this,
+                List.of(),
                 new ControlPlane.Observer() {}),
             1,
             SizingOptions.DEFAULT,

@@ -1,6 +1,7 @@
 package io.willow.filesystem;
 
 import io.willow.plan.DataFile;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -42,9 +43,9 @@ public interface FileStore extends FileOpener {
 
   /**
    * Starts a file that {@link #moveFile} may later move to {@code target}. An object store would
-   * have to copy it. So it keeps a large file as an incomplete upload to {@code target}, for which
-   * a small file at {@code location + PENDING_SUFFIX} stands in: moving that completes the upload,
-   * and deleting it aborts the upload.
+   * have to copy it, and a stalled copy could restore the target after its deletion. So it keeps
+   * the file as an incomplete upload to {@code target}, for which a small file at {@code location +
+   * PENDING_SUFFIX} stands in: moving that completes the upload, and deleting it aborts the upload.
    */
   default OutputFile createStagedFile(String location, String target) throws IOException {
     return createFile(location);
@@ -95,16 +96,29 @@ public interface FileStore extends FileOpener {
 
   /** Creates a file with all of {@code content}, and returns its length. */
   default long writeFile(String location, InputStream content) throws IOException {
+    try (OutputFile file = createFile(location)) {
+      return writeContent(file, content);
+    }
+  }
+
+  /** Writes a {@link #createStagedFile}, and returns the source for its {@link #moveFile}. */
+  default String writeStagedFile(String location, String target, byte[] content)
+      throws IOException {
+    try (OutputFile file = createStagedFile(location, target)) {
+      writeContent(file, new ByteArrayInputStream(content));
+      return file.isPending() ? location + PENDING_SUFFIX : location;
+    }
+  }
+
+  private static long writeContent(OutputFile file, InputStream content) throws IOException {
     byte[] buffer = new byte[256 << 10];
     long length = 0;
-    try (OutputFile file = createFile(location)) {
-      for (int count; (count = content.readNBytes(buffer, 0, buffer.length)) > 0; ) {
-        file.write(
-            ByteBuffer.wrap(buffer, 0, count + (-count & (OutputFile.BLOCK_BYTES - 1))), count);
-        length += count;
-      }
-      file.finish(0);
+    for (int count; (count = content.readNBytes(buffer, 0, buffer.length)) > 0; ) {
+      file.write(
+          ByteBuffer.wrap(buffer, 0, count + (-count & (OutputFile.BLOCK_BYTES - 1))), count);
+      length += count;
     }
+    file.finish(0);
     return length;
   }
 

@@ -59,8 +59,7 @@ final class S3Upload implements OutputFile {
   private boolean isFinished;
 
   /**
-   * A file of several parts stays a {@link PendingUpload} unless {@code target} is {@code
-   * location}.
+   * A file with content stays a {@link PendingUpload} unless {@code target} is {@code location}.
    */
   S3Upload(S3Client client, String location, String target) throws IOException {
     this.target = target;
@@ -146,11 +145,11 @@ final class S3Upload implements OutputFile {
 
   @Override
   public void finish(long rowCount) throws IOException {
-    if (uploadId == null) {
+    if (uploadId == null && (target.equals(location) || length == 0)) {
       sendBytes(takePendingBytes(location));
     } else {
       startPart();
-      completeUpload(awaitResult(uploadId));
+      completeUpload(awaitResult(requireNonNull(uploadId)));
     }
     isFinished = true;
   }

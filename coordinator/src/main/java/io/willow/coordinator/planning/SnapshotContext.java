@@ -46,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -177,7 +178,26 @@ final class SnapshotContext implements PlanningContext {
         _ ->
             prefetchedTables.get(name) instanceof CompletableFuture<TableSnapshot> table
                 ? ThreadEventLoop.joinUnwrapped(table)
-                : connectors.loadTable(name, request.tables(), outsideVersions, job));
+                : loadTable(name));
+  }
+
+  private @Nullable TableSnapshot loadTable(String name) {
+    if (!request.tables().containsKey(name) && connectors.getIceberg().isOutsideName(name)) {
+      Stream<String> views =
+          request.tables().values().stream()
+              .map(
+                  table ->
+                      table.definition() instanceof TableDefinition.View view ? view.sql() : "");
+      String sql =
+          Stream.of(
+                  Stream.of(request.job().spec().describeStatement()),
+                  request.run().parameters().values().stream(),
+                  views)
+              .flatMap(texts -> texts)
+              .collect(Collectors.joining(" "));
+      connectors.getIceberg().checkSpellings(name, sql);
+    }
+    return connectors.loadTable(name, request.tables(), outsideVersions, job);
   }
 
   TableSnapshot getTable(String name) {

@@ -25,6 +25,8 @@ record JsonWriter(ValueText valueText, boolean omitsNullFields, @Nullable JsonPa
   /** A multiple of 3, so that chunks encode without padding. */
   private static final int BASE64_CHUNK_BYTES = 3 << 10;
 
+  private static final int MAX_CHARACTER_BYTES = 4;
+
   static JsonWriter createForResults(BoundCall bound) {
     return new JsonWriter(new ValueText(bound.createZone(), true), false, null);
   }
@@ -66,7 +68,13 @@ record JsonWriter(ValueText valueText, boolean omitsNullFields, @Nullable JsonPa
   private void writeString(DataType type, long address, ByteWriter writer, ValueBuffer buffer) {
     writer.writeByte('"');
     if (type.kind() == TypeKind.VARCHAR) {
-      writeEscaped(StringView.dataAddress(address), StringView.length(address), writer);
+      long data = StringView.dataAddress(address);
+      int length = StringView.length(address);
+      if (patterns == null || Utf8.isValid(data, length)) {
+        writeEscaped(data, length, writer);
+      } else {
+        writeMalformed(data, length, writer);
+      }
     } else if (type.kind() == TypeKind.BINARY) {
       writeBase64(StringView.dataAddress(address), StringView.length(address), writer);
     } else {
@@ -153,6 +161,20 @@ record JsonWriter(ValueText valueText, boolean omitsNullFields, @Nullable JsonPa
   private static void writeEscaped(long data, int length, ByteWriter writer) {
     for (int offset = 0; offset < length; offset++) {
       writeEscaped(NativeMemory.getByte(data + offset), writer);
+    }
+  }
+
+  /** Writes U+FFFD for malformed bytes, as Spark does. Its parser would reject the whole record. */
+  private static void writeMalformed(long data, int length, ByteWriter writer) {
+    for (int start = 0, end = 1; start < length; start = end++) {
+      if (NativeMemory.getByte(data + start) >= 0) {
+        writeEscaped(NativeMemory.getByte(data + start), writer);
+        continue;
+      }
+      while (end < length && end - start < MAX_CHARACTER_BYTES && Utf8.isContinuation(data + end)) {
+        end++;
+      }
+      writer.writeUtf8(new String(NativeMemory.toByteArray(data + start, end - start), UTF_8));
     }
   }
 

@@ -33,6 +33,7 @@ import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.deletes.BaseDVFileWriter;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -994,5 +995,18 @@ class IcebergTest extends IcebergFixture {
             "ALTER TABLE lake.db.nested_rule ADD COLUMN s STRUCT<a: INT NOT NULL>")) {
       assertFails(statement, "NOT NULL on a field of a struct");
     }
+  }
+
+  @Test
+  void refusesANameWhoseSpellingIsThatOfAnotherTable() {
+    execute("CREATE TABLE lake.db.cased AS SELECT 1 AS id");
+    assertRows("TABLE LAKE.DB.CASED", "1");
+    server
+        .getBackend()
+        .createTable(TableIdentifier.of("db", "Cased"), server.loadTable("cased").schema());
+    assertFails("DELETE FROM lake.db.Cased", "upper-case");
+    assertFails("USE lake.db; TABLE `Cased`", "upper-case");
+    assertRows("TABLE lake.db.cased", "1");
+    server.getBackend().dropTable(TableIdentifier.of("db", "Cased"), false);
   }
 }

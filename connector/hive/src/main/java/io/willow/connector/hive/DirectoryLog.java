@@ -9,7 +9,6 @@ import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.plan.DataFile;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -190,18 +189,15 @@ final class DirectoryLog {
     // A reader of text would take the marker for a row, unless it fails to decompress it.
     String file = added.isEmpty() ? removed.getFirst().location() : added.getFirst().target();
     String suffix = file.endsWith(".parquet") ? ".parquet" : ".gz";
-    String stagingPath = relativize(getStagingDirectory(id));
-    List<Move> markers =
-        directories.stream()
-            .map(
-                path ->
-                    new Move(
-                        stagingPath + "/" + UUID.randomUUID(), path + MARKER_PREFIX + id + suffix))
-            .toList();
-    ConcurrentIo.forEach(
-        markers.stream(),
-        move -> store.writeFile(resolve(move.source()), new ByteArrayInputStream(MARKER_CONTENT)));
-    return markers;
+    return ConcurrentIo.map(
+            directories.stream().map(path -> path + MARKER_PREFIX + id + suffix),
+            target -> {
+              String location = getStagingDirectory(id) + "/" + UUID.randomUUID();
+              return new Move(
+                  relativize(store.writeStagedFile(location, resolve(target), MARKER_CONTENT)),
+                  target);
+            })
+        .toList();
   }
 
   private void applyCommit(long version, DirectoryCommit commit) throws IOException {

@@ -17,6 +17,7 @@ import java.util.NoSuchElementException;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -54,6 +55,7 @@ final class DirectoryWalker {
   }
 
   private final FileStore store;
+  private final Consumer<String> beforeListing;
   private final Predicate<String> nameFilter;
   private final boolean findsPartitions;
 
@@ -63,6 +65,11 @@ final class DirectoryWalker {
   private final Map<String, PinnedListing> pinnedListings = new ConcurrentHashMap<>();
 
   DirectoryWalker(FileStore store, FileOptions options) {
+    this(store, options, _ -> {});
+  }
+
+  DirectoryWalker(FileStore store, FileOptions options, Consumer<String> beforeListing) {
+    this.beforeListing = beforeListing;
     this.store = store;
     nameFilter = options.get("pathglobfilter").map(PathGlobs::compilePattern).orElse(_ -> true);
     findsPartitions =
@@ -132,6 +139,7 @@ final class DirectoryWalker {
           "%s is more than %d directories deep; a symbolic link may form a cycle"
               .formatted(directory, MAX_DEPTH));
     }
+    beforeListing.accept(directory);
     Stream<FileEntry> entries;
     if (entriesByDirectory.get(directory) instanceof List<FileEntry> kept) {
       entries = kept.stream().filter(this::isVisible);

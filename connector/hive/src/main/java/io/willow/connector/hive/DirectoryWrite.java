@@ -20,7 +20,6 @@ import io.willow.spi.JobContext;
 import io.willow.spi.RecordSwap;
 import io.willow.spi.TableRecord;
 import io.willow.spi.WriteMode;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -208,9 +207,13 @@ final class DirectoryWrite implements ExternalTransaction {
             job,
             kind,
             _ ->
-                kind == Kind.OVERWRITE_DIRECTORY
-                    ? DirectoryWalker.listAllFiles(store, table.location())
-                    : listOwnedFiles(store, table.location(), replaced, job));
+                Stream.concat(
+                    kind == Kind.OVERWRITE_DIRECTORY
+                        ? DirectoryWalker.listAllFiles(store, table.location())
+                        : listOwnedFiles(store, table.location(), replaced, job),
+                    kind == Kind.OVERWRITE_DIRECTORY || replaced != null
+                        ? listSummaries(store, table.location())
+                        : Stream.of()));
     if (replaced != null) {
       write.replacedId = replaced.getId();
     }
@@ -224,6 +227,14 @@ final class DirectoryWrite implements ExternalTransaction {
       var _ = write.replacedFiles.list(Set.of()).findAny();
     }
     return write;
+  }
+
+  /** These hidden files have the schema of the replaced Parquet files, and Spark prefers them. */
+  private static Stream<FileEntry> listSummaries(FileStore store, String directory) {
+    return ConcurrentIo.map(
+            Stream.of("_common_metadata", "_metadata"),
+            name -> Stream.ofNullable(store.findEntry(directory + "/" + name)))
+        .flatMap(entries -> entries.filter(entry -> !entry.isDirectory()));
   }
 
   private static Stream<FileEntry> listOwnedFiles(
@@ -333,8 +344,8 @@ final class DirectoryWrite implements ExternalTransaction {
           table.options().isParquet()
               ? ParquetWriter.encodeEmptyFile(table.schema())
               : TextWriter.encodeEmptyFile(table.options(), table.getDataColumns().names());
-      store.writeFile(location, new ByteArrayInputStream(content));
-      paths.put(pattern.formatted(0), location);
+      String path = pattern.formatted(0);
+      paths.put(path, store.writeStagedFile(location, table.location() + "/" + path, content));
     }
     return paths;
   }

@@ -10,6 +10,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,7 +30,7 @@ final class PathGlobs {
   }
 
   /** Returns the directory above the first wildcard, or null if there is no wildcard. */
-  static @Nullable String findBaseDirectory(String location) {
+  private static @Nullable String findBaseDirectory(String location) {
     Matcher wildcard = WILDCARD.matcher(location);
     return wildcard.find()
         ? location.substring(0, location.lastIndexOf('/', wildcard.start()))
@@ -37,7 +38,8 @@ final class PathGlobs {
   }
 
   /** Returns the entry at {@code location}, or else those that match it, in name order. */
-  static List<FileEntry> expandLocation(FileStore store, String location) throws IOException {
+  static List<FileEntry> expandLocation(
+      FileStore store, String location, Consumer<String> beforeListing) throws IOException {
     if (store.findEntry(location) instanceof FileEntry entry) {
       return List.of(entry);
     }
@@ -50,14 +52,16 @@ final class PathGlobs {
       matches =
           ConcurrentIo.map(
                   matches.filter(FileEntry::isDirectory),
-                  parent ->
-                      store
-                          .listDirectory(parent.location())
-                          .peek(DirectoryLog::rejectMarker)
-                          .filter(child -> pattern.test(child.getName()))
-                          .filter(child -> !DirectoryWalker.isHidden(child.getName()))
-                          .limit(MAX_MATCH_COUNT + 1)
-                          .toList())
+                  parent -> {
+                    beforeListing.accept(parent.location());
+                    return store
+                        .listDirectory(parent.location())
+                        .peek(DirectoryLog::rejectMarker)
+                        .filter(child -> pattern.test(child.getName()))
+                        .filter(child -> !DirectoryWalker.isHidden(child.getName()))
+                        .limit(MAX_MATCH_COUNT + 1)
+                        .toList();
+                  })
               .flatMap(List::stream);
     }
     List<FileEntry> entries = matches.limit(MAX_MATCH_COUNT + 1).toList();

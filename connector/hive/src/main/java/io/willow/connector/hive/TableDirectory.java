@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One job's access to the files at a table's location, as of one version of its log. */
 final class TableDirectory {
   private final DirectoryWalker walker;
+  private final ListedDirectories otherTables;
   private final List<Node> roots;
   private final @Nullable DirectoryLog log;
   private final long version;
@@ -38,9 +39,11 @@ final class TableDirectory {
      */
     @Nullable List<FileEntry> children;
 
-    static Probe run(FileStore store, String location) throws IOException {
+    static Probe run(FileStore store, String location, ListedDirectories otherTables)
+        throws IOException {
       Probe probe = new Probe();
-      ConcurrentIo.Step findRoots = () -> probe.roots = PathGlobs.expandLocation(store, location);
+      ConcurrentIo.Step findRoots =
+          () -> probe.roots = PathGlobs.expandLocation(store, location, otherTables::addDirectory);
       ConcurrentIo.Step readLog =
           () -> probe.version = new DirectoryLog(store, location).applyLatestCommit();
       ConcurrentIo.Step findStreamingLog =
@@ -51,6 +54,7 @@ final class TableDirectory {
             readLog,
             findStreamingLog,
             () -> {
+              otherTables.addDirectory(location);
               List<FileEntry> first =
                   store.listDirectory(location).limit(PAGE_ENTRY_COUNT).toList();
               probe.children = first.size() < PAGE_ENTRY_COUNT ? first : null;
@@ -67,19 +71,10 @@ final class TableDirectory {
   }
 
   TableDirectory(FileStore store, String location, FileOptions options) throws IOException {
-    walker = new DirectoryWalker(store, options);
+    otherTables = new ListedDirectories(store, location);
+    walker = new DirectoryWalker(store, options, otherTables::addDirectory);
     String streamingLog = location + "/" + ForeignLogs.STREAMING_LOG;
-    // A pattern may match files of a table whose log is in the directory above it.
-    DirectoryLog baseLog =
-        PathGlobs.findBaseDirectory(location) instanceof String base
-                && store.findEntry(location) == null
-            ? new DirectoryLog(store, base)
-            : null;
-    long baseVersion = baseLog == null ? 0 : baseLog.applyLatestCommit();
-    Probe probe = Probe.run(store, location);
-    if (baseLog != null && !baseLog.listDirectoriesChangedAfter(baseVersion).isEmpty()) {
-      throw new IOException("A job has committed to " + location + " while it was listed");
-    }
+    Probe probe = Probe.run(store, location, otherTables);
     List<FileEntry> entries = probe.roots;
     boolean isOneDirectory = entries.equals(List.of(FileEntry.ofDirectory(location)));
     List<FileEntry> children = isOneDirectory && probe.version == 0 ? probe.children : null;
@@ -136,6 +131,7 @@ final class TableDirectory {
    * that {@code isRead} accepts. A listing may then have files from before and after it.
    */
   void checkUnchanged(Predicate<List<PartitionNames.Segment>> isRead) throws IOException {
+    otherTables.checkUnchanged();
     if (log != null
         && log.listDirectoriesChangedAfter(version).stream()
             .map(PartitionNames::parsePath)

@@ -52,7 +52,7 @@ class DirectoryWriteTest {
   @TempDir Path root;
 
   /** One driver's view of the replicated log. */
-  private static final class Driver implements CommitLog {
+  static final class Driver implements CommitLog {
     Runnable runningReader = () -> {};
     volatile boolean isReplaced;
     boolean isKilledBeforeSwap;
@@ -216,6 +216,17 @@ class DirectoryWriteTest {
 
     assertThat(readContents).isEqualTo(OLD);
     assertThat(readFiles(root)).isEqualTo(FIRST);
+  }
+
+  /** Spark prefers their schema to that of the data files. */
+  @Test
+  void overwriteDeletesTheParquetSummariesOfTheReplacedFiles() throws IOException {
+    for (String name : List.of("old.parquet", "_common_metadata", "_metadata", "_notes")) {
+      Files.writeString(root.resolve(name), "o");
+    }
+    runJob(ExternalStorage.ofDirectory(root), root, "new", false, FIRST, new Driver());
+    assertThat(root).isDirectoryNotContaining("glob:**metadata");
+    assertThat(root.resolve("_notes")).exists();
   }
 
   @Test

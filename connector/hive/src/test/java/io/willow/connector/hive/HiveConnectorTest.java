@@ -262,4 +262,25 @@ class HiveConnectorTest {
     Files.createDirectories(root.resolve(path).getParent());
     return Files.writeString(root.resolve(path), text);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "t/p=*, true",
+    "t/*/*.json, true",
+    "*, true",
+    "'', true",
+    "t/p=1, true",
+    "t/p=2, false"
+  })
+  void scanDetectsACommitToATableAboveOrBelowItsLocation(String path, boolean isAffected)
+      throws IOException {
+    writeFiles("t/p=1/a.json", "t/p=2/a.json");
+    TableSnapshot table = load(attach(path, Map.of("recursiveFileLookup", "true")));
+    writeFile("t/.willow/log/9999999998.commit", "willow-commit-1 job\nadd staged p=1/b.json\n");
+    if (isAffected) {
+      assertThatThrownBy(() -> listSplits(table, _ -> true)).hasMessageContaining("has committed");
+    } else {
+      assertThat(listSplits(table, _ -> true)).hasSize(1);
+    }
+  }
 }

@@ -152,6 +152,11 @@ public final class IcebergConnector implements Connector {
     return new IcebergTable(handle, metadata, splitPlanner);
   }
 
+  /** See {@link RestCatalog#checkSpellings}. */
+  public void checkSpellings(String name, String sql) {
+    IcebergErrors.run(name, () -> requireNonNull(findCatalog(name)).checkSpellings(name, sql));
+  }
+
   /** Returns whether an outside table shows the job's commit. */
   public boolean isCommitted(String name, JobContext job) {
     return IcebergErrors.call(

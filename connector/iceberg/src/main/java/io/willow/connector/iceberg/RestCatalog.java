@@ -5,7 +5,10 @@ import io.willow.columnar.WillowException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
@@ -49,6 +52,7 @@ final class RestCatalog {
   private static final String PLACEHOLDER_COMMENT =
       "Makes a delayed DROP or rename of a Willow job fail. It has no data.";
   private static final int CONCURRENT_LOADS = 8;
+  private static final int MAX_SPELLING_COUNT = 64;
 
   private final String name;
   private final Map<String, String> properties = new HashMap<>(DEFAULT_PROPERTIES);
@@ -153,6 +157,40 @@ final class RestCatalog {
         | BadRequestException
         | IllegalArgumentException _) {
       return Optional.empty();
+    }
+  }
+
+  /**
+   * Refuses the lower-case name {@code table} if {@code sql} may spell it as the name of another
+   * table. The parser keeps no case, but a catalog may be case-sensitive.
+   */
+  void checkSpellings(String table, String sql) {
+    List<String> spellings = List.of(name);
+    for (String part : table.substring(name.length() + 1).split("\\.", -1)) {
+      List<String> variants =
+          Stream.concat(
+                  Stream.of(part),
+                  Pattern.compile("(?iu)(?<!\\w)" + Pattern.quote(part) + "(?!\\w)")
+                      .matcher(sql)
+                      .results()
+                      .map(MatchResult::group))
+              .distinct()
+              .toList();
+      spellings =
+          spellings.stream()
+              .flatMap(prefix -> variants.stream().map(variant -> prefix + "." + variant))
+              .limit(MAX_SPELLING_COUNT)
+              .toList();
+    }
+    for (String spelling : spellings.subList(1, spellings.size())) {
+      if (findReadableOperations(spelling).orElse(null) instanceof TableOperations other
+          && !(findOperations(table) instanceof TableOperations same
+              && Objects.equals(same.current().uuid(), other.current().uuid()))) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "The catalog tells %s from %s, and upper-case names are not supported. Rename the table in another engine"
+                .formatted(spelling, table));
+      }
     }
   }
 

@@ -1,0 +1,167 @@
+package io.willow.connector.hive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.connector.hive.MemoryS3Server.Reply;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileStore;
+import io.willow.format.HivePartitions;
+import io.willow.format.table.FileCatalog;
+import io.willow.plan.TableTarget;
+import io.willow.plan.WrittenFile;
+import io.willow.spi.ExternalTransaction;
+import io.willow.spi.JobContext;
+import io.willow.spi.TableSpec;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Applies a fault to each changing request of a directory's commit on S3 in turn. */
+class S3CommitTest {
+  private static final List<String> OLD = List.of("o", "p");
+  private static final List<String> NEW = List.of("a", "b");
+  private static final List<String> LATER = List.of("x", "y");
+  private static final int CONCURRENT_CASES = 8;
+
+  enum Fault {
+    LOST,
+    /** Arrives after a later job has replaced the files. */
+    DELAYED,
+    /** Starts at once, and takes effect after a later job has replaced the files. */
+    STALLED,
+    REPEATED,
+    REPLY_LOST,
+    APPLIED_401,
+    APPLIED_404,
+    APPLIED_409,
+    APPLIED_500,
+    APPLIED_503,
+    APPLIED_504
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void overwriteCommitsOnce(Fault fault) throws IOException {
+    runCases(fault, /* isExport= */ false);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "STALLED")
+  void exportCommitsOnce(Fault fault) throws IOException {
+    runCases(fault, /* isExport= */ true);
+  }
+
+  @Test
+  @ExpectedToFail("An export names its files at the commit, so it publishes them by copying")
+  void stalledCopyOfAnExportDoesNotRestoreAReplacedFile() throws IOException {
+    runCases(Fault.STALLED, /* isExport= */ true);
+  }
+
+  private static void runCases(Fault fault, boolean isExport) throws IOException {
+    int requestCount = runCase(fault, -1, isExport);
+    assertThat(requestCount).isGreaterThan(2 * NEW.size());
+    assertThat(
+            IntStream.range(0, requestCount)
+                .boxed()
+                .gather(
+                    Gatherers.mapConcurrent(
+                        CONCURRENT_CASES,
+                        index ->
+                            ConcurrentIo.callUnchecked(() -> runCase(fault, index, isExport)))))
+        .hasSize(requestCount);
+  }
+
+  /** Returns the number of the faulty job's changing requests. */
+  private static int runCase(Fault fault, int requestIndex, boolean isExport) throws IOException {
+    try (MemoryS3Server server = new MemoryS3Server()) {
+      FileStore store = server.createStorage();
+      if (!isExport) {
+        runJob(store, "old", false, OLD);
+      }
+      AtomicInteger requestCount = new AtomicInteger();
+      List<Supplier<Reply>> lateRequests = new CopyOnWriteArrayList<>();
+      server.setInterceptor(
+          (request, startedRequest) ->
+              requestCount.getAndIncrement() == requestIndex
+                  ? injectFault(fault, request, startedRequest, lateRequests)
+                  : request.get());
+      runJob(store, "new", isExport, NEW);
+      assertThat(server.readDataFiles()).as("request %d", requestIndex).isEqualTo(NEW);
+
+      server.setInterceptor((request, _) -> request.get());
+      runJob(store, "later", false, LATER);
+      for (Supplier<Reply> request : lateRequests) {
+        var _ = request.get();
+      }
+      assertThat(server.readDataFiles()).as("late request %d", requestIndex).isEqualTo(LATER);
+      return requestCount.get();
+    }
+  }
+
+  private static Reply injectFault(
+      Fault fault,
+      Supplier<Reply> request,
+      Supplier<Reply> startedRequest,
+      List<Supplier<Reply>> lateRequests) {
+    switch (fault) {
+      case LOST -> {}
+      case DELAYED -> lateRequests.add(request);
+      case STALLED -> lateRequests.add(startedRequest);
+      default -> {
+        var _ = request.get();
+      }
+    }
+    if (fault.name().startsWith("APPLIED_")) {
+      return new Reply(Integer.parseInt(fault.name().replace("APPLIED_", "")), "gateway error");
+    }
+    return fault == Fault.REPEATED ? request.get() : null;
+  }
+
+  private static void runJob(FileStore store, String id, boolean isExport, List<String> contents)
+      throws IOException {
+    HiveConnector connector = new HiveConnector(store, new FileCatalog(store));
+    Schema schema = Schema.of(new Field("c", DataType.VARCHAR));
+    TableSpec spec = new TableSpec(schema, List.of(), "parquet", "s3://b/t", Map.of(), true);
+    JobContext job = new JobContext(id, Instant.EPOCH);
+    ExternalTransaction transaction =
+        (ExternalTransaction)
+            (isExport
+                ? connector.beginExport(spec, job)
+                : connector.beginDirectoryWrite(spec, job));
+    List<WrittenFile> files = new ArrayList<>();
+    for (String content : contents) {
+      String location = stageFile(store, transaction.getTarget().directory(), content);
+      files.add(new WrittenFile(location, 1, 1, Map.of(), List.of()));
+    }
+    transaction.commit(files, new DirectoryWriteTest.Driver());
+  }
+
+  /** Writes a file as a task does, and names it after its {@code content}. */
+  private static String stageFile(FileStore store, TableTarget.Directory directory, String content)
+      throws IOException {
+    String location = directory.location() + "/" + content;
+    TableTarget.Publication target = directory.publication();
+    String path =
+        target == null
+            ? location
+            : target.location()
+                + "/"
+                + HivePartitions.formatPublishedPath(target, Map.of(), content);
+    return store.writeStagedFile(location, path, content.getBytes(UTF_8));
+  }
+}

@@ -4,6 +4,7 @@ Found by a model that did not write the code (uops-8).
 
 - **Symptom:** The original catalog then deleted the backup's files.
 - **Cause:** The refusal was reviewed on each tick, and held only while the original was connected.
-- **Fix:** A coordinator remembers the refusal for that process. It is not logged, so the copy can still win a race after the coordinators restart.
+- **Fix:** The refused process remembers the conflict, and repeats it in each registration. A copy that starts while the original is down is still taken for a restore of that host, and loses the files of dropped tables.
+- **Failed attempt:** Coordinators remembered it, and forgot it when they restarted. The find's tester showed that.
 - **Test:** `RestoreTest.refusedCopyOfAWorkerDoesNotTakeOverWhenTheOriginalRestarts`
 - **Cost:** None.

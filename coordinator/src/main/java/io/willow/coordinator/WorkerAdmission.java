@@ -12,7 +12,6 @@ import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +33,13 @@ final class WorkerAdmission {
 
     boolean isListing;
 
+    /** Final for the process, or a copy would take over at the original's next restart. */
+    @Nullable String conflict;
+
     Candidate(WorkerEvent.Register register, Runnable onAccepted) {
       this.register = register;
       this.onAccepted = onAccepted;
+      conflict = register.conflict();
     }
   }
 
@@ -46,9 +49,6 @@ final class WorkerAdmission {
   private final List<String> allowedPaths;
   private final BooleanSupplier isLeader;
   private final Map<WorkerChannel, Candidate> candidates = new LinkedHashMap<>();
-
-  /** A conflict is final, or the copy would take over at the original's next restart. */
-  private final Map<WorkerInfo, String> conflictsByProcess = new HashMap<>();
 
   WorkerAdmission(
       ClusterState state,
@@ -83,8 +83,7 @@ final class WorkerAdmission {
   /** An acceptance is final even on a replica that lags. A refusal is so only after a barrier. */
   private void reviewCandidate(WorkerChannel channel, Candidate candidate) {
     String conflict =
-        conflictsByProcess.getOrDefault(
-            candidate.register.worker(), findConflict(candidate.register));
+        candidate.conflict != null ? candidate.conflict : findConflict(candidate.register);
     if (conflict == null) {
       conflict = findMissingPaths(candidate.register);
     }
@@ -111,8 +110,9 @@ final class WorkerAdmission {
             });
       }
     } else if (conflict != null || !candidate.register.isRestored()) {
-      if (conflict != null) {
-        conflictsByProcess.put(candidate.register.worker(), conflict);
+      if (conflict != null && candidate.conflict == null) {
+        candidate.conflict = conflict;
+        channel.send(new WorkerCommand.RecordConflict(conflict));
       }
       workers.addRefusal(
           channel,

@@ -37,6 +37,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One worker: wires its services to its data port and to the coordinators. */
 public final class Worker implements AutoCloseable {
@@ -66,6 +67,7 @@ public final class Worker implements AutoCloseable {
   private final BlockMaintenance maintenance;
   private final DiskAdoption adoption;
   private final boolean isRestored;
+  private volatile @Nullable String conflict;
   private final List<String> allowedPaths;
   private final RpcServer dataServer;
   private final WorkerInfo info;
@@ -186,7 +188,8 @@ public final class Worker implements AutoCloseable {
         tasks.getJobEpochs(),
         disks.listMarks(),
         isRestored && !disks.hasHistory(),
-        allowedPaths);
+        allowedPaths,
+        conflict);
   }
 
   private void handleCommand(WorkerCommand command, EventSink sender) {
@@ -206,6 +209,7 @@ public final class Worker implements AutoCloseable {
       }
       case WorkerCommand.MoveBlocks(DiskId source, List<BlockId> blockIds) ->
           maintenance.startMoves(source, blockIds);
+      case WorkerCommand.RecordConflict(String reason) -> conflict = reason;
       case WorkerCommand.ForgetJobs(List<Long> jobIds) -> environment.blocks().forgetJobs(jobIds);
       case WorkerCommand.ListBlocks(long requestId) when !disks.hasHistory() ->
           adoption.listBlocks(requestId, sender::sendWithBackPressure);

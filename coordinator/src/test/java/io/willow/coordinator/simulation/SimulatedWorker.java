@@ -136,7 +136,8 @@ final class SimulatedWorker extends SimulatedNode {
         channel = new SimulatedChannel(this, coordinator);
         channels.put(coordinator.id, channel);
         channel.send(
-            new WorkerEvent.Register(info, getJobEpochs(_ -> true), List.of(), false, List.of()));
+            new WorkerEvent.Register(
+                info, getJobEpochs(_ -> true), List.of(), false, List.of(), null));
       }
     }
   }

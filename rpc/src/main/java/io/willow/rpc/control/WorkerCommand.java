@@ -153,6 +153,9 @@ public sealed interface WorkerCommand {
    */
   record AdoptDisks(CatalogHistory history) implements WorkerCommand {}
 
+  /** The worker repeats {@code reason} in each registration, so no coordinator accepts it later. */
+  record RecordConflict(String reason) implements WorkerCommand {}
+
   /** Removes ended jobs from {@link WorkerEvent.Heartbeat#storedJobIds}. */
   record ForgetJobs(List<Long> jobIds) implements WorkerCommand {}
 

@@ -20,13 +20,15 @@ public sealed interface WorkerEvent {
    * @param diskMarks one for each usable data directory
    * @param isRestored whether an operator has confirmed that the catalog may be behind the disks
    * @param allowedPaths the locations that its tasks may read and write
+   * @param conflict the reason of an earlier {@link WorkerCommand.RecordConflict}
    */
   record Register(
       WorkerInfo worker,
       Map<Long, Long> jobEpochs,
       List<DiskMark> diskMarks,
       boolean isRestored,
-      List<String> allowedPaths)
+      List<String> allowedPaths,
+      @Nullable String conflict)
       implements WorkerEvent {}
 
   /**

@@ -169,7 +169,12 @@ class RestoreTest {
             "the copy is refused",
             () -> cluster.runCommand("cluster", "status").contains("is refused"));
 
-        cluster.runCommand("cluster", "restart-node", workerId, "--cluster", original);
+        cluster.runCommand("cluster", "down", "--cluster", original);
+        cluster.runCommand("cluster", "restart-node", "coordinator-1");
+        TestCluster.waitUntil(
+            "the restarted coordinator refuses the copy",
+            () -> cluster.runCommand("cluster", "status").contains("is refused"));
+        cluster.runCommand("cluster", "up", "--cluster", original);
 
         assertThat(cluster.getClient().getClusterStatus().nodes())
             .filteredOn(node -> node.id().equals(workerId))

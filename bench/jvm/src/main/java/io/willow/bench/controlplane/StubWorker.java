@@ -65,7 +65,8 @@ final class StubWorker {
   void connect(Connection connection) {
     Session session =
         new Session(new MessageChannel<>(connection, WorkerCommand.class, WorkerEvent.class));
-    session.channel.send(new WorkerEvent.Register(info, Map.of(), List.of(), false, List.of("/")));
+    session.channel.send(
+        new WorkerEvent.Register(info, Map.of(), List.of(), false, List.of("/"), null));
     session.sendHeartbeat();
     Thread.startVirtualThread(() -> session.channel.receiveUntilClosed(session::handleCommand));
   }

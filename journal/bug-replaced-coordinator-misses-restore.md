@@ -9,8 +9,9 @@ contradicted nothing.
 
 **Fix.** A snapshot arrives with the leader's applied history, which the node adopts up to the snapshot's index. Refusing any node
 that has applied more than all others would be wrong: with three coordinators, one old disk and one lagging node look the same.
-The history still covers only 128 terms, so a node that has seen more leaders than that since the backup counts as merely ahead.
+The history covers only 128 terms, so a node that is further ahead of a majority than that waits for an operator.
 
-**Test.** `RaftNodeTest.memberThatMissedARestoreIsRefused`, with an erased member.
+**Test.** `RaftNodeTest.memberThatMissedARestoreIsRefused`, with an erased member, and
+`RejoinGuardTest.memberThatIsFarAheadOfAMajorityNeedsAnOperator`.
 
 **Cost.** Up to 3.6 KB with each chunk of a snapshot.

@@ -54,6 +54,11 @@ record AppliedHistory(List<TermRange> ranges) {
             .toList());
   }
 
+  /** Returns whether this history may have dropped terms up to {@code term}. */
+  boolean hasForgotten(long term) {
+    return ranges.size() == MAX_RANGE_COUNT && term <= ranges.getFirst().term();
+  }
+
   /** Returns true only if no single log can have committed both histories. */
   boolean contradicts(AppliedHistory other) {
     return ranges.stream().anyMatch(range -> other.ranges.stream().anyMatch(range::contradicts));

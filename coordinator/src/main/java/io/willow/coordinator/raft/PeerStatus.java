@@ -22,6 +22,11 @@ record PeerStatus(
         : this;
   }
 
+  /** Returns whether {@code ownHistory} is too recent to tell if it continues this log. */
+  boolean isTooOldToCompare(AppliedHistory ownHistory) {
+    return !hasLostLog && ownHistory.hasForgotten(lastEntry.getTerm());
+  }
+
   byte[] encode() {
     byte[] encodedHistory = history.encode();
     return ByteBuffer.allocate(3 * Long.BYTES + 4 + encodedHistory.length)

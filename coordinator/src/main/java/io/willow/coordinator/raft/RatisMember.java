@@ -206,6 +206,8 @@ final class RatisMember implements AutoCloseable {
       PeerStatus report = reports.get(peerId);
       if (report != null && report.history().contradicts(stateMachine.getHistory())) {
         reason.add(peerId + " has a different history");
+      } else if (report != null && report.isTooOldToCompare(stateMachine.getHistory())) {
+        reason.add(peerId + " has a much older log");
       } else if (report == null || report.hasLostLog()) {
         reason.add(peerId + (report == null ? " does not answer" : " has lost its log"));
       }

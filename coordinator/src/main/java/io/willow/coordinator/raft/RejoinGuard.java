@@ -60,7 +60,11 @@ final class RejoinGuard {
 
   private boolean areSufficient(List<PeerStatus> reports, PeerStatus own, boolean trustsOperator) {
     List<PeerStatus> statuses = Stream.concat(reports.stream(), Stream.of(own)).toList();
-    if (isMajority(reports, report -> report.history().contradicts(own.history()))) {
+    if (isMajority(
+        reports,
+        report ->
+            report.history().contradicts(own.history())
+                || (!trustsOperator && report.isTooOldToCompare(own.history())))) {
       return false;
     }
     if (statuses.size() == clusterSize) {

@@ -60,6 +60,22 @@ class RejoinGuardTest {
     assertThat(new RejoinGuard(3, true).tryRecover(List.of(lost), lost)).isFalse();
   }
 
+  /** Its history no longer has the terms in which a restored log would contradict it. */
+  @Test
+  void memberThatIsFarAheadOfAMajorityNeedsAnOperator() {
+    AppliedHistory history = AppliedHistory.EMPTY;
+    for (int term = 1; term <= 200; term++) {
+      history = history.withEntry(term, term * 1_000L, new byte[0]);
+    }
+    PeerStatus ahead =
+        new PeerStatus(200, TermIndex.valueOf(200, 200_000), false, false, false, false, history);
+
+    assertThat(new RejoinGuard(3, false).tryRecover(List.of(LEADER, FOLLOWER), ahead)).isFalse();
+    assertThat(new RejoinGuard(3, true).tryRecover(List.of(LEADER, FOLLOWER), ahead)).isTrue();
+    assertThat(new RejoinGuard(3, false).tryRecover(List.of(ahead, FOLLOWER), ahead)).isTrue();
+    assertThat(new RejoinGuard(3, false).tryRecover(List.of(ahead, ahead), FOLLOWER)).isTrue();
+  }
+
   @Test
   void peerWithoutItsVoteCountsOnlyIfAllHaveReported() {
     PeerStatus voteless =

@@ -42,26 +42,20 @@ final class RandomFaultScenario {
 
   /** Fills all disks soon after some writes, so that jobs are suspended while they have files. */
   RandomFaultScenario addFullDisks() {
-    scheduleFullDisks(null);
-    cluster.time.schedule(DURATION_MILLIS, () -> setSpillBudget(1L << 40));
+    cluster.time.schedule(1, () -> updateFullDisks(null));
     return this;
   }
 
-  private void scheduleFullDisks(BlockId previousBlockId) {
+  private void updateFullDisks(BlockId previousBlockId) {
     BlockId blockId = cluster.checker.lastBlockId;
-    boolean isFull = !Objects.equals(blockId, previousBlockId) && random.nextInt(3) == 0;
-    setSpillBudget(isFull ? 0 : 1L << 40);
-    cluster.time.schedule(
-        isFull ? random.nextLong(4_000) : 50,
-        () -> {
-          if (cluster.isNetworkFaulty) {
-            scheduleFullDisks(blockId);
-          }
-        });
-  }
-
-  private void setSpillBudget(long budgetBytes) {
-    cluster.workers.forEach(worker -> worker.spillBudgetBytes = budgetBytes);
+    boolean isFull =
+        cluster.isNetworkFaulty
+            && !Objects.equals(blockId, previousBlockId)
+            && random.nextInt(3) == 0;
+    cluster.workers.forEach(worker -> worker.spillBudgetBytes = isFull ? 0 : 1L << 40);
+    if (cluster.isNetworkFaulty) {
+      cluster.time.schedule(isFull ? random.nextLong(4_000) : 50, () -> updateFullDisks(blockId));
+    }
   }
 
   RandomFaultScenario(SimulatedCluster cluster) {

@@ -358,6 +358,41 @@ class JdbcTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT unix_seconds(x) = 1772362800 AND to_date(x) = DATE '2026-03-01' FROM (SELECT ? AS x)",
+        "SELECT unix_seconds(a) = 1772362800 AND b = TIMESTAMP_NTZ '2026-03-01 12:00:00' FROM (SELECT ? AS a, ? AS b)",
+        "SELECT ? BETWEEN DATE '2020-01-01' AND TIMESTAMP '2026-03-01 11:30:00Z'",
+        "SELECT unix_seconds(coalesce(?, current_date())) = 1772362800",
+        "SELECT CAST(? - INTERVAL 12 HOURS AS DATE) = DATE '2026-03-01'",
+        "SELECT ? - INTERVAL 12 HOURS = DATE '2026-03-01'"
+      })
+  void localUseOfATimestampParameterShiftsNoOtherUse(String query) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      ResultSet result = prepareWithTimestamps(connection, query).executeQuery();
+      result.next();
+      assertThat(result.getBoolean(1)).isTrue();
+    }
+  }
+
+  @Test
+  void timestampParameterWithTheSessionsOffsetSuitsBothTypes() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      connection
+          .createStatement()
+          .execute(
+              "SET TIME ZONE 'Europe/Berlin'; CREATE TABLE jdbc_same_offset (instant TIMESTAMP, local TIMESTAMP_NTZ)");
+      prepareWithTimestamps(
+              connection, "INSERT INTO jdbc_same_offset SELECT x, x FROM (SELECT ? AS x)")
+          .execute();
+      ResultSet result = connection.createStatement().executeQuery("TABLE jdbc_same_offset");
+      result.next();
+      assertThat(result.getTimestamp(1).toInstant()).isEqualTo(BERLIN_NOON);
+      assertThat(result.getTimestamp(2, createBerlinCalendar()).toInstant()).isEqualTo(BERLIN_NOON);
+    }
+  }
+
   @Test
   void timestampParameterThatMeetsBothTypesIsRefused() throws SQLException {
     try (Connection connection = DriverManager.getConnection(url)) {

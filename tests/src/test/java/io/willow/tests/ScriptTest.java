@@ -98,6 +98,21 @@ class ScriptTest {
   }
 
   @Test
+  void temporaryViewOutlivesATableThatItNoLongerReads() {
+    assertThat(
+            queryText(
+                """
+  CREATE TABLE former_source AS SELECT 1 AS a;
+  CREATE TEMPORARY VIEW source AS SELECT * FROM former_source;
+  CREATE TEMPORARY VIEW report AS SELECT * FROM source;
+  CREATE OR REPLACE TEMPORARY VIEW source AS SELECT 2 AS a;
+  DROP TABLE former_source;
+  TABLE report
+  """))
+        .isEqualTo("[[2]]");
+  }
+
+  @Test
   void laterTemporaryViewHidesNoTableFromAnEarlierOne() {
     assertThat(
             queryText(

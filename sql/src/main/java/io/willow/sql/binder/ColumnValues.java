@@ -37,7 +37,7 @@ public final class ColumnValues {
   public static Expression assignValue(
       Expression value, Field column, boolean byName, SessionSettings settings) {
     Expression source = byName ? NestedReordering.reorderFields(value, column.type()) : value;
-    TimestampParameters.recordFlow(flow -> flow.addConversion(source, column.type()));
+    TimestampParameters.recordFlow(flow -> flow.addAssignment(source, column.type()));
     if (settings.hasLegacyAssignment()) {
       return Dialect.getCurrent()
           .withAnsi(false)

@@ -158,10 +158,13 @@ final class ExpressionBinder {
         && findColumns(expression).stream().anyMatch(pendingAssignments::containsKey)) {
       relation = getRelation();
     }
+    if (TimestampParameters.isUndecidedConstant(expression)) {
+      return environment.allocator().assignColumn(expression, pendingAssignments);
+    }
     ColumnReference column =
         assignedColumns.computeIfAbsent(
             expression, value -> environment.allocator().assignColumn(value, pendingAssignments));
-    // Equal values of different parameters share the column.
+    // Equal expressions over columns and different parameters share the column.
     TimestampParameters.recordFlow(flow -> flow.addSource(column, expression));
     return column;
   }

@@ -314,7 +314,7 @@ final class FunctionCalls {
   static Expression createCheckedCast(Expression value, DataType type) {
     TypeCoercion.checkCast(value.type(), type, Dialect.getCurrent().isAnsi());
     if (type.containsType(TimestampParameters::isLocal)) {
-      TimestampParameters.recordFlow(flow -> flow.addConversion(value, type));
+      TimestampParameters.recordFlow(flow -> flow.addCast(value, type));
     }
     if (value.type().isInterval() && type.isInteger()) {
       // The loop of integer division is faster than the general cast.

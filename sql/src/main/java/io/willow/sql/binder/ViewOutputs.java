@@ -2,6 +2,7 @@ package io.willow.sql.binder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
@@ -13,6 +14,7 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the columns of a view when its inputs change. The text of a stored view whose query repeats
@@ -36,13 +38,11 @@ public final class ViewOutputs {
 
   static BoundQuery bindView(Environment environment) {
     if (environment.source().getOrigin() instanceof ViewOrigin origin
-        && environment.source().findOriginalQuery() instanceof ParsedQuery original) {
+        && environment.source().findOriginalQuery() instanceof ParsedQuery original
+        && listOriginalNames(original, environment) instanceof List<String> names) {
       BoundQuery query = QueryBinder.bindQuery(origin.getQuery(), environment);
       return FromBinder.applyAlias(
-          selectColumns(query, listOriginalNames(original, environment)),
-          "",
-          origin.getColumnAliases(),
-          environment);
+          selectColumns(query, names), "", origin.getColumnAliases(), environment);
     }
     QueryNode root = environment.source().getRoot();
     if (!(environment.getSettings().findValue(SETTING).orElse(null) instanceof String queryNames)
@@ -59,12 +59,17 @@ public final class ViewOutputs {
         environment);
   }
 
-  private static List<String> listOriginalNames(ParsedQuery original, Environment environment) {
+  /** Returns null if an original input has been dropped, and with it the record of its columns. */
+  private static @Nullable List<String> listOriginalNames(
+      ParsedQuery original, Environment environment) {
     try {
       return Lists.map(
           QueryBinder.bindQuery(original, environment.context(), new ColumnAllocator()).columns(),
           NamedColumn::name);
     } catch (WillowException e) {
+      if (e.code() == ErrorCode.TABLE_NOT_FOUND) {
+        return null;
+      }
       throw new WillowException(
           e.code(),
           "Cannot determine the columns that a temporary view had at its creation, so create it again: "

@@ -70,8 +70,7 @@ public final class Expressions {
                 .map(argument -> argument.type().equals(DataType.VOID) ? null : argument.type())
                 .toList(),
             Dialect.getCurrent().isAnsi());
-    TimestampParameters.recordFlow(
-        flow -> flow.addCall(function, arguments, binding.parameterTypes()));
+    TimestampParameters.recordFlow(flow -> flow.addCall(function, arguments, binding));
     List<Expression> castArguments =
         IntStream.range(0, arguments.size())
             .mapToObj(

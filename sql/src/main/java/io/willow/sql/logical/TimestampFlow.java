@@ -7,12 +7,13 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
+import io.willow.plan.Signature;
 import io.willow.sql.logical.TimestampParameters.Parameter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,8 +27,26 @@ import java.util.Set;
  * queries of one statement.
  */
 public final class TimestampFlow {
-  /** Values that derive from {@code parameters} are combined with others of {@code types}. */
-  record Use(Set<Parameter> parameters, Set<DataType> types) {}
+  /** Values that derive from {@code parameters} are combined with {@code partners}. */
+  record Use(Set<Parameter> parameters, Set<Partner> partners) {}
+
+  /** A value or a target that derives from no parameter. */
+  enum Partner {
+    LOCAL_TIME,
+    DATE,
+    STORED_INSTANT,
+    /** A constant such as {@code now()}, which also stands beside local times. */
+    CONSTANT_INSTANT
+  }
+
+  private enum Operation {
+    /** The result is a timestamp again. */
+    PROPAGATION,
+    CONSUMPTION,
+    ASSIGNMENT
+  }
+
+  private record Combination(List<Operand> operands, Operation operation) {}
 
   /** The part of {@code value} that has {@code type}, or a target column if it is a NULL. */
   private record Operand(Expression value, DataType type, boolean isTarget) {
@@ -47,7 +66,7 @@ public final class TimestampFlow {
   private final IdentityHashMap<Expression, List<Expression>> sources = new IdentityHashMap<>();
 
   private final Set<Relation> relations = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final List<List<Operand>> combinations = new ArrayList<>();
+  private final List<Combination> combinations = new ArrayList<>();
 
   TimestampFlow() {}
 
@@ -98,87 +117,112 @@ public final class TimestampFlow {
     }
   }
 
-  /** Records that {@code value} is cast or assigned to {@code type}. */
-  public void addConversion(Expression value, DataType type) {
-    addOperands(List.of(createOperand(value), new Operand(new Literal(null, type), type, true)));
+  public void addCast(Expression value, DataType type) {
+    addOperands(List.of(createOperand(value), createTarget(type)), Operation.CONSUMPTION);
+  }
+
+  /** Records that {@code value} is written to a column of {@code type}. */
+  public void addAssignment(Expression value, DataType type) {
+    addOperands(List.of(createOperand(value), createTarget(type)), Operation.ASSIGNMENT);
   }
 
   /** Records that {@code values} are coerced to one type. */
   void addCoercion(List<? extends Expression> values) {
-    addOperands(Lists.map(values, TimestampFlow::createOperand));
+    addOperands(Lists.map(values, TimestampFlow::createOperand), Operation.PROPAGATION);
   }
 
-  /** Records that the arguments with equal {@code parameterTypes} are combined. */
-  void addCall(ScalarFunction function, List<Expression> arguments, List<DataType> parameterTypes) {
+  /** Records that the arguments with equal parameter types are combined. */
+  void addCall(ScalarFunction function, List<Expression> arguments, Signature.Binding binding) {
     if (function == ScalarFunction.JSON_ROW) {
       return;
     }
     Map<DataType, List<Operand>> operandsByType = new LinkedHashMap<>();
     for (int index = 0; index < arguments.size(); index++) {
       Operand operand = createOperand(arguments.get(index));
-      DataType type = parameterTypes.get(index);
+      DataType type = binding.parameterTypes().get(index);
       while (type.kind() == TypeKind.ARRAY && operand.type().kind() == TypeKind.ARRAY) {
         type = type.childType(0);
         operand = operand.selectChild(0);
       }
       operandsByType.computeIfAbsent(type, _ -> new ArrayList<>()).add(operand);
     }
-    operandsByType.values().forEach(this::addOperands);
+    Operation operation =
+        binding.returnType().containsType(DataType::isTimestamp)
+            ? Operation.PROPAGATION
+            : Operation.CONSUMPTION;
+    operandsByType.values().forEach(operands -> addOperands(operands, operation));
   }
 
   private static Operand createOperand(Expression value) {
     return new Operand(value, value.type(), false);
   }
 
-  private void addOperands(List<Operand> operands) {
+  private static Operand createTarget(DataType type) {
+    return new Operand(new Literal(null, type), type, true);
+  }
+
+  private void addOperands(List<Operand> operands, Operation operation) {
     if (operands.size() < 2
         || operands.stream()
             .noneMatch(operand -> operand.type().containsType(DataType.TIMESTAMP::equals))) {
       return;
     }
-    combinations.add(Lists.filter(operands, operand -> operand.type().isDatetime()));
+    combinations.add(
+        new Combination(Lists.filter(operands, operand -> operand.type().isDatetime()), operation));
     List<Operand> nested = Lists.filter(operands, operand -> operand.type().isNested());
     int childCount =
         nested.stream().mapToInt(operand -> operand.type().children().size()).min().orElse(0);
     for (int index = 0; index < childCount; index++) {
       int childIndex = index;
-      addOperands(Lists.map(nested, operand -> operand.selectChild(childIndex)));
+      addOperands(Lists.map(nested, operand -> operand.selectChild(childIndex)), operation);
     }
   }
 
   /** Call after the statement is bound, when every column has its definition. */
   List<Use> listUses() {
-    List<Use> uses = new ArrayList<>();
-    for (List<Operand> operands : combinations) {
-      Use use = new Use(new LinkedHashSet<>(), new HashSet<>());
-      for (Operand operand : operands) {
-        if (!operand.type().equals(DataType.TIMESTAMP)) {
-          use.types().add(operand.type());
-        } else if (findParameters(operand.value()) instanceof Set<Parameter> found
-            && !found.isEmpty()) {
-          use.parameters().addAll(found);
-        } else if (operand.isTarget() || isStoredInstant(operand.value())) {
-          use.types().add(DataType.TIMESTAMP);
-        }
+    return Lists.filter(
+        Lists.map(combinations, this::createUse), use -> !use.parameters().isEmpty());
+  }
+
+  private Use createUse(Combination combination) {
+    Use use = new Use(new LinkedHashSet<>(), EnumSet.noneOf(Partner.class));
+    // A value that is a column, or is passed on, may have other uses that need its instant.
+    boolean isOnlyUse = combination.operation() == Operation.CONSUMPTION;
+    for (Operand operand : combination.operands()) {
+      if (!operand.type().equals(DataType.TIMESTAMP)) {
+        use.partners().add(operand.type().isTimestamp() ? Partner.LOCAL_TIME : Partner.DATE);
+        continue;
       }
-      if (!use.parameters().isEmpty()) {
-        uses.add(use);
+      Set<Parameter> found = findParameters(operand.value());
+      boolean isConstant = Expressions.findColumns(operand.value()).isEmpty();
+      if (!found.isEmpty()) {
+        use.parameters().addAll(found);
+        isOnlyUse &= isConstant;
+      } else if (!isCoerced(operand.value())) {
+        use.partners()
+            .add(
+                isConstant && !operand.isTarget()
+                    ? Partner.CONSTANT_INSTANT
+                    : Partner.STORED_INSTANT);
       }
     }
-    return uses;
+    if (!isOnlyUse && combination.operation() != Operation.ASSIGNMENT) {
+      use.partners().remove(Partner.DATE);
+    }
+    return use;
   }
 
-  /** A constant such as {@code now()}, or a coerced local time, suits parameters of both types. */
-  private static boolean isStoredInstant(Expression value) {
-    boolean isCoerced =
-        value instanceof Call call
-            && EvaluationMode.decodeCall(call).call() instanceof Call cast
-            && cast.function() == ScalarFunction.CAST
-            && cast.arguments().getFirst().type().containsType(TimestampParameters::isLocal);
-    return !isCoerced && !Expressions.findColumns(value).isEmpty();
+  /** The binder also combines operands that it has already cast from a local type. */
+  private boolean isCoerced(Expression value) {
+    Expression unfolded =
+        value instanceof Literal ? sources.getOrDefault(value, List.of(value)).getFirst() : value;
+    return unfolded instanceof Call call
+        && EvaluationMode.decodeCall(call).call() instanceof Call cast
+        && cast.function() == ScalarFunction.CAST
+        && cast.arguments().getFirst().type().containsType(TimestampParameters::isLocal);
   }
 
-  private Set<Parameter> findParameters(Expression root) {
+  Set<Parameter> findParameters(Expression root) {
     Set<Parameter> found = new LinkedHashSet<>();
     Set<Expression> visited = Collections.newSetFromMap(new IdentityHashMap<>());
     Deque<Expression> pending = new ArrayDeque<>(List.of(root));

@@ -5,7 +5,11 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Literal;
+import io.willow.sql.logical.TimestampFlow.Partner;
 import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -27,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TimestampParameters {
   private static final Pattern DRIVER_FORMAT =
-      Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) (\\d\\d:\\d\\d:\\d\\d\\.\\d{6}) UT[-+][\\d:]+");
+      Pattern.compile(
+          "(\\d{4}-\\d\\d-\\d\\d) (\\d\\d:\\d\\d:\\d\\d\\.\\d{6}) UT([-+]\\d\\d(?::\\d\\d){1,2})");
   private static final TimestampParameters NONE = new TimestampParameters(Set.of(), null);
   private static final ScopedValue<TimestampParameters> CURRENT = ScopedValue.newInstance();
 
@@ -70,20 +75,32 @@ public final class TimestampParameters {
     }
   }
 
-  /** Returns {@code instant}, the cast of {@code source}, unless that is a local parameter. */
-  public static Expression bindLiteral(int offset, Expression source, Expression instant) {
-    if (!(source instanceof Literal(String text, _))
-        || !instant.type().equals(DataType.TIMESTAMP)) {
-      return instant;
+  /** Returns whether {@code value} is a constant that derives from a parameter of unknown type. */
+  public static boolean isUndecidedConstant(Expression value) {
+    return getCurrent().flow instanceof TimestampFlow flow
+        && Expressions.findColumns(value).isEmpty()
+        && !flow.findParameters(value).isEmpty();
+  }
+
+  /** Returns {@code cast}, the cast of {@code source}, unless that is a parameter. */
+  public static Expression bindLiteral(int offset, Expression source, Expression cast) {
+    if (!(source instanceof Literal(String text, _)) || !cast.type().equals(DataType.TIMESTAMP)) {
+      return cast;
     }
     Matcher matcher = DRIVER_FORMAT.matcher(text);
     if (!matcher.matches()) {
-      return instant;
+      return cast;
     }
     Parameter parameter = new Parameter(offset, text);
-    Expression local =
-        new Literal(
-            LocalDateTime.parse(matcher.group(1) + "T" + matcher.group(2)), DataType.TIMESTAMP_NTZ);
+    OffsetDateTime time;
+    try {
+      time = OffsetDateTime.parse(matcher.group(1) + "T" + matcher.group(2) + matcher.group(3));
+    } catch (DateTimeParseException _) {
+      return cast;
+    }
+    Expression local = new Literal(time.toLocalDateTime(), DataType.TIMESTAMP_NTZ);
+    Expression instant =
+        new Literal(LocalDateTime.ofInstant(time.toInstant(), ZoneOffset.UTC), DataType.TIMESTAMP);
     if (getCurrent().localParameters.contains(parameter)) {
       return local;
     }
@@ -106,20 +123,22 @@ public final class TimestampParameters {
         if (!Collections.disjoint(use.parameters(), groups.get(index).parameters())) {
           TimestampFlow.Use other = groups.remove(index);
           use.parameters().addAll(other.parameters());
-          use.types().addAll(other.types());
+          use.partners().addAll(other.partners());
         }
       }
       groups.add(use);
     }
     Set<Parameter> localParameters = new HashSet<>();
     for (TimestampFlow.Use group : groups) {
-      if (!group.types().contains(DataType.TIMESTAMP)) {
-        localParameters.addAll(group.types().isEmpty() ? Set.of() : group.parameters());
-      } else if (group.types().contains(DataType.TIMESTAMP_NTZ)) {
+      Set<Partner> partners = group.partners();
+      if (partners.contains(Partner.LOCAL_TIME) && partners.contains(Partner.STORED_INSTANT)) {
         throw new WillowException(
             ErrorCode.INVALID_QUERY,
             "The Timestamp parameter %s is ambiguous: it is combined with both a TIMESTAMP and a TIMESTAMP_NTZ. Pass an Instant or a LocalDateTime"
                 .formatted(group.parameters().iterator().next().text()));
+      }
+      if (partners.contains(Partner.LOCAL_TIME) || partners.equals(Set.of(Partner.DATE))) {
+        localParameters.addAll(group.parameters());
       }
     }
     return localParameters;

@@ -298,6 +298,29 @@ class DirectoryTableTest {
   }
 
   @Test
+  void overwriteReplacesThePartitionsOfADirectoryThatWasEmpty() throws IOException {
+    queryText("CREATE TABLE $table (id INT, day INT) USING json LOCATION '$root'");
+    writeFile("day=7/a.json", "{\"id\": 1}");
+    assertThat(queryText("INSERT OVERWRITE $table VALUES (9, 9); TABLE $table"))
+        .isEqualTo("[[9, 9]]");
+  }
+
+  @Test
+  void overwriteOfOnePartitionIgnoresADirectoryOfAnotherType() throws IOException {
+    writeFile("day=1/a.csv", "1\n");
+    queryText("CREATE TABLE $table USING csv LOCATION '$root'");
+    writeFile("day=2_bak/a.csv", "2\n");
+    queryText(
+        """
+        INSERT OVERWRITE $table PARTITION (day = 1) VALUES ('3');
+        SET spark.sql.sources.partitionOverwriteMode=dynamic;
+        INSERT OVERWRITE $table VALUES ('4', 1)
+        """);
+    assertThat(queryText("SELECT * FROM $table WHERE day = 1")).isEqualTo("[[4, 1]]");
+    assertThat(root.resolve("day=2_bak/a.csv")).exists();
+  }
+
+  @Test
   void structFieldIsNotConfusedWithADottedColumn() {
     assertThat(
             queryText(

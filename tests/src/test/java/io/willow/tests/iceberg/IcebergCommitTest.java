@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -473,6 +474,71 @@ class IcebergCommitTest extends IcebergFixture {
     execute("CREATE TABLE lake.db.counter AS SELECT 1 AS id");
     runWithFailover("counter", "UPDATE lake.db.counter SET id = id + 1", () -> {});
     assertRows("TABLE lake.db.counter", "2");
+  }
+
+  @Test
+  void commitDeletesOnlyTheAbandonedFilesOfItsOwnJob() throws IOException {
+    execute("CREATE TABLE lake.db.tidied (id INT)");
+    Path directory = Path.of(server.loadTable("tidied").location(), "data");
+    runWithFailover(
+        "tidied",
+        "INSERT INTO lake.db.tidied VALUES (1)",
+        () -> {
+          Path jobDirectory = directory.toFile().listFiles()[0].toPath();
+          assertDoesNotThrow(() -> Files.createFile(jobDirectory.resolve("abandoned.parquet")));
+          assertDoesNotThrow(() -> Files.createFile(directory.resolve("foreign.parquet")));
+        });
+    assertRows("TABLE lake.db.tidied", "1");
+    assertThat(directory.resolve("foreign.parquet")).exists();
+    assertThat(countDataFiles(directory)).isEqualTo(2);
+  }
+
+  @Test
+  void refusedSwapDeletesOnlyItsOwnMetadataFile() throws IOException {
+    Path location = cluster.getFilesDirectory().resolve("swapped");
+    execute(
+        "CREATE TABLE swapped (p INT, id INT) USING iceberg PARTITIONED BY (p) LOCATION '"
+            + location
+            + "'");
+    cluster.runJobs(
+        IntStream.range(0, 8)
+            .mapToObj(index -> "INSERT INTO swapped PARTITION (p = " + index + ") VALUES (1)")
+            .toArray(String[]::new));
+    assertRows("SELECT count(*) FROM swapped", "8");
+    try (Stream<Path> files = Files.list(location.resolve("metadata"))) {
+      assertThat(files.map(Path::toString).filter(file -> file.endsWith(".metadata.json")))
+          .containsExactlyInAnyOrderElementsOf(
+              cluster.queryRows("SELECT file FROM swapped.metadata_log_entries").stream()
+                  .map(List::getFirst)
+                  .toList());
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Ending the job could leave the table under its temporary name")
+  void cancellationEndsADropWhileTheCatalogIsUnavailable() {
+    execute("CREATE TABLE lake.db.undecided (id INT)");
+    AtomicInteger requestCount = new AtomicInteger();
+    server.interceptEveryCommit(
+        request -> {
+          if (requestCount.incrementAndGet() == 1) {
+            var _ = request.get();
+          }
+          throw new GatewayException(504);
+        });
+    String runId = cluster.submitJobs(List.of("DROP TABLE lake.db.undecided"));
+    TestCluster.waitUntil("the job commits", () -> requestCount.get() > 0);
+    cluster.getClient().cancelRun(runId);
+    // Any other statement ends within seven requests of its cancellation.
+    int maxRequestCount = requestCount.get() + 8;
+    BooleanSupplier isFinished = () -> cluster.getClient().getRun(runId, 0).finished();
+    TestCluster.waitUntil(
+        "the job ends or keeps trying",
+        () -> isFinished.getAsBoolean() || requestCount.get() >= maxRequestCount);
+    boolean hasEnded = isFinished.getAsBoolean();
+    removeInterceptor();
+    cluster.awaitRun(runId);
+    assertThat(hasEnded).isTrue();
   }
 
   @Test

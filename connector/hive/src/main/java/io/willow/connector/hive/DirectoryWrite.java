@@ -150,9 +150,14 @@ final class DirectoryWrite implements ExternalTransaction {
       }
       writtenPrefixes.add("");
     }
+    // Both a constant and a written partition select by equality.
+    Predicate<Field> isSelected =
+        column ->
+            !(mode instanceof WriteMode.Overwrite overwrite)
+                || overwrite.partitionValues().containsKey(HivePartitions.toKey(column.name()));
     Predicate<List<PartitionNames.Segment>> isReplaced =
         segments -> {
-          Map<String, String> values = selector.getKnownValues(segments);
+          Map<String, String> values = selector.getKnownValues(segments, isSelected);
           return switch (mode) {
             case WriteMode.Overwrite overwrite ->
                 values.entrySet().stream()
@@ -183,8 +188,11 @@ final class DirectoryWrite implements ExternalTransaction {
     // A file in a directory that is no valid partition fails the commit instead of being deleted.
     return selector
         .listFiles(new TableDirectory(store, table.location(), table.options()), isReplaced)
-        .filter(file -> selector.getFileValues(file).size() == columns.size())
-        .map(DirectoryWalker.Node::entry);
+        .map(
+            file -> {
+              var _ = selector.getFileValues(file);
+              return file.entry();
+            });
   }
 
   /**

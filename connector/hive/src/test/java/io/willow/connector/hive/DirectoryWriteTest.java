@@ -41,6 +41,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Interrupts and interleaves commits at each storage call. A file's content is one letter. */
 class DirectoryWriteTest {
@@ -169,6 +170,25 @@ class DirectoryWriteTest {
 
     assertThat(DirectoryWrite.recoverCommit(store, driver.intent, createJob("job"), new Driver()))
         .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("A record is never rolled back")
+  void directoryStaysUsableIfAStagedFileIsDeletedAfterItsRecord() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    runJob(store, root, "old", false, OLD, new Driver());
+    FileStore deletingStore =
+        interceptCalls(
+            store,
+            () -> {
+              if (Files.exists(root.resolve(".willow/log/9999999997.commit"))) {
+                store.deleteDirectory(root + "/.willow/staged");
+              }
+            });
+    assertThatThrownBy(() -> runJob(deletingStore, root, "new", false, FIRST, new Driver()))
+        .hasMessageContaining("was deleted before its publication");
+    runJob(store, root, "next", false, SECOND, new Driver());
+    assertThat(readFiles(root)).isEqualTo(SECOND);
   }
 
   /** Each seed is one interleaving of the storage calls of two clusters' exports. */

@@ -1,0 +1,12 @@
+# A late CREATE TABLE request recreates a dropped table
+
+Known by reading (K15), and shown by a model that did not write the code.
+
+**Status:** open
+
+- **Symptom:** A request that arrives after its retry and after a later `DROP TABLE` creates the table again.
+- **Cause:** The protocol allows one precondition for a creation, that the name is free, and the drop has made it true again.
+- **Considered:** No other requirement can be added: the reference catalog rejects it. Creating under a temporary name and renaming would fence it, but
+  every `CREATE TABLE` would need the right to rename, and catalogs tie a staged table and its location to its name. No real catalog was
+  available to test that, and a failure would break plain use, while this bug needs a request that outlives two statements.
+- **Test:** `IcebergCommitTest#lateCreationDoesNotRecreateADroppedTable`, expected to fail.

@@ -1,0 +1,11 @@
+# A drop or rename in a REST catalog takes two requests
+
+Known by reading (K49, and the rest of K34).
+
+**Status:** open
+
+- **Symptom:** Between the requests of a rename, other engines find neither name. If the catalog fails there, the job waits for it and ignores a cancellation.
+- **Cause:** Neither request has a precondition, so a single late one would hit a later table of the same name. The temporary name is the only fence.
+- **Considered:** One direct request is atomic, but loses data in the usual swap of two tables. Ending a cancelled job could leave the table
+  under its temporary name with nobody to restore it. The wait holds up only the jobs on that table, which need the same catalog.
+- **Test:** `IcebergCommitTest#renameIsAtomicForOtherEngines` and `#cancellationEndsADropWhileTheCatalogIsUnavailable`, expected to fail.

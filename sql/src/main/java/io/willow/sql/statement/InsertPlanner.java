@@ -74,6 +74,7 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
         constants.size() == table.partitionFields().size()
             // In dynamic mode, Spark changes no Iceberg partition that receives no rows.
             ? !isIceberg(table)
+                || !insert.overwrite()
                 || findOverwriteMode(table).filter("dynamic"::equalsIgnoreCase).isEmpty()
             : insert.overwrite() && overwritesStatically(insert.target(), table);
     return new PlannedStatement.Insert(

@@ -702,6 +702,9 @@ class IcebergTest extends IcebergFixture {
     assertRows("TABLE lake.db.modes", "1|a");
     execute(overwrite.formatted("STATIC"));
     assertRows("TABLE lake.db.modes", "2|b");
+    execute(
+        "SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT INTO lake.db.modes PARTITION (p = 'c') VALUES (3)");
+    assertRows("SELECT count(*) FROM lake.db.modes", "2");
   }
 
   @Test

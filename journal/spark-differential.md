@@ -61,3 +61,4 @@ run had found that Spark reads the JSON string `"12"` as an epoch day.
 | `t LEFT JOIN LATERAL (SELECT explode(a))`, where `a` is empty | Drops the row | A left join keeps every left row |
 | A Hive text table with `NULL DEFINED AS`, or with a NULL partition | Ignores the clause, and returns the text `__HIVE_DEFAULT_PARTITION__` | A written NULL is read as a string |
 | `SELECT r.k FROM t LEFT JOIN r USING (k) GROUP BY r.k, t.k HAVING k > 1` | Filters by `r.k` | `k` is the column of `USING`, which is `t.k`. Spark loses that name once `r.k` is read: with `r.k AS j` it reports that `k` does not exist |
+| `SELECT k AS a FROM t GROUP BY k, CUBE (a) HAVING k IS NOT NULL` | Drops the rows of the set without `a` | `k` is a key of every set. Spark replaces it, and even a literal, by an equal item of the select list |

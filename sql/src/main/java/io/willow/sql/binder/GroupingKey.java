@@ -36,9 +36,12 @@ record GroupingKey(
     return new GroupingKey(value, item, Integer.MAX_VALUE, "");
   }
 
-  /** A constant keeps its alias, so that equal literals stay constants. */
+  /** A constant matches no expression, so that equal literals stay constants. */
   GroupingKey stripAlias() {
-    return item == null || Expressions.findColumns(value).isEmpty() ? this : create(item, value);
+    if (item == null) {
+      return this;
+    }
+    return Expressions.findColumns(value).isEmpty() ? new GroupingKey(value, null, nodeCount, "") : create(item, value);
   }
 
   /** Returns whether {@code other} is this key, up to the order of commutative operands. */

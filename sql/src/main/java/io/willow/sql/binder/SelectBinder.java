@@ -157,7 +157,9 @@ final class SelectBinder {
       chain.operands().forEach(this::applyFilter);
     } else if (!binder.environment.locateErrors(
         condition, () -> new SubqueryBinder(binder).tryFilteringJoin(condition))) {
-      binder.addFilter(binder.bindPredicate(condition));
+      Expression predicate = binder.bindPredicate(condition);
+      binder.negations.pushNegatedFlag(predicate);
+      binder.addFilter(predicate);
     }
   }
 }

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query that is evaluated more than once has the same ties, and its own random values. */
 class RepeatedEvaluationTest {
@@ -86,7 +85,6 @@ class RepeatedEvaluationTest {
   }
 
   @Test
-  @ExpectedToFail("Each branch of a multi-insert is a job with its own start time")
   void branchesOfAMultiInsertHaveOneCurrentTimestamp() {
     assertRow(
         """
@@ -96,6 +94,19 @@ class RepeatedEvaluationTest {
         SELECT count(*) FROM first_times JOIN second_times USING (t)
         """,
         "1");
+  }
+
+  @Test
+  void multiInsertOfARunHasOneTimestampAfterThatOfThePrecedingStatement() {
+    CLUSTER.runJobs(
+        """
+        CREATE TABLE run_times AS SELECT 0 AS branch, now() AS t;
+        FROM (SELECT now() AS t) INSERT INTO run_times SELECT 1, t INSERT INTO run_times SELECT 2, t
+          INSERT INTO run_times SELECT 3, current_timestamp() -- the last branch
+        """);
+
+    assertRow(
+        "SELECT count(*), count_if(t = (SELECT max(t) FROM run_times)) FROM run_times", "4", "3");
   }
 
   @Test

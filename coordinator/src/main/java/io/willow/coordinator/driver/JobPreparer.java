@@ -13,9 +13,15 @@ public interface JobPreparer {
   /**
    * @param tables the job's snapshot, by lower-case name
    * @param workerCount counts the registered workers, whether they are up or not
+   * @param statementStartMillis the value of {@code now()}, which all jobs of a multi-insert share
    */
   record Request(
-      Job job, RunSpec run, Map<String, TableVersion> tables, int workerCount, long minPoolBytes) {}
+      Job job,
+      RunSpec run,
+      Map<String, TableVersion> tables,
+      int workerCount,
+      long minPoolBytes,
+      long statementStartMillis) {}
 
   /** No worker with a copy of an input file is reachable now. The driver tries again later. */
   final class InputUnavailableException extends RuntimeException {

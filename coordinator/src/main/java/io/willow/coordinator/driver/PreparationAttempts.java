@@ -10,6 +10,7 @@ import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.sql.StatementSummary;
+import io.willow.sql.parser.BranchMarkers;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
@@ -61,7 +62,12 @@ final class PreparationAttempts {
     attempt =
         preparer.prepareJob(
             new JobPreparer.Request(
-                job, run.spec(), tables, members.getActiveWorkerCount(), minPoolBytes));
+                job,
+                run.spec(),
+                tables,
+                members.getActiveWorkerCount(),
+                minPoolBytes,
+                findStatementStartMillis()));
     var _ =
         attempt.whenComplete(
             (result, failure) -> {
@@ -77,6 +83,20 @@ final class PreparationAttempts {
     if (attempt != null) {
       attempt.cancel(/* mayInterruptIfRunning= */ false);
     }
+  }
+
+  /** The preceding branches of a multi-insert stay in the state while their run is unfinished. */
+  private long findStatementStartMillis() {
+    String sql = job.spec().describeStatement();
+    Job first = job;
+    for (long index = BranchMarkers.findIndex(sql);
+        index > 0 && state.getJobs().findJob(first.getPredecessorId()) instanceof Job predecessor;
+        index--) {
+      first = predecessor;
+    }
+    // A client can write a marker too, so it never moves the time forward.
+    return Math.min(
+        first.startedAtMillis(), BranchMarkers.findStartMillis(sql).orElse(Long.MAX_VALUE));
   }
 
   static Throwable unwrapFailure(Throwable failure) {

@@ -322,7 +322,7 @@ final class SnapshotContext implements PlanningContext {
 
   @Override
   public Instant getStartTime() {
-    return job.startTime();
+    return Instant.ofEpochMilli(request.statementStartMillis());
   }
 
   @Override

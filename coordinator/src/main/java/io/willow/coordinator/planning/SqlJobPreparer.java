@@ -163,7 +163,8 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
                             null,
                             0,
                             0))
-                .map(job -> prepareJob(new Request(job, run, Map.of(), 0, 0)))
+                .map(
+                    job -> prepareJob(new Request(job, run, Map.of(), 0, 0, job.startedAtMillis())))
                 .toArray(CompletableFuture<?>[]::new))
         .exceptionally(
             failure -> {

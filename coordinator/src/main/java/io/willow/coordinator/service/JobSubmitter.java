@@ -14,6 +14,7 @@ import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.FinishedJob;
+import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.JobTable;
@@ -24,6 +25,7 @@ import io.willow.coordinator.state.RunRetention;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.sql.TargetFiles;
+import io.willow.sql.parser.BranchMarkers;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -202,11 +204,11 @@ public final class JobSubmitter {
   }
 
   /**
-   * Runs one job that writes a table, and throws unless it commits.
+   * Runs one job that writes a table, and returns when it started. Throws unless it commits.
    *
    * @param requestText all that the request specifies; another text under the same id is refused
    */
-  void executeJob(
+  long executeJob(
       RequestFence fence,
       String id,
       String requestText,
@@ -222,7 +224,8 @@ public final class JobSubmitter {
             parameters,
             RunSpec.NO_OWNER,
             RunSpec.Scheduling.DEFAULT);
-    awaitCommit(id, submitJobs(fence, spec, 1, () -> List.of(definitions.addLocks(job, files))));
+    return awaitCommit(
+        id, submitJobs(fence, spec, 1, () -> List.of(definitions.addLocks(job, files))));
   }
 
   /**
@@ -252,7 +255,9 @@ public final class JobSubmitter {
       return false;
     }
     if (run.spec().fingerprint()
-        == computeFingerprint(Stream.of(job.name(), job.describeStatement()), parameters)) {
+        == computeFingerprint(
+            Stream.of(job.name(), BranchMarkers.removeMarker(job.describeStatement())),
+            parameters)) {
       awaitCommit(id, run.firstJobId());
       return true;
     }
@@ -262,16 +267,20 @@ public final class JobSubmitter {
     throw createUsedIdError(id);
   }
 
-  private void awaitCommit(String runId, long jobId) {
-    JobOutcome outcome =
+  /** Returns the time at which the job started. */
+  private long awaitCommit(String runId, long jobId) {
+    Job job =
         access.waitForValue(
             () -> {
               checkNotExpired(state.getJobs(), runId);
-              return Optional.ofNullable(state.getJobs().getJob(jobId).outcome());
+              return Optional.of(state.getJobs().getJob(jobId))
+                  .filter(current -> current.outcome() != null);
             });
+    JobOutcome outcome = Objects.requireNonNull(job.outcome());
     if (outcome.state() != JobState.COMMITTED) {
       throw toException(outcome);
     }
+    return job.startedAtMillis();
   }
 
   private boolean isSubmitted(String runId) {

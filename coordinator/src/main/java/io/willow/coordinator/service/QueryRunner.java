@@ -20,6 +20,7 @@ import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.rpc.data.DataClient;
 import io.willow.sql.StatementSummary;
+import io.willow.sql.parser.BranchMarkers;
 import io.willow.sql.parser.Script;
 import io.willow.sql.parser.SessionText;
 import io.willow.sql.statement.SqlPlanner;
@@ -70,6 +71,7 @@ final class QueryRunner {
     List<Script.Job> statements = Script.splitJobs(request.sql(), request.parameters());
     int writeCount = 0;
     boolean isResuming = true;
+    long statementStartMillis = 0;
     for (int index = 0; ; index++) {
       String sql = statements.get(index).sql();
       StatementSummary summary = summarizeStatement(sql, request.parameters());
@@ -82,8 +84,21 @@ final class QueryRunner {
             isResuming
                 && submitter.tryResumeEarlierRelease(earlierId, job, request.parameters(), isLast);
         if (!isResuming) {
-          submitter.executeJob(
-              fence, writeId, request.sql(), job, summary.targetFiles(), request.parameters());
+          // Each job is a run of its own, so a later branch of a multi-insert must be given the
+          // time.
+          boolean inheritsStart = statementStartMillis != 0 && BranchMarkers.findIndex(sql) > 0;
+          long startMillis =
+              submitter.executeJob(
+                  fence,
+                  writeId,
+                  request.sql(),
+                  inheritsStart
+                      ? createJob(
+                          BranchMarkers.replaceIndexByStart(sql, statementStartMillis), summary)
+                      : job,
+                  summary.targetFiles(),
+                  request.parameters());
+          statementStartMillis = inheritsStart ? statementStartMillis : startMillis;
         }
         writeCount++;
         if (isLast) {

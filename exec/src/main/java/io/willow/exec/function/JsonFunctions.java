@@ -131,7 +131,11 @@ final class JsonFunctions {
           reader.read(call, parser);
         }
       } catch (StreamConstraintsException e) {
-        throw new RowException(ErrorCode.LIMIT_EXCEEDED, call.getRow(), e.getOriginalMessage());
+        // Spark has the same limit on a number's length, and takes a longer one as malformed.
+        if (!e.getOriginalMessage().startsWith("Number value length")) {
+          throw new RowException(ErrorCode.LIMIT_EXCEEDED, call.getRow(), e.getOriginalMessage());
+        }
+        ifMalformed.compute(call);
       } catch (IOException e) {
         ifMalformed.compute(call);
       }

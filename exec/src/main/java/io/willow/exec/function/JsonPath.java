@@ -1,13 +1,17 @@
 package io.willow.exec.function;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.willow.columnar.ByteWriter;
 import io.willow.memory.NativeMemory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +26,8 @@ final class JsonPath {
   private static final Pattern STEP =
       Pattern.compile("\\.([^.\\[]+)|\\['([^']+)']|\\[(\\d{1,9})]|\\[\\*]");
   private static final int ALL_ELEMENTS = -1;
+  private static final JsonFactory ESCAPING_FACTORY =
+      new JsonFactoryBuilder().disable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8).build();
 
   /** Far above the depth of the documents that the parser accepts. */
   private static final int MAX_STEP_COUNT = 10_000;
@@ -42,6 +48,11 @@ final class JsonPath {
   private final boolean isWellFormed;
 
   private final @Nullable JsonScanner scanner;
+
+  /**
+   * Spark collects the matches of a single wildcard as characters, and writes all else as bytes.
+   */
+  private boolean escapesSurrogates;
 
   JsonPath(String path) {
     Matcher matcher = STEP.matcher(path);
@@ -71,6 +82,7 @@ final class JsonPath {
   /** Sets the result to the only match, to a JSON array of several matches, or to NULL. */
   void extract(JsonParser parser, Invocation call) throws IOException {
     ByteWriter writer = call.getWriter();
+    escapesSurrogates = true;
     if (isWellFormed && writeMatches(parser, 0, Style.RAW, writer)) {
       NativeMemory.copy(writer.address() + 1, writer.address(), writer.length() - 1);
       writer.truncate(writer.length() - 1);
@@ -93,7 +105,7 @@ final class JsonPath {
       if (style == Style.RAW && parser.hasToken(JsonToken.VALUE_STRING)) {
         JsonStrings.readText(parser, writer::writeUtf8);
       } else {
-        copyValue(parser, writer);
+        copyValue(parser, writer, escapesSurrogates);
       }
       return true;
     }
@@ -133,6 +145,7 @@ final class JsonPath {
       throws IOException {
     int start = writer.length();
     boolean isDouble = isWildcard(stepIndex + 1);
+    escapesSurrogates &= isDouble || style == Style.QUOTED;
     int matchCount =
         writeElements(
             parser,
@@ -163,20 +176,31 @@ final class JsonPath {
     return matchCount;
   }
 
+  private static String quoteChunk(String text, boolean escapesSurrogates) {
+    StringBuilder result = new StringBuilder();
+    for (char character : JsonStringEncoder.getInstance().quoteAsString(text)) {
+      if (escapesSurrogates && Character.isSurrogate(character)) {
+        result.append("\\u").append(HexFormat.of().withUpperCase().toHexDigits(character));
+      } else {
+        result.append(character);
+      }
+    }
+    return result.toString();
+  }
+
   /** Appends the current value as JSON without whitespace. */
-  static void copyValue(JsonParser parser, ByteWriter writer) throws IOException {
+  static void copyValue(JsonParser parser, ByteWriter writer, boolean escapesSurrogates)
+      throws IOException {
     try (JsonGenerator generator =
-        JsonFunctions.FACTORY.createGenerator(new OffHeapOutput(writer))) {
+        (escapesSurrogates ? ESCAPING_FACTORY : JsonFunctions.FACTORY)
+            .createGenerator(new OffHeapOutput(writer))) {
       int depth = 0;
       do {
         if (JsonStrings.isChunked(parser)) {
           generator.writeRawValue("\"");
           generator.flush();
           JsonStrings.readText(
-              parser,
-              text ->
-                  writer.writeUtf8(
-                      new String(JsonStringEncoder.getInstance().quoteAsString(text))));
+              parser, text -> writer.writeUtf8(quoteChunk(text, escapesSurrogates)));
           writer.writeByte('"');
         } else {
           generator.copyCurrentEvent(parser);

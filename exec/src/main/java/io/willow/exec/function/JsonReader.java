@@ -124,7 +124,7 @@ final class JsonReader {
       default -> {
         if (parser.currentToken().isStructStart()
             || (type.kind() == TypeKind.VARCHAR && parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT))) {
-          JsonPath.copyValue(parser, buffer.getWriter());
+          JsonPath.copyValue(parser, buffer.getWriter(), /* escapesSurrogates= */ true);
         } else {
           JsonStrings.readText(parser, buffer.getWriter()::writeUtf8);
         }

@@ -41,7 +41,9 @@ record GroupingKey(
     if (item == null) {
       return this;
     }
-    return Expressions.findColumns(value).isEmpty() ? new GroupingKey(value, null, nodeCount, "") : create(item, value);
+    return Expressions.findColumns(value).isEmpty()
+        ? new GroupingKey(value, null, nodeCount, "")
+        : create(item, value);
   }
 
   /** Returns whether {@code other} is this key, up to the order of commutative operands. */

@@ -161,6 +161,7 @@ final class NameResolver {
     return mentionsAlias
             && !prefersAliases
             && !(node instanceof ColumnName)
+            && mentionsName(node, name -> isAlias(name) && !hasUsableColumn(name.parts()))
             && bindOverInput(node) instanceof Expression value
             && grouping.keys().containsKey(value)
         ? value

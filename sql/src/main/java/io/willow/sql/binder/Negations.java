@@ -1,7 +1,5 @@
 package io.willow.sql.binder;
 
-import java.util.IdentityHashMap;
-import java.util.Collections;
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.findColumns;
 
@@ -17,7 +15,9 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,7 +59,8 @@ final class Negations {
 
   /** Recognizes {@code flag = false} and {@code flag <> true} of a flag with an IN subquery. */
   Optional<Expression> tryNegateComparand(ScalarFunction comparison, List<Expression> operands) {
-    return findComparand(comparison, operands, Expressions.FALSE, Expressions.TRUE).flatMap(this::tryNegate);
+    return findComparand(comparison, operands, Expressions.FALSE, Expressions.TRUE)
+        .flatMap(this::tryNegate);
   }
 
   /** Returns the {@code flag} of {@code flag = equal} or {@code flag <> unequal}. */
@@ -96,7 +97,8 @@ final class Negations {
     if (!relation.columns().contains(flag)) {
       return relation;
     }
-    ExpressionBinder local = new ExpressionBinder(new BoundQuery(relation, List.of()), binder.environment);
+    ExpressionBinder local =
+        new ExpressionBinder(new BoundQuery(relation, List.of()), binder.environment);
     if (local.negations.tryNegate(flag).orElse(null) instanceof Expression negation) {
       local.addFilter(negation);
       return Project.create(local.getRelation(), relation.columns(), Map.of());
@@ -105,7 +107,12 @@ final class Negations {
       case Project project when project.assignments().get(flag) instanceof ColumnReference source ->
           project.mapInputs(input -> filterAtDefinition(input, source));
       case Join join when join.left().columns().contains(flag) ->
-          new Join(join.type(), filterAtDefinition(join.left(), flag), join.right(), join.conjuncts(), join.mark());
+          new Join(
+              join.type(),
+              filterAtDefinition(join.left(), flag),
+              join.right(),
+              join.conjuncts(),
+              join.mark());
       case Join _, Filter _, Relation.Union _, Relation.Explode _, Relation.Aggregate _ ->
           relation.mapInputs(input -> filterAtDefinition(input, flag));
       default -> relation;
@@ -146,7 +153,8 @@ final class Negations {
               Lists.map(call.arguments(), this::negateCondition)));
     }
     return condition instanceof Call call
-        ? findComparand(call.function(), call.arguments(), Expressions.TRUE, Expressions.FALSE).flatMap(this::tryNegate)
+        ? findComparand(call.function(), call.arguments(), Expressions.TRUE, Expressions.FALSE)
+            .flatMap(this::tryNegate)
         : Optional.empty();
   }
 
@@ -169,7 +177,8 @@ final class Negations {
           findDefinition(join.left(), column).or(() -> findDefinition(join.right(), column));
       case Filter filter -> findDefinition(filter.input(), column);
       case Relation.Explode explode -> findDefinition(explode.input(), column);
-      case Relation.Limit sort when sort.limit() == Relation.Limit.UNLIMITED && sort.offset() == 0 ->
+      case Relation.Limit sort
+          when sort.limit() == Relation.Limit.UNLIMITED && sort.offset() == 0 ->
           findDefinition(sort.input(), column);
       default -> Optional.empty();
     };

@@ -36,11 +36,14 @@ final class MultiInserts {
     return IntStream.range(0, starts.size())
         .mapToObj(
             index ->
-                text.substring(0, starts.getFirst())
-                    + text.substring(starts.getFirst(), starts.get(index)).replaceAll("[^\n]", " ")
-                    + text.substring(
-                        starts.get(index),
-                        index + 1 < starts.size() ? starts.get(index + 1) : text.length()))
+                BranchMarkers.appendIndex(
+                    text.substring(0, starts.getFirst())
+                        + text.substring(starts.getFirst(), starts.get(index))
+                            .replaceAll("[^\n]", " ")
+                        + text.substring(
+                            starts.get(index),
+                            index + 1 < starts.size() ? starts.get(index + 1) : text.length()),
+                    index))
         .toList();
   }
 

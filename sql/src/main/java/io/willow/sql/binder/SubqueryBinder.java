@@ -70,9 +70,11 @@ record SubqueryBinder(ExpressionBinder binder) {
   Expression bindNonMembership(Subquery call) {
     BoundQuery subquery = bindSubquery(call.query());
     List<Expression> comparisons = bindComparisons(call, subquery);
-    return negateMembership(
-        new Membership(
-            subquery.relation(), comparisons, addMarkJoin(subquery.relation(), comparisons)));
+    Membership membership =
+        new Membership(subquery.relation(), comparisons, addMarkJoin(subquery.relation(), comparisons));
+    // A negation of the result is the mark, which may be negated again.
+    binder.environment.allocator().setMembership(membership.mark(), membership);
+    return negateMembership(membership);
   }
 
   Expression negateMembership(Membership membership) {

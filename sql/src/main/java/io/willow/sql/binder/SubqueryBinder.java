@@ -71,7 +71,8 @@ record SubqueryBinder(ExpressionBinder binder) {
     BoundQuery subquery = bindSubquery(call.query());
     List<Expression> comparisons = bindComparisons(call, subquery);
     Membership membership =
-        new Membership(subquery.relation(), comparisons, addMarkJoin(subquery.relation(), comparisons));
+        new Membership(
+            subquery.relation(), comparisons, addMarkJoin(subquery.relation(), comparisons));
     // A negation of the result is the mark, which may be negated again.
     binder.environment.allocator().setMembership(membership.mark(), membership);
     return negateMembership(membership);

@@ -55,6 +55,12 @@ class RandomSparkTest {
           // Negating a decimal rounds it to 34 digits.
           "(\\(- |abs\\().* => expected \\[\\d+, decimal\\(3[5-8],.*",
           Outcome.SPARK_BUG,
+          // That rounding takes 38 nines out of range.
+          "(\\(- |abs\\().* => expected \\[NUMERIC_VALUE_OUT_OF_RANGE.*rounded half up from -?1\\.0+E\\+.*",
+          Outcome.SPARK_BUG,
+          // Java's formatter does not know Spark's class of decimals.
+          "format_string\\(.* => expected f != org.apache.spark.sql.types.Decimal.*",
+          Outcome.SPARK_BUG,
           // An empty match splits a surrogate pair.
           "(regexp_\\w+|split)\\(.*(😀.*\\\\s\\*|\\\\s\\*.*😀|\\?.*\\?.* and got .*😀).*",
           Outcome.SPARK_BUG,

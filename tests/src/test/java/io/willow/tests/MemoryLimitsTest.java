@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P4 on one 256 MB worker with a small spill disk: a job commits, or is refused unstarted. */
 class MemoryLimitsTest {
@@ -277,6 +278,15 @@ class MemoryLimitsTest {
         "SELECT max(%s) FROM (SELECT id, base64(unhex(sha2(string(id), 512))) AS url FROM range(%d))"
             .formatted(expression, rowCount),
         expectedError);
+  }
+
+  @Test
+  @ExpectedToFail("A pattern whose state cache may exceed the heap budget backtracks")
+  void longKeywordListSearchesALargeText() {
+    checkOutcome(
+        "SELECT repeat('abcdefg hij ', 100000 + id) RLIKE '%s' FROM range(1)"
+            .formatted(createKeywordPattern(0, 1000)),
+        null);
   }
 
   @Test

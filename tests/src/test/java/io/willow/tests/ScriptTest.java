@@ -2,6 +2,7 @@ package io.willow.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.willow.api.JobState;
 import io.willow.api.QueryRequest;
@@ -9,6 +10,7 @@ import io.willow.api.RunReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -109,6 +111,21 @@ class ScriptTest {
   DROP TABLE former_source;
   TABLE report
   """))
+        .isEqualTo("[[2]]");
+  }
+
+  @Test
+  void chainOfTemporaryViewsOverAReplacedOneIsPlannedInTime() {
+    StringBuilder script =
+        new StringBuilder(
+            "CREATE TEMPORARY VIEW p AS SELECT 1 AS k; CREATE TEMPORARY VIEW v0 AS SELECT 2 AS k;");
+    for (int index = 1; index <= 30; index++) {
+      script.append(
+          "CREATE TEMPORARY VIEW v%d AS SELECT * FROM v%d WHERE k = (SELECT k FROM p);"
+              .formatted(index, index - 1));
+    }
+    script.append("CREATE OR REPLACE TEMPORARY VIEW p AS SELECT 2 AS k; TABLE v30");
+    assertThat(assertTimeoutPreemptively(Duration.ofMinutes(2), () -> queryText(script.toString())))
         .isEqualTo("[[2]]");
   }
 

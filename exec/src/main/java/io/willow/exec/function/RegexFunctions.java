@@ -157,7 +157,7 @@ final class RegexFunctions {
           throw new RowException(
               ErrorCode.LIMIT_EXCEEDED,
               call.getRow(),
-              "A pattern with lookarounds or backreferences searches at most "
+              "A pattern with lookarounds or backreferences, or with too many alternatives for this --worker-memory, searches at most "
                   + Invocation.MAX_STRING_BYTES
                   + " bytes");
         }

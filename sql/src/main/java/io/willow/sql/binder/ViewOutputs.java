@@ -39,7 +39,8 @@ public final class ViewOutputs {
   static BoundQuery bindView(Environment environment) {
     if (environment.source().getOrigin() instanceof ViewOrigin origin
         && environment.source().findOriginalQuery() instanceof ParsedQuery original
-        && listOriginalNames(original, environment) instanceof List<String> names) {
+        && origin.computeColumnNames(() -> listOriginalNames(original, environment))
+            instanceof List<String> names) {
       BoundQuery query = QueryBinder.bindQuery(origin.getQuery(), environment);
       return FromBinder.applyAlias(
           selectColumns(query, names), "", origin.getColumnAliases(), environment);

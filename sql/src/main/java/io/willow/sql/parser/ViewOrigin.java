@@ -1,9 +1,11 @@
 package io.willow.sql.parser;
 
 import io.willow.sql.syntax.QueryNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a temporary view read when it was created, which fixes the columns of its stars. */
 public final class ViewOrigin {
@@ -11,6 +13,9 @@ public final class ViewOrigin {
   private final List<String> columnAliases;
   private final Map<String, ParsedQuery> views;
   private final Supplier<List<ViewColumns.Addition>> laterAdditions;
+
+  /** Holds the result of {@link #computeColumnNames}, which may be null, once it is known. */
+  private final List<@Nullable List<String>> columnNames = new ArrayList<>(1);
 
   ViewOrigin(
       QueryNode query,
@@ -30,6 +35,15 @@ public final class ViewOrigin {
 
   public List<String> getColumnAliases() {
     return columnAliases;
+  }
+
+  /** Calls {@code binder} only once, or each view of a chain would double the statement's work. */
+  public @Nullable List<String> computeColumnNames(Supplier<@Nullable List<String>> binder) {
+    if (columnNames.isEmpty()) {
+      List<String> names = binder.get();
+      columnNames.add(names);
+    }
+    return columnNames.getFirst();
   }
 
   /** Returns the temporary views that the query names, as they were defined then. */

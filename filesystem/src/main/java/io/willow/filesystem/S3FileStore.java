@@ -119,8 +119,18 @@ final class S3FileStore implements FileStore {
             // XML cannot hold every character.
             .withParameter("encoding-type", "url")
             .withParameter("max-keys", Integer.toString(keyCount));
-    return client.requestDocument(
-        token.isEmpty() ? request : request.withParameter("continuation-token", token));
+    S3Document page =
+        client.requestDocument(
+            token.isEmpty() ? request : request.withParameter("continuation-token", token));
+    if (page.getText("IsTruncated").equals("true")
+        && page.getText("NextContinuationToken").isEmpty()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "The listing of "
+              + prefix
+              + " is truncated without a continuation token; the server must support ListObjectsV2");
+    }
+    return page;
   }
 
   private static List<FileEntry> parseEntries(String bucket, S3Document page) {

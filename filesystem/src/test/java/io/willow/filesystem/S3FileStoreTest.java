@@ -156,6 +156,14 @@ class S3FileStoreTest {
   }
 
   @Test
+  void refusesATruncatedListingWithoutAToken() {
+    String page = newListing("logs/a", true).body.replaceAll("<NextContinuationToken>.*", "");
+    replies.addAll(List.of(new Reply(200, page, 0), newListing("logs/a", false)));
+    assertThatThrownBy(() -> listFiles("s3://bucket/logs"))
+        .hasMessageContaining("continuation token");
+  }
+
+  @Test
   void comparesWholeTagsIfTheServerIgnoresIfMatch() {
     entityTag = "\"v10\"";
     replies.add(new Reply(206, "abcdef", 0));

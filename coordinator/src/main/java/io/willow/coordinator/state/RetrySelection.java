@@ -51,6 +51,7 @@ public final class RetrySelection {
    */
   public static List<JobSpec> selectJobs(
       List<FinishedJob> finishedJobs, List<JobSpec> jobs, boolean isSameRequest) {
+    finishedJobs.forEach(RetrySelection::checkOutcomeKnown);
     RetrySelection selection = new RetrySelection(jobs);
     selection.addEarlierJobs(finishedJobs, isSameRequest);
     selection.matchFiles();
@@ -60,9 +61,6 @@ public final class RetrySelection {
             .mapToObj(selection.jobs::get)
             .toList();
     selected.forEach(selection::checkNotEdited);
-    finishedJobs.stream()
-        .filter(FinishedJob::hasUnknownOutcome)
-        .forEach(job -> checkNotRepeated(job, selected));
     selection.checkWriterOrder();
     return linkPredecessors(selected);
   }
@@ -225,14 +223,13 @@ public final class RetrySelection {
     job.listTargets().forEach(target -> unmatchedJobs.put(target, job));
   }
 
-  /** Any writer of the same target may be the statement of {@code unknown} with another text. */
-  private static void checkNotRepeated(FinishedJob unknown, List<JobSpec> selected) {
-    List<String> targets = unknown.spec().listTargets();
-    if (selected.stream().flatMap(job -> job.listTargets().stream()).anyMatch(targets::contains)) {
+  /** Even a retry without the job is refused, since an attempt forgets the uncommitted jobs. */
+  private static void checkOutcomeKnown(FinishedJob job) {
+    if (job.hasUnknownOutcome()) {
       throw new ApiException(
           ApiException.Kind.CONFLICT,
           "The outcome of the commit of job %d to %s is unknown, so a retry could repeat it. Check the table, and submit the remaining jobs under a new id"
-              .formatted(unknown.id(), unknown.spec().target()));
+              .formatted(job.id(), job.spec().target()));
     }
   }
 

@@ -405,11 +405,10 @@ class IcebergCommitTest extends IcebergFixture {
     var _ = requests.getFirst().get();
     removeInterceptor();
 
-    for (String statement : List.of(insert, "INSERT INTO lake.db.retried SELECT 1")) {
+    for (String statement : List.of(insert, "SELECT 1", insert)) {
       assertThatThrownBy(() -> retryRun("unknown", statement)).hasMessageContaining("unknown");
     }
     assertRows("TABLE lake.db.retried", "1");
-    assertThat(retryRun("unknown", "SELECT 1").jobs().getFirst().error()).isNull();
   }
 
   private RunReport retryRun(String runId, String sql) {

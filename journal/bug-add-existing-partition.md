@@ -5,5 +5,6 @@ Found by a model that did not write the code (files-19).
 - **Symptom:** The new location replaced the partition's committed rows, where Spark refuses.
 - **Cause:** `ADD PARTITION` and `SET LOCATION` were the same change.
 - **Fix:** `ADD PARTITION` fails if the partition has another location, or files in its default one.
+- **Failed attempt:** The first fix counted markers and subdirectories as the partition's files (xlake-4; `partitionWithoutDataFilesCanBeAdded`).
 - **Test:** `DirectoryTableTest.addingAnExistingPartitionIsRefused`.
 - **Cost:** None.

@@ -5,5 +5,6 @@ Found by a model that did not write the code (files-19).
 - **Symptom:** A short CSV record, or a Parquet file outside the sample, read NULL where Spark reads the default.
 - **Cause:** Only JSON and sampled Parquet files were checked.
 - **Fix:** Each scanned Parquet file and CSV record is checked, and the job fails with the remedy. Reading the default itself is still unsupported, so the find's `csv_default` case ends with that error.
+- **Failed attempt:** The first fix refused dropped records and `DEFAULT NULL`, and missed struct fields (xlake-5, xlake-6; `defaultThatNoRowNeedsIsNotRefused`, `fieldOfAMissingStructWithADefaultIsRefused`).
 - **Test:** `DirectoryTableTest.missingCsvFieldWithADefaultIsRefused` and `unsampledParquetFileWithoutAColumnThatHasADefaultIsRefused`.
 - **Cost:** A scan of a column with a default reads every footer of a Parquet directory while planning.

@@ -2,8 +2,10 @@ package io.willow.format.text;
 
 import io.willow.columnar.Schema;
 import io.willow.format.FileOptions;
+import io.willow.format.HivePartitions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a CSV file as Spark does: by position, and converting only the scanned columns. */
@@ -19,12 +21,18 @@ final class DeclaredCsvReader implements RecordReader {
   /** Spark checks the number of fields only if it reads all of them; otherwise this is -1. */
   private final long expectedFieldCount;
 
-  DeclaredCsvReader(TextInput input, TextScan scan, boolean isFileStart) {
+  DeclaredCsvReader(
+      TextInput input, TextScan scan, boolean isFileStart, Set<String> partitionKeys) {
     records = new DeclaredCsvRecords(input, scan.options());
     values = new DeclaredValues(scan.options(), scan.zone(), scan.usesLegacyPatterns());
     badRecords = new BadRecords(scan.options(), scan.columns());
     columns = scan.columns();
     fieldIndexes = scan.getFieldIndexes();
+    for (int column = 0; column < fieldIndexes.length; column++) {
+      if (partitionKeys.contains(HivePartitions.toKey(columns.field(column).name()))) {
+        fieldIndexes[column] = -1;
+      }
+    }
     nullText = scan.options().get("nullvalue").orElse("");
     columnsWithDefault =
         scan.options().get(FileOptions.COLUMNS_WITH_DEFAULT).orElse("").lines().toList();
@@ -49,10 +57,11 @@ final class DeclaredCsvReader implements RecordReader {
               "line %d has %d fields, but the table has %d columns"
                   .formatted(records.getLineNumber(), fields.length, expectedFieldCount));
     }
+    String missingColumn = null;
     for (int column = 0; column < fieldIndexes.length; column++) {
       int index = fieldIndexes[column];
       if (index >= fields.length && columnsWithDefault.contains(columns.field(column).name())) {
-        throw FileOptions.newMissingDefaultError(columns.field(column).name());
+        missingColumn = columns.field(column).name();
       }
       String text = index < 0 || index >= fields.length ? null : fields[index];
       if (text != null && !text.equals(nullText)) {
@@ -62,6 +71,10 @@ final class DeclaredCsvReader implements RecordReader {
         }
       }
     }
-    return RecordReader.toOutcome(badRecords.finishRecord(row, records::getRecordText));
+    boolean isKept = badRecords.finishRecord(row, records::getRecordText);
+    if (isKept && missingColumn != null) {
+      throw FileOptions.newMissingDefaultError(missingColumn);
+    }
+    return RecordReader.toOutcome(isKept);
   }
 }

@@ -90,7 +90,7 @@ public final class TextScanner {
           new JsonRecordReader(text, input, scan, split.partitionValues().keySet(), heap);
       case "csv" ->
           scan.options().isSparkDialect()
-              ? new DeclaredCsvReader(input, scan, isFileStart)
+              ? new DeclaredCsvReader(input, scan, isFileStart, split.partitionValues().keySet())
               : new CsvRecordReader(text, input, scan, isFileStart);
       case "opencsv" -> new OpenCsvReader(input, scan, isFileStart, heap);
       case "textfile" -> new HiveTextReader(input, scan, isFileStart, heap);

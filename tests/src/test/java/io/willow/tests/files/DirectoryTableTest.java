@@ -426,4 +426,53 @@ class DirectoryTableTest {
       assertThat(queryText(query)).isEqualTo(firstId > 5 ? "[[1]]" : "[[0]]");
     }
   }
+
+  @Test
+  void columnFromALaterDirectoryIsNoFieldOfACsvRecord() throws IOException {
+    queryText(
+        """
+        CREATE TABLE $table (id INT, day INT) USING csv OPTIONS (mode 'DROPMALFORMED') LOCATION '$root';
+        CREATE TABLE $table_shifted (day INT, id INT) USING csv LOCATION '$root'
+        """);
+    writeFile("day=7/hour=1/a.csv", "1\n");
+    assertThat(queryText("TABLE $table")).isEqualTo("[[1, 7]]");
+    assertRefused("TABLE $table_shifted", "is partitioned by day");
+  }
+
+  @Test
+  void partitionWithoutDataFilesCanBeAdded() throws IOException {
+    writeFile("p=3/_SUCCESS", "");
+    writeFile("p=3/v1/a.csv", "1\n");
+    writeFile("p=3/v2/a.csv", "2\n");
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table (id INT, p INT) USING csv PARTITIONED BY (p) LOCATION '$root';
+        ALTER TABLE $table ADD PARTITION (p = 3) LOCATION '$root/p=3/v2';
+        TABLE $table
+        """))
+        .isEqualTo("[[2, 3]]");
+  }
+
+  @Test
+  void defaultThatNoRowNeedsIsNotRefused() throws IOException {
+    writeFile("a.csv", "5,a\n6\n");
+    queryText(
+        """
+        CREATE TABLE $table (id INT, s STRING DEFAULT 'x') USING csv OPTIONS (mode 'DROPMALFORMED') LOCATION '$root';
+        CREATE TABLE $table_null (id INT, s STRING DEFAULT NULL) USING csv LOCATION '$root'
+        """);
+    assertThat(queryText("TABLE $table")).isEqualTo("[[5, a]]");
+    assertThat(queryText("TABLE $table_null ORDER BY id")).isEqualTo("[[5, a], [6, null]]");
+  }
+
+  @Test
+  void fieldOfAMissingStructWithADefaultIsRefused() {
+    queryText(
+        """
+        INSERT OVERWRITE DIRECTORY '$root' USING parquet SELECT 1 AS id;
+        CREATE TABLE $table (id INT, s STRUCT<a: INT> DEFAULT named_struct('a', 5)) USING parquet LOCATION '$root'
+        """);
+    assertRefused("SELECT s.a FROM $table", "DEFAULT of column s");
+  }
 }

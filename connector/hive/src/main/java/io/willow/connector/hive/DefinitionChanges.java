@@ -105,8 +105,7 @@ final class DefinitionChanges {
       if (add.ifExists() != ExistingPartition.REPLACE
           && !location.equals(currentLocation)
           && (locations.containsKey(path)
-              || ConcurrentIo.callUnchecked(
-                  () -> store.listDirectory(defaultLocation).findAny().isPresent()))) {
+              || hasOtherFiles(store, table, defaultLocation, location))) {
         throw new WillowException(
             ErrorCode.INVALID_QUERY,
             "Partition %s already exists in %s. Use PARTITION (...) SET LOCATION to replace it"
@@ -128,6 +127,16 @@ final class DefinitionChanges {
         table.options(),
         table.properties(),
         locations);
+  }
+
+  /** Returns whether the partition in {@code directory} has data outside {@code newLocation}. */
+  private static boolean hasOtherFiles(
+      FileStore store, HiveDefinition table, String directory, String newLocation) {
+    // A declared partition has only the files directly in its directory.
+    boolean isDeclared = table.options().has(HiveDefinition.DECLARED_PARTITIONS);
+    return DirectoryWalker.listAllFiles(store, directory)
+        .filter(file -> !isDeclared || file.location().equals(directory + "/" + file.getName()))
+        .anyMatch(file -> !file.location().startsWith(newLocation + "/"));
   }
 
   /**

@@ -13,6 +13,7 @@ import io.willow.format.table.SplitPlanner;
 import io.willow.format.table.TableFile;
 import io.willow.format.text.TextSplitter;
 import io.willow.plan.ColumnProfile;
+import io.willow.plan.FieldMapping;
 import io.willow.plan.FileFormat;
 import io.willow.plan.ScanSplit;
 import io.willow.spi.JobContext;
@@ -180,7 +181,14 @@ final class HiveTable implements TableSnapshot {
   /** Spark reads a column's DEFAULT where a file or a record lacks the column. */
   private List<String> listColumnsWithDefault(Schema columns) {
     return columns.names().stream()
-        .filter(name -> definition.properties().containsKey(formatRuleKey(name, "default")))
+        .map(path -> path.split(FieldMapping.PATH_SEPARATOR, -1)[0])
+        .filter(
+            name ->
+                !definition
+                    .properties()
+                    .getOrDefault(formatRuleKey(name, "default"), "NULL")
+                    .strip()
+                    .equalsIgnoreCase("NULL"))
         .filter(name -> !definition.partitionColumns().contains(name))
         .toList();
   }

@@ -191,7 +191,11 @@ final class PartitionSelector {
     if (index < 0) {
       return null;
     }
-    if (isMatchedByPosition && index < unpartitionedColumns.size() - file.segments().size()) {
+    long namedColumnCount =
+        file.segments().stream()
+            .filter(segment -> unpartitionedColumns.indexOf(segment.column()) >= 0)
+            .count();
+    if (isMatchedByPosition && index < unpartitionedColumns.size() - namedColumnCount) {
       throw new WillowException(
           ErrorCode.SCHEMA_MISMATCH,
           "%s is partitioned by %s, but the table is not; define the table again"

@@ -11,17 +11,33 @@ import org.jspecify.annotations.Nullable;
  * @param directory null for the replicated store
  * @param fields if not empty, the files have exactly this many leading columns
  * @param text null for Parquet
+ * @param keepsEmptyPartitionValues whether the empty string differs from NULL in a partition column
  */
 public record TableTarget(
     @Nullable Directory directory,
     boolean omitsPartitionColumns,
     List<FieldMapping> fields,
-    @Nullable Text text) {
+    @Nullable Text text,
+    boolean keepsEmptyPartitionValues) {
   public static final TableTarget STORE = new TableTarget(null, false, List.of());
 
   public TableTarget(
       @Nullable Directory directory, boolean omitsPartitionColumns, List<FieldMapping> fields) {
     this(directory, omitsPartitionColumns, fields, null);
+  }
+
+  /** Iceberg tells the empty string from NULL. Spark's other tables do not. */
+  public TableTarget(
+      @Nullable Directory directory,
+      boolean omitsPartitionColumns,
+      List<FieldMapping> fields,
+      @Nullable Text text) {
+    this(
+        directory,
+        omitsPartitionColumns,
+        fields,
+        text,
+        directory != null && !omitsPartitionColumns);
   }
 
   /** CSV, JSON or other text. {@code options} are the table's, with its format. */

@@ -240,7 +240,7 @@ final class ManagedTable implements TableSnapshot {
   @Override
   public Transaction beginWrite(WriteMode mode) {
     return new ManagedTransaction(
-        new TableTarget(null, false, definition.fields()),
+        new TableTarget(null, false, definition.fields(), null, version.hasEmptyPartitionValue()),
         switch (mode) {
           case WriteMode.Append _ -> new CatalogChange.Append();
           case WriteMode.Overwrite overwrite ->

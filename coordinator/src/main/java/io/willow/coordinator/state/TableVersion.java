@@ -81,6 +81,14 @@ public record TableVersion(
     return totals.sizeBytes();
   }
 
+  /**
+   * Returns whether the table has a partition for the empty string, as version 0.1 wrote them. Such
+   * a table tells that value from NULL, or a rewrite of its files would change their rows.
+   */
+  public boolean hasEmptyPartitionValue() {
+    return segments.stream().anyMatch(segment -> segment.getPartitionValues().containsValue(""));
+  }
+
   public Stream<Block> streamBlocks() {
     return segments.stream().flatMap(Segment::streamBlocks);
   }

@@ -34,10 +34,7 @@ public final class TableWriter {
   private final Schema schema;
   private final int[] partitionColumns;
   private final int[] fileColumns;
-
-  /** Iceberg tells the empty string from NULL. Spark's other tables do not. */
   private final boolean keepsEmptyString;
-
   private final RequiredFields requiredFields;
   private Map<String, String> currentPartition = Map.of();
 
@@ -45,8 +42,7 @@ public final class TableWriter {
     this.writer = writer;
     this.fileColumns = fileColumns;
     schema = table.schema();
-    keepsEmptyString =
-        table.target().directory() != null && !table.target().omitsPartitionColumns();
+    keepsEmptyString = table.target().keepsEmptyPartitionValues();
     partitionColumns = table.partitionColumns().stream().mapToInt(Integer::intValue).toArray();
     requiredFields = new RequiredFields(schema, table.target().fields());
   }

@@ -112,20 +112,21 @@ class CommitCrashTest {
     for (String step : steps) {
       String[] names = ("io.willow." + step).split("#", 2);
       for (int flags = 0; flags < 4; flags++) {
-        points.add(new CrashPoint(names[0], names[1], (flags & 1) != 0, (flags & 2) != 0));
+        CrashPoint point = new CrashPoint(names[0], names[1], (flags & 1) != 0, (flags & 2) != 0);
+        // By default the steps take turns among the four variants, and the decisive ones add one.
+        if (Boolean.getBoolean("willow.crash.all")
+            || flags == steps.indexOf(step) % 4
+            || (point.isAfter()
+                && !point.killsAll()
+                && names[1].matches("sync|applyChange|commit"))) {
+          points.add(point);
+        }
       }
-    }
-    if (!Boolean.getBoolean("willow.crash.all")) {
-      points.removeIf(
-          point ->
-              point.killsAll()
-                  || !point.isAfter()
-                  || !point.methodName().matches("sync|applyChange|commit"));
     }
     return points;
   }
 
-  /** The default run omits most steps, and would not notice that one was renamed. */
+  /** A step that was renamed would otherwise show only as a timeout. */
   @ParameterizedTest
   @FieldSource({"STEPS", "OUTSIDE_STEPS", "RECORD_STEPS"})
   void stepNamesAMethod(String step) throws ClassNotFoundException {

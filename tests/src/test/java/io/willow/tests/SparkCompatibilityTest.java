@@ -149,6 +149,12 @@ class SparkCompatibilityTest {
   }
 
   @Test
+  void decodeInANewViewHasSparksType() {
+    cluster.queryRows("CREATE VIEW decoded AS SELECT typeof(decode(id, 0, 9)) AS t FROM range(1)");
+    assertThat(cluster.queryRows("SELECT t FROM decoded")).containsExactly(List.of("bigint"));
+  }
+
+  @Test
   void calendarIntervalIsReturnedAsText() {
     assertThat(cluster.queryRows("SELECT make_interval(1, 2, 0, 3)"))
         .containsExactly(List.of("1 years 2 months 3 days"));

@@ -352,17 +352,20 @@ final class FunctionCalls {
         Lists.concat(
             results,
             List.of(
-                arguments.size() % 2 == 0 ? arguments.getLast() : createDecodeDefault(results))));
+                arguments.size() % 2 == 0
+                    ? arguments.getLast()
+                    : createDecodeDefault(results, environment))));
   }
 
   /** In Spark, a missing default is a NULL string, which takes part in the type of the result. */
-  private static Expression createDecodeDefault(List<Expression> results) {
+  private static Expression createDecodeDefault(List<Expression> results, Environment environment) {
     boolean isAnsi = Dialect.getCurrent().isAnsi();
-    return results.stream()
-            .allMatch(
-                result ->
-                    TypeCoercion.findCommonType(result.type(), DataType.VARCHAR, isAnsi)
-                        .isPresent())
+    return !environment.getSettings().hasUntypedDecodeDefault()
+            && results.stream()
+                .allMatch(
+                    result ->
+                        TypeCoercion.findCommonType(result.type(), DataType.VARCHAR, isAnsi)
+                            .isPresent())
         ? new Literal(null, DataType.VARCHAR)
         : Expressions.UNTYPED_NULL;
   }

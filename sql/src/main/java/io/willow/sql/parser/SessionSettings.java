@@ -43,6 +43,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
   private static final String RAW_STRINGS = "spark.sql.parser.escapedStringLiterals";
   private static final String CHAR_AS_STRING = "spark.sql.legacy.charVarcharAsString";
   private static final String FIRST_RELEASE_VIEW = "willow.firstReleaseView";
+  private static final String UNTYPED_DECODE_DEFAULT = "willow.untypedDecodeDefault";
   private static final String MAP_KEY_POLICY = "spark.sql.mapKeyDedupPolicy";
   private static final String IGNORE_NULL_FIELDS = "spark.sql.jsonGenerator.ignoreNullFields";
 
@@ -63,7 +64,15 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
   private static final String LENIENT = "lenient";
 
   static final Map<String, String> STORED_VIEW_DEFAULTS =
-      Map.of(QUOTED_IDENTIFIERS, LENIENT, RAW_STRINGS, LENIENT, FIRST_RELEASE_VIEW, "true");
+      Map.of(
+          QUOTED_IDENTIFIERS,
+          LENIENT,
+          RAW_STRINGS,
+          LENIENT,
+          FIRST_RELEASE_VIEW,
+          "true",
+          UNTYPED_DECODE_DEFAULT,
+          "true");
 
   /** The settings that a stored view keeps if they are set. */
   private static final List<String> VIEW_SETTINGS =
@@ -285,6 +294,13 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
     return hasValue(FIRST_RELEASE_VIEW, "true");
   }
 
+  /**
+   * Returns whether the text is a view from before {@code decode} had Spark's default, a string.
+   */
+  public boolean hasUntypedDecodeDefault() {
+    return hasValue(UNTYPED_DECODE_DEFAULT, "true");
+  }
+
   boolean hasRawStrings() {
     return hasValue(RAW_STRINGS, "true");
   }
@@ -313,13 +329,14 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
 
   /** Returns the statements with which a stored view's text keeps its meaning in later jobs. */
   String formatViewPrefix() {
-    return "SET %s=%s; SET %s=%s; SET %s=false; "
+    return "SET %s=%s; SET %s=%s; SET %s=false; SET %s=false; "
             .formatted(
                 QUOTED_IDENTIFIERS,
                 doubleQuotesAreNames(),
                 RAW_STRINGS,
                 hasRawStrings(),
-                FIRST_RELEASE_VIEW)
+                FIRST_RELEASE_VIEW,
+                UNTYPED_DECODE_DEFAULT)
         + VIEW_SETTINGS.stream()
             .filter(values::containsKey)
             .map(name -> "SET " + name + "=" + values.get(name) + "; ")

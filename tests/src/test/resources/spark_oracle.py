@@ -31,6 +31,8 @@ def main() -> None:
         .config("spark.driver.extraJavaOptions", "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=512m")
         # Outside ANSI mode, Spark keeps its old bug that makes a constant NULL IN an empty set unknown.
         .config("spark.sql.legacy.nullInEmptyListBehavior", "false")
+        # Below an outer ORDER BY, this rule removes the sort that an OFFSET depends on.
+        .config("spark.sql.optimizer.excludedRules", "org.apache.spark.sql.catalyst.optimizer.EliminateSorts")
         .config("spark.sql.shuffle.partitions", 1)
         .config("spark.sql.adaptive.enabled", "false")
         .config("spark.sql.codegen.wholeStage", "false")

@@ -334,10 +334,10 @@ class TableDefinitionTest {
     assertThat(
             queryText(
                 """
-                CREATE TABLE default.shadowed AS SELECT 1 AS n;
-                CREATE TEMP VIEW shadowed AS SELECT n + 1 AS n FROM default.shadowed;
-                INSERT INTO default.shadowed TABLE shadowed;
-                SELECT sum(n) FROM shadowed
+                CREATE TABLE default.shadowed_table AS SELECT 1 AS n;
+                CREATE TEMP VIEW shadowed_table AS SELECT n + 1 AS n FROM default.shadowed_table;
+                INSERT INTO default.shadowed_table TABLE shadowed_table;
+                SELECT sum(n) FROM shadowed_table
                 """))
         .isEqualTo("[[5]]");
   }

@@ -122,8 +122,8 @@ class RandomSparkTest {
           .forEach(seed -> clients.execute(() -> recordOutcome(seed, checkSeed(seed))));
     }
     System.out.println("Outcomes: " + new TreeMap<>(counts));
-    assertThat(counts).doesNotContainKey(Outcome.DIFFERENT);
     assertThat(internalErrors).isEmpty();
+    assertThat(counts).doesNotContainKey(Outcome.DIFFERENT);
     // Two errors, or a query that Spark refuses, compare no rows.
     assertThat(counts.getOrDefault(Outcome.SAME_ROWS, 0))
         .isGreaterThanOrEqualTo(QUERY_COUNT * 3 / 4);

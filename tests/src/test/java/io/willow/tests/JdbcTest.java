@@ -43,6 +43,7 @@ import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import sqlline.SqlLine;
 
 class JdbcTest {
@@ -371,6 +372,45 @@ class JdbcTest {
   void localUseOfATimestampParameterShiftsNoOtherUse(String query) throws SQLException {
     try (Connection connection = DriverManager.getConnection(url)) {
       ResultSet result = prepareWithTimestamps(connection, query).executeQuery();
+      result.next();
+      assertThat(result.getBoolean(1)).isTrue();
+    }
+  }
+
+  @Test
+  void dateUseOfATimestampParameterShiftsNoOtherStoredValue() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      connection.setSchema("jdbc_date_use");
+      for (String sql :
+          List.of(
+              "CREATE TABLE aliased AS SELECT ? AS time, to_date(time) AS day",
+              "CREATE TABLE epochs (epoch BIGINT, day DATE)",
+              "INSERT INTO epochs SELECT unix_timestamp(x), x FROM (SELECT ? AS x)",
+              "CREATE TABLE days (day DATE)",
+              "INSERT INTO days SELECT ? - INTERVAL 12 HOURS FROM range(1)")) {
+        prepareWithTimestamps(connection, sql).execute();
+      }
+      ResultSet result =
+          connection
+              .createStatement()
+              .executeQuery(
+                  "SELECT epoch, unix_timestamp(time), string(days.day) FROM aliased, epochs, days");
+      result.next();
+      assertThat(List.of(result.getLong(1), result.getLong(2)))
+          .containsOnly(BERLIN_NOON.getEpochSecond());
+      assertThat(result.getString(3)).isEqualTo("2026-03-01");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A DATE decides the type only of a constant operand or an assignment")
+  void timestampParameterInASubqueryMeetsADateAtLocalMidnight() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      ResultSet result =
+          prepareWithTimestamps(
+                  connection,
+                  "SELECT x = DATE '2026-03-01' FROM (SELECT ? - INTERVAL 12 HOURS AS x)")
+              .executeQuery();
       result.next();
       assertThat(result.getBoolean(1)).isTrue();
     }

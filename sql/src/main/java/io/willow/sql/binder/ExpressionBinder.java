@@ -238,12 +238,24 @@ final class ExpressionBinder {
     Expression expression = environment.locateErrors(node, () -> bindNode(node));
     depth--;
     environment.allocator().getExpressionSizes().checkSize(expression);
+    if (expression.type().isNumeric() || expression.type().equals(DataType.VARCHAR)) {
+      TimestampParameters.recordFlow(flow -> flow.addInstantUses(listOperandValues(node)));
+    }
     if (!environment.isMacro()) {
       valuesByNode.put(node, expression);
     }
     return environment.getSettings().keepsLastMapValue()
         ? DuplicateMapKeys.keepLastValues(expression)
         : expression;
+  }
+
+  private List<Expression> listOperandValues(ExpressionNode node) {
+    return node.listChildren().stream()
+        .flatMap(
+            child ->
+                Stream.ofNullable(
+                    child instanceof ExpressionNode operand ? findValue(operand) : null))
+        .toList();
   }
 
   /** Returns the last result of {@link #bindOperand} for {@code node}, or null. */

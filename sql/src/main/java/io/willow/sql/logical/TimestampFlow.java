@@ -35,7 +35,7 @@ public final class TimestampFlow {
     LOCAL_TIME,
     DATE,
     STORED_INSTANT,
-    /** A constant such as {@code now()}, which also stands beside local times. */
+    /** A constant such as {@code now()}, or a result, which also stands beside local times. */
     CONSTANT_INSTANT
   }
 
@@ -67,6 +67,8 @@ public final class TimestampFlow {
 
   private final Set<Relation> relations = Collections.newSetFromMap(new IdentityHashMap<>());
   private final List<Combination> combinations = new ArrayList<>();
+
+  private final List<Expression> instantUses = new ArrayList<>();
 
   TimestampFlow() {}
 
@@ -126,6 +128,11 @@ public final class TimestampFlow {
     addOperands(List.of(createOperand(value), createTarget(type)), Operation.ASSIGNMENT);
   }
 
+  /** Records that the TIMESTAMP values among {@code values} have a use that is no DATE. */
+  public void addInstantUses(List<Expression> values) {
+    instantUses.addAll(Lists.filter(values, value -> value.type().equals(DataType.TIMESTAMP)));
+  }
+
   /** Records that {@code values} are coerced to one type. */
   void addCoercion(List<? extends Expression> values) {
     addOperands(Lists.map(values, TimestampFlow::createOperand), Operation.PROPAGATION);
@@ -181,7 +188,12 @@ public final class TimestampFlow {
   /** Call after the statement is bound, when every column has its definition. */
   List<Use> listUses() {
     return Lists.filter(
-        Lists.map(combinations, this::createUse), use -> !use.parameters().isEmpty());
+        Lists.concat(
+            Lists.map(combinations, this::createUse),
+            Lists.map(
+                instantUses,
+                value -> new Use(findParameters(value), EnumSet.of(Partner.CONSTANT_INSTANT)))),
+        use -> !use.parameters().isEmpty());
   }
 
   private Use createUse(Combination combination) {

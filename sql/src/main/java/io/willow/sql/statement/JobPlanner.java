@@ -30,6 +30,7 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.optimizer.Estimator;
 import io.willow.sql.optimizer.Optimizer;
 import io.willow.sql.parser.ParsedQuery;
@@ -92,6 +93,7 @@ final class JobPlanner {
   }
 
   JobPlan planResult(BoundQuery query) {
+    TimestampParameters.recordFlow(flow -> flow.addInstantUses(listValues(query)));
     boolean printsUtc = EvaluationMode.UTC.equals(context.getParameters().get(RESULT_TIME_ZONE));
     Expression row =
         createCall(
@@ -113,6 +115,7 @@ final class JobPlanner {
       Schema schema,
       List<PartitionField> partitionFields,
       Map<String, String> properties) {
+    TimestampParameters.recordFlow(flow -> flow.addInstantUses(values));
     Map<ColumnReference, Expression> casts = new LinkedHashMap<>();
     List<ColumnReference> columns = new ArrayList<>();
     boolean hasRows = !(query.relation() instanceof Relation.Values rows && rows.rows().isEmpty());

@@ -81,3 +81,18 @@ A histogram and a heap dump forced two full collections in the second quarter of
   growth hides behind them is **not shown**. The check needs limits that a soak can lower, or finished jobs on disk.
 - **Threads.** One burst took Jetty's pool up by 80 threads, and it then shrank by about one a minute. The threads of seed 22 were not listed.
 - **Disk.** Two snapshots, which grow with the same histories, and one quarantined log.
+
+## What still grows
+
+Seed 22 ran for 32 minutes at scale 0.005 on a shared machine, with 158 faults. P1 to P4 held, and the workers and disks passed. **The coordinator
+fails the growth check:** its heap was 52, 77, 82 and 86 MiB, and its resident size 320, 413, 421 and 438. Four class histograms, each of which forced
+a full collection, had 43, 58, 66 and 64 MB live after 6, 14, 22 and 29 minutes. The last two follow the filling of the committed runs' budget.
+
+| History | Size | Growth after 22 minutes | Limit |
+|---|---|---|---|
+| Finished jobs | About 1 KB each | 80 a minute, about as many as are cancelled | 55,000 |
+| Profiles | 250 bytes each | 400 a minute, about as many as there are new job names; the soak renames its jobs in each round | 250,000 |
+| Cached Raft entries | A few MB | Rises and falls with the snapshots | Two segments |
+
+Nothing else grew by more than 50 KB in the last interval. So no leak shows, but neither history fills within two hours. To pass, the soak needs lower
+limits for both, as it has for the history on disk. The limit on jobs decides which run ids a replay accepts, so it would have to be logged.

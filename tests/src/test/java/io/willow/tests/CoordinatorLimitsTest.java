@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.JobState;
+import io.willow.api.RunRequest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Large submissions and plans end in a commit or a refusal, on a coordinator with a small heap. */
 class CoordinatorLimitsTest {
@@ -58,6 +64,43 @@ class CoordinatorLimitsTest {
   }
 
   @Test
+  void concurrentSubmissionsOfShortScriptsWithLongJobsKeepTheLimit() throws Exception {
+    // Each script has 55,000 characters, and its jobs 9 million.
+    String script =
+        "CREATE TEMPORARY VIEW v AS SELECT '"
+            + "x".repeat(50_000)
+            + "';"
+            + "INSERT INTO blocked SELECT 1;".repeat(180);
+    Deque<String> runIds = new ConcurrentLinkedDeque<>();
+    runIds.add(cluster.submitJobs(List.of("CREATE TABLE blocked AS " + TestCluster.ENDLESS_QUERY)));
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      executor.invokeAll(
+          Collections.<Callable<Boolean>>nCopies(
+              6, () -> runIds.add(cluster.submitJobs(List.of(script)))));
+
+      assertThat(runIds)
+          .as("the blocker, and the runs that fit 33 million characters")
+          .hasSizeBetween(2, 4);
+    } finally {
+      runIds.reversed().forEach(cluster.getClient()::cancelRun);
+    }
+  }
+
+  @Test
+  void longNameOfAJobIsRefused() {
+    RunRequest request =
+        new RunRequest(
+            "long-name",
+            List.of(new RunRequest.JobSource("q".repeat(1_025), "SELECT 1")),
+            0,
+            0,
+            Map.of());
+
+    assertThatThrownBy(() -> cluster.getClient().submitRun(request))
+        .hasMessageContaining("has 1,025 characters, but the limit is 1,024");
+  }
+
+  @Test
   void runWhoseJobsExceedTheHeapIsRefused() {
     assertThatThrownBy(() -> cluster.submitJobs(Collections.nCopies(100, LARGE_SCRIPT)))
         .hasMessageContaining("The jobs of the run have more than");
@@ -89,7 +132,6 @@ class CoordinatorLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("Planning takes exponential time, and cancellation does not free the thread")
   void cancelledJobsFreeTheirPlannerThreads() {
     String statement =
         "CREATE TEMPORARY FUNCTION clean(x STRING) RETURNS STRING RETURN"
@@ -110,7 +152,7 @@ class CoordinatorLimitsTest {
       blocked.getClient().cancelRun(runId);
       String laterRunId = blocked.submitJobs(List.of("CREATE TABLE later AS SELECT 1 AS id"));
 
-      assertThat(blocked.getClient().getRun(laterRunId, 10_000).jobs().getFirst().state())
+      assertThat(blocked.awaitRun(laterRunId).jobs().getFirst().state())
           .isEqualTo(JobState.COMMITTED);
     }
   }

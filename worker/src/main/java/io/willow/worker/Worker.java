@@ -32,7 +32,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -220,7 +219,7 @@ public final class Worker implements AutoCloseable {
       case WorkerCommand.DeleteBlocks(List<BlockId> blockIds) ->
           maintenance.startDeletion(blockIds);
       case WorkerCommand.DeleteAttemptBlocks deletion ->
-          maintenance.startDeletionByWriter(Set.copyOf(deletion.attempts()));
+          maintenance.startDeletionByWriter(deletion.createWriterFilter());
       case WorkerCommand.SetHeartbeatInterval(int busyMillis) ->
           busyHeartbeatInterval = Duration.ofMillis(busyMillis);
       case WorkerCommand.SetMemoryBudget(long budgetBytes) ->

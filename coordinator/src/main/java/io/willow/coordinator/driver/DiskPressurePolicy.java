@@ -100,12 +100,13 @@ final class DiskPressurePolicy {
 
   private @Nullable JobDriver chooseVictim(JobDriver requester) {
     return drivers.stream()
-        .filter(JobDriver::isActive)
+        .filter(driver -> driver.isActive() || driver.mayHoldEarlierFiles())
         .filter(
             driver ->
                 driver.equals(requester)
                     || ((!isOversized(requester) || isOversized(driver))
-                        && driver.getProducedBytes() >= MIN_VICTIM_BYTES))
+                        && (driver.mayHoldEarlierFiles()
+                            || driver.getProducedBytes() >= MIN_VICTIM_BYTES)))
         .max(
             Comparator.comparing(JobDriver::isCompaction)
                 .thenComparing(this::isOversized)

@@ -11,6 +11,7 @@ import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.Run;
+import io.willow.rpc.TaskAttemptId;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.JobRank;
 import io.willow.scheduler.PushMergePolicy;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a job's driver from its parts, and gives each part only the components that it uses. */
 public final class DriverFactory {
-  private static final int ATTEMPT_COUNTER_BITS = 24;
-
   private final long sessionId;
   private final EventLoop loop;
   private final Offloader offloader;
@@ -137,8 +136,7 @@ public final class DriverFactory {
       JobAffinity affinity,
       @Nullable TableFileRelease tableFiles,
       Runnable changeListener) {
-    // The random session id keeps block ids unique even if a restored catalog reuses job ids.
-    long firstAttemptNumber = ((sessionId + epoch) << ATTEMPT_COUNTER_BITS) & Long.MAX_VALUE;
+    long firstAttemptNumber = TaskAttemptId.computeFirstAttempt(sessionId, epoch);
     WorkerLinks links = new WorkerLinks(jobId, epoch);
     PushMerges merges = new PushMerges(workers, pushMergePolicy, links, jobId, firstAttemptNumber);
     Forwarding forwarding = new Forwarding(workers, pushMergePolicy, jobId);

@@ -55,6 +55,7 @@ public final class JobDriver implements ShuffleAdmission.Job {
   private final JobCommit commit;
   private final StageTiming timing = new StageTiming();
   private Phase phase = Phase.PREPARING;
+  private boolean wasSuspended;
   private @Nullable RunningJob prepared;
   private List<StageExecution> runnableStages = List.of();
   private @Nullable String waitReason = "Not planned yet";
@@ -296,6 +297,11 @@ public final class JobDriver implements ShuffleAdmission.Job {
     return phase == Phase.RUNNING && requireNonNull(prepared).execution().hasStartedTask();
   }
 
+  /** Returns whether files of earlier drivers, of unknown size, may be on the workers' disks. */
+  boolean mayHoldEarlierFiles() {
+    return phase == Phase.RUNNING && getEpoch() > 1 && !wasSuspended;
+  }
+
   boolean isWaitingForDiskSpace() {
     return phase == Phase.RUNNING && requireNonNull(prepared).execution().isWaitingForDiskSpace();
   }
@@ -314,6 +320,7 @@ public final class JobDriver implements ShuffleAdmission.Job {
     applyIfPrepared(
         current -> {
           phase = Phase.SUSPENDED;
+          wasSuspended = true;
           current.execution().releaseIntermediateData();
         });
     return sumOutputBytes();

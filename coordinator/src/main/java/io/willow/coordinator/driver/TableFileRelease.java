@@ -6,7 +6,6 @@ import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WorkerCommand;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -30,20 +29,11 @@ final class TableFileRelease {
   }
 
   /**
-   * Deletes the files of {@code startedAttempts} and of the stage's adopted attempts. The caller
+   * Deletes the files of {@code startedAttempts} and of earlier drivers' attempts. The caller
    * releases the stage in the same turn of the event loop.
    */
   void startDeletion(StageExecution stage, List<TaskAttemptId> startedAttempts) {
-    List<TaskAttemptId> writers = new ArrayList<>(startedAttempts);
-    for (Task task : stage.listAllParts()) {
-      task.attempts.stream()
-          .filter(Task.Attempt::isAdopted)
-          .forEach(attempt -> writers.add(attempt.id()));
-      if (task.output != null && task.isOutputAdopted) {
-        writers.add(task.output.id());
-      }
-    }
-    if (writers.isEmpty()) {
+    if (startedAttempts.isEmpty() && epoch == 1) {
       return;
     }
     stage.fileReleaseCount++;
@@ -52,7 +42,9 @@ final class TableFileRelease {
         () -> {
           // Otherwise the command may have had no effect. The files then stay until the job ends.
           if (state.getJobs().isCurrentDriver(jobId, epoch)) {
-            WorkerCommand deletion = new WorkerCommand.DeleteAttemptBlocks(writers);
+            WorkerCommand deletion =
+                new WorkerCommand.DeleteAttemptBlocks(
+                    jobId, epoch, stage.plan.id(), startedAttempts);
             workers.listAvailable().forEach(worker -> worker.send(deletion));
           }
         });

@@ -10,6 +10,7 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.Segment;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.spi.RowScope;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,16 +42,22 @@ public final class CompactionPolicy {
         && job.spec().statement() instanceof JobSpec.Sql
         && job.spec().target() instanceof String name
         && state.getCatalog().findTable(name) instanceof TableVersion table
-        && !hasQueuedCompaction(state, name)) {
+        && mayQueueBehind(state.getJobs().listUnfinishedWriters(name))) {
       return findDueCompaction(table);
     }
     return Optional.empty();
   }
 
-  /** It selects its files when it starts, so it covers the appends that are queued before it. */
-  private static boolean hasQueuedCompaction(ClusterState state, String name) {
-    return state.getJobs().listUnfinishedWriters(name).stream()
-        .anyMatch(writer -> writer.spec().statement() instanceof JobSpec.Compact);
+  /**
+   * A compaction locks the whole table, so it would make later jobs wait for writers of other
+   * partitions, unless they wait for the last writer anyway. A queued one covers all earlier
+   * appends.
+   */
+  private static boolean mayQueueBehind(List<Job> writers) {
+    return writers.isEmpty()
+        || (writers.getLast().spec().locks().writeScope().equals(RowScope.ALL)
+            && writers.stream()
+                .noneMatch(writer -> writer.spec().statement() instanceof JobSpec.Compact));
   }
 
   private static Optional<Command.SubmitRun> findDueCompaction(TableVersion table) {

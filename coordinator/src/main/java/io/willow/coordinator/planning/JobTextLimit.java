@@ -1,12 +1,15 @@
 package io.willow.coordinator.planning;
 
 import io.willow.api.ApiException;
+import io.willow.api.RunRequest;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.JobTable;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.sql.parser.Script;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,6 +24,19 @@ public final class JobTextLimit {
 
   private static final String EXPLANATION =
       "Each job of a script counts the settings and temporary views before it";
+
+  /** Finished jobs keep their names, and the names of their tables. */
+  private static final int MAX_NAME_LENGTH = 1_024;
+
+  /** Submissions whose jobs have fewer characters never wait. */
+  private static final int MIN_RESERVED_CHARACTERS = 64 << 10;
+
+  private static final int MAX_PENDING_CHARACTERS =
+      Math.clamp(MAX_CHARACTERS / 4, 1, Integer.MAX_VALUE);
+
+  /** Covers the runs that are being split or logged, which the replicated state does not count. */
+  private static final Semaphore PENDING_CHARACTERS =
+      new Semaphore(MAX_PENDING_CHARACTERS, /* fair= */ true);
 
   private final AtomicLong jobCount = new AtomicLong();
   private final AtomicLong characterCount = new AtomicLong();
@@ -38,9 +54,47 @@ public final class JobTextLimit {
         characterCount.addAndGet(jobs.stream().mapToLong(job -> job.sql().length()).sum()));
   }
 
+  /** Runs {@code submission} once the jobs of {@code request} fit. A longer one runs alone. */
+  public static void runWithReservation(
+      RunRequest request, BooleanSupplier isSubmitted, Runnable submission) {
+    // At worst, each statement of a script repeats all the others.
+    long maxCount =
+        request.jobs().stream()
+            .map(RunRequest.JobSource::sql)
+            .mapToLong(
+                sql ->
+                    sql.length() * (1 + sql.chars().filter(character -> character == ';').count()))
+            .sum();
+    if (maxCount < MIN_RESERVED_CHARACTERS || isSubmitted.getAsBoolean()) {
+      submission.run();
+      return;
+    }
+    int reservedCount = Math.clamp(maxCount, 0, MAX_PENDING_CHARACTERS);
+    PENDING_CHARACTERS.acquireUninterruptibly(reservedCount);
+    try {
+      submission.run();
+    } finally {
+      PENDING_CHARACTERS.release(reservedCount);
+    }
+  }
+
+  public static void checkNameLength(String name) {
+    if (name.length() > MAX_NAME_LENGTH) {
+      throw new ApiException(
+          ApiException.Kind.TOO_LARGE,
+          "The job or table name '%.40s...' has %,d characters, but the limit is %,d"
+              .formatted(name, name.length(), MAX_NAME_LENGTH));
+    }
+  }
+
   /** Throws unless {@code jobs} fit beside the text of the unfinished jobs. */
   public static void checkQueueFits(
       RunSpec run, List<JobSpec> jobs, LongSupplier unfinishedCharacterCount) {
+    for (JobSpec job : jobs) {
+      checkNameLength(job.name());
+      job.listTargets().forEach(JobTextLimit::checkNameLength);
+      job.inputs().forEach(JobTextLimit::checkNameLength);
+    }
     long addedCount = run.countCharacters(jobs);
     checkRunFits(addedCount);
     if (addedCount > (long) MIN_LIMITED_CHARACTERS_PER_JOB * jobs.size()

@@ -85,6 +85,7 @@ public final class JobSubmitter {
               .formatted(request.jobs().size(), JobTable.MAX_UNFINISHED_JOBS));
     }
     checkId(request.id());
+    request.jobs().forEach(job -> JobTextLimit.checkNameLength(job.name()));
     RunSpec spec =
         new RunSpec(
             request.id(),
@@ -97,11 +98,13 @@ public final class JobSubmitter {
             new RunSpec.Scheduling(
                 request.queue(), request.deadlineMillis(), request.jobTimeoutMillis()));
     RequestFence fence = openFence(spec.id());
-    if (request.retryFailed()) {
-      submitOrRetryRun(fence, spec, request);
-    } else {
-      submitJobs(fence, spec, request.jobs().size(), () -> orderJobs(request));
-    }
+    Runnable submission =
+        request.retryFailed()
+            ? () -> submitOrRetryRun(fence, spec, request)
+            : () -> submitJobs(fence, spec, request.jobs().size(), () -> orderJobs(request));
+    // A client that repeats a logged request must not wait behind other submissions again.
+    JobTextLimit.runWithReservation(
+        request, () -> !request.retryFailed() && isSubmitted(spec.id()), submission);
   }
 
   /** Call when the request {@code id} arrives. */

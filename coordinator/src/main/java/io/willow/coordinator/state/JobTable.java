@@ -29,6 +29,11 @@ public final class JobTable {
   /** The history outside the log has the whole text of a finished job that had a driver. */
   private static final int MAX_FINISHED_SQL_LENGTH = 512;
 
+  /** About 130 usual names. Only reports use the inputs of a finished job. */
+  private static final int MAX_FINISHED_INPUT_BYTES = 8 << 10;
+
+  private static final int STRING_OVERHEAD_BYTES = 40;
+
   record Snapshot(
       long nextJobId,
       List<Run> runs,
@@ -444,12 +449,23 @@ public final class JobTable {
         spec.name(),
         statement,
         spec.target(),
-        List.copyOf(spec.inputs()),
+        shrinkInputs(spec.inputs()),
         0,
         spec.locks().secondTarget() instanceof String name
             ? new JobSpec.Locks(Map.of(), RowScope.ALL, name, List.of())
             : JobSpec.Locks.WHOLE_TABLES,
         spec.origin());
+  }
+
+  private static List<String> shrinkInputs(List<String> inputs) {
+    int keptCount = 0;
+    for (long bytes = 0; keptCount < inputs.size(); keptCount++) {
+      bytes += inputs.get(keptCount).length() + STRING_OVERHEAD_BYTES;
+      if (bytes > MAX_FINISHED_INPUT_BYTES) {
+        break;
+      }
+    }
+    return List.copyOf(inputs.subList(0, keptCount));
   }
 
   private void finishRun(Run run) {

@@ -16,11 +16,13 @@ import io.willow.coordinator.state.TableDefinition;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WrittenBlock;
+import io.willow.spi.RowScope;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionPolicyTest {
   private final ClusterState state = new ClusterState(new StateListener() {});
@@ -53,12 +55,50 @@ class CompactionPolicyTest {
         .anyMatch(Optional::isPresent);
   }
 
+  /** The compaction locks the whole table, so appends to other days would wait for the backfill. */
+  @Test
+  void compactionIsNotQueuedBehindAWriterOfOnePartition() {
+    commitAppend(queueAppend(), 1);
+    long backfillId = queueAppend(createDayScope("1"));
+    for (int index = 0; index < 40; index++) {
+      assertThat(commitAppend(queueAppend(createDayScope("2")), 1)).isEmpty();
+    }
+
+    assertThat(commitAppend(backfillId, 1)).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("A compaction locks the whole table, so it is not queued behind such a writer")
+  void tableThatAlwaysHasAQueuedWriterOfOnePartitionIsCompacted() {
+    queueAppend();
+
+    assertThat(
+            IntStream.range(0, 200)
+                .mapToObj(_ -> commitAppend(queueAppend(createDayScope("1")) - 1, 1)))
+        .anyMatch(Optional::isPresent);
+  }
+
+  private static RowScope createDayScope(String day) {
+    return new RowScope(Map.of("day", RowScope.Range.create(day, day)));
+  }
+
   private long queueAppend() {
+    return queueAppend(RowScope.ALL);
+  }
+
+  private long queueAppend(RowScope scope) {
     long jobId = state.getJobs().getNextJobId();
     applyCommand(
         new Command.SubmitRun(
             RunSpec.createDefault("run-" + jobId),
-            List.of(new JobSpec("t", new JobSpec.Sql(""), "t", List.of(), 0))));
+            List.of(
+                new JobSpec(
+                    "t",
+                    new JobSpec.Sql(""),
+                    "t",
+                    List.of(),
+                    0,
+                    new JobSpec.Locks(Map.of(), scope, null, List.of())))));
     return jobId;
   }
 

@@ -504,6 +504,28 @@ class ClusterSimulationTest {
     cluster.checkConvergence();
   }
 
+  /** The new driver can start no task, and after a restart of the workers adopts none either. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newDriverOnFullDisksReleasesTheFilesOfEarlierDrivers(boolean restartsWorkers) {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    cluster.submitRun(createIndependentJobs(1));
+    cluster.waitUntil(() -> cluster.checker.lastBlockId != null, "no file was written");
+    cluster.workers.forEach(worker -> worker.diskBytes = 0);
+    cluster.workers.forEach(SimulatedWorker::dropRunningTasks);
+    cluster.time.runFor(1_500); // Every coordinator receives a heartbeat.
+    cluster.consensus.leader.crash(10_000);
+    if (restartsWorkers) {
+      cluster.workers.forEach(worker -> worker.crash(1_000));
+    }
+    cluster.waitUntil(
+        () -> cluster.workers.stream().allMatch(worker -> worker.disk.isEmpty()),
+        "the files of the first driver were kept");
+
+    cluster.workers.forEach(worker -> worker.diskBytes = 1L << 40);
+    cluster.checkConvergence();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void writerThatMissedTheReleaseOfItsFileIsNotAdopted(boolean replacesDriver) {

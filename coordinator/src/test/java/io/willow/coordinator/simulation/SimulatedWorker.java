@@ -122,6 +122,10 @@ final class SimulatedWorker extends SimulatedNode {
     return ROW_BYTES * ownBlocks.stream().mapToLong(blockId -> disk.get(blockId).size()).sum();
   }
 
+  void dropRunningTasks() {
+    jobs.values().forEach(job -> job.running.clear());
+  }
+
   boolean holdsJobState() {
     return !jobs.isEmpty();
   }
@@ -201,8 +205,10 @@ final class SimulatedWorker extends SimulatedNode {
         delete.blockIds().forEach(disk::remove);
       }
       case WorkerCommand.DeleteAttemptBlocks delete -> {
-        cluster.checker.recordReleasedAttempts(delete.attempts());
-        disk.keySet().removeIf(blockId -> delete.attempts().contains(blockId.writer()));
+        Predicate<TaskAttemptId> filter = delete.createWriterFilter();
+        cluster.checker.recordReleasedAttempts(
+            cluster.checker.attempts.stream().filter(filter).toList());
+        disk.keySet().removeIf(blockId -> filter.test(blockId.writer()));
       }
       case WorkerCommand.ReplicateBlock replicate -> {
         SimulatedWorker target = cluster.getWorker(replicate.target());

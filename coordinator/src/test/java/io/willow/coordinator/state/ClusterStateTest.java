@@ -221,6 +221,15 @@ class ClusterStateTest {
   }
 
   @Test
+  void finishedJobKeepsOnlyItsFirstInputs() {
+    List<String> inputs = IntStream.range(0, 2_000).mapToObj("table_%d"::formatted).toList();
+    long jobId = submitJob(new JobSpec("wide", new JobSpec.Sql(""), null, inputs, 0));
+    apply(new Command.CancelJob(jobId, "test"));
+
+    assertThat(state.getJobs().getJob(jobId).spec().inputs()).hasSizeBetween(100, 200);
+  }
+
+  @Test
   void fullQueueAdmitsASubqueryUnlessAnEarlierReleaseLoggedIt() {
     apply(
         new Command.SubmitRun(

@@ -4,6 +4,8 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** A message from a coordinator to a worker. */
 public sealed interface WorkerCommand {
@@ -133,8 +135,20 @@ public sealed interface WorkerCommand {
 
   record DeleteBlocks(List<BlockId> blockIds) implements WorkerCommand {}
 
-  /** Deletes every block that {@code attempts} have written. No commit can name them any more. */
-  record DeleteAttemptBlocks(List<TaskAttemptId> attempts) implements WorkerCommand {}
+  /**
+   * Deletes the blocks of {@code attempts}, and of the stage's attempts under drivers before that
+   * of {@code epoch}. No commit can name them any more.
+   */
+  record DeleteAttemptBlocks(long jobId, long epoch, int stageId, List<TaskAttemptId> attempts)
+      implements WorkerCommand {
+    public Predicate<TaskAttemptId> createWriterFilter() {
+      Set<TaskAttemptId> listed = Set.copyOf(attempts);
+      return writer ->
+          writer.jobId() == jobId
+              && writer.stageId() == stageId
+              && (writer.precedesEpoch(epoch) || listed.contains(writer));
+    }
+  }
 
   /** Moves those of {@code blockIds} that are on {@code source} to another disk of the worker. */
   record MoveBlocks(DiskId source, List<BlockId> blockIds) implements WorkerCommand {}

@@ -26,6 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The background work on a worker's blocks: repair, deletion, listing and scrubbing. */
 public final class BlockMaintenance implements AutoCloseable {
@@ -74,17 +75,18 @@ public final class BlockMaintenance implements AutoCloseable {
     }
   }
 
-  public void startDeletionByWriter(Set<TaskAttemptId> writers) {
+  public void startDeletionByWriter(Predicate<TaskAttemptId> writers) {
     for (BlockDirectory directory : store.getDirectory().listUsable()) {
       directory.getMaintenanceExecutor().execute(() -> deleteBlocksByWriter(directory, writers));
     }
   }
 
-  private static void deleteBlocksByWriter(BlockDirectory directory, Set<TaskAttemptId> writers) {
+  private static void deleteBlocksByWriter(
+      BlockDirectory directory, Predicate<TaskAttemptId> writers) {
     try {
       directory.visitBlocks(
           blockId -> {
-            if (writers.contains(blockId.writer())) {
+            if (writers.test(blockId.writer())) {
               directory.deleteBlock(blockId);
             }
           });

@@ -28,7 +28,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -226,14 +225,11 @@ class BlockStoreTest {
     BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();
     try (BlockMaintenance maintenance =
         new BlockMaintenance(nodes.getFirst().blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
-      maintenance.startDeletionByWriter(
-          Set.of(
-              new TaskAttemptId(
-                  writer.jobId(), writer.stageId(), writer.taskIndex(), writer.attempt() + 1)));
+      maintenance.startDeletionByWriter(other -> !other.equals(writer));
       maintenance.startListing(1, events::add);
       assertThat(takeListing(events)).containsExactly(BLOCK_ID);
 
-      maintenance.startDeletionByWriter(Set.of(writer));
+      maintenance.startDeletionByWriter(writer::equals);
       maintenance.startListing(2, events::add);
       assertThat(takeListing(events)).isEmpty();
     }

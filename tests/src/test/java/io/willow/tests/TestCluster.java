@@ -18,10 +18,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -107,18 +109,32 @@ public final class TestCluster implements AutoCloseable {
             file,
             Pattern.compile("\\d{5}")
                 .matcher(Files.readString(file))
-                .replaceAll(port -> ports.computeIfAbsent(port.group(), _ -> findFreePort())));
+                .replaceAll(
+                    port ->
+                        ports.computeIfAbsent(port.group(), _ -> findFreePort(ports.values()))));
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
   }
 
-  private static String findFreePort() {
-    try (ServerSocket socket = new ServerSocket(0)) {
-      return Integer.toString(socket.getLocalPort());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+  /**
+   * An outgoing connection can take an ephemeral port at any time, so this uses the nodes' range.
+   */
+  private static String findFreePort(Collection<String> takenPorts) {
+    String[] range =
+        System.getenv().getOrDefault("WILLOW_PORT_RANGE", "10000-15999").split("-", -1);
+    while (true) {
+      int port =
+          ThreadLocalRandom.current()
+              .nextInt(Integer.parseInt(range[0]), Integer.parseInt(range[1]) + 1);
+      try (var _ = new ServerSocket(port)) {
+        if (!takenPorts.contains(Integer.toString(port))) {
+          return Integer.toString(port);
+        }
+      } catch (IOException _) {
+        // The port is in use.
+      }
     }
   }
 

@@ -117,13 +117,30 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 
 ### Open
 
+- [A table that always had a queued writer was never compacted](bug-busy-table-never-compacted.md)
+- [Patterns and JSON keys ended a worker](bug-expression-heap.md)
 - [After a failover, a job reads files that have arrived in a directory since its start](bug-failover-lists-directory-again.md)
+- [A task that reads from or spills to a hung disk waits for it](bug-hung-disk-blocks-readers.md)
+- [JDBC shifted timestamps and changed numbers](bug-jdbc-values.md)
+- [A late CREATE TABLE request recreates a dropped table](bug-late-create-recreates-table.md)
+- [NOT of a flag kept the rows whose IN subquery is unknown](bug-negated-in-flag.md)
+- [A drop or rename in a REST catalog takes two requests](bug-rename-is-not-atomic.md)
+- [A 256 MB worker exceeds its resident limit](bug-resident-size-beside-wide-rows.md)
+- [With one of three coordinators down, a restart of another stops the cluster](bug-restart-needs-both-peers.md)
+- [A single coordinator cannot recover a corrupt log entry](bug-single-corrupt-log.md)
+- [A slow copy on S3 restored a replaced file](bug-slow-copy-restores-file.md)
+- [A directory stays incomplete if a staged file is deleted after its commit record](bug-staged-file-lost-after-record.md)
+- [A temporary view lost or swapped columns](bug-temporary-view-columns.md)
+- [Jobs that version 0.1 left unfinished commit other rows after an upgrade](bug-upgrade-changes-queued-jobs.md)
+- [Views of version 0.1 return other rows after an upgrade](bug-upgrade-changes-view-rows.md)
+- [The web UI shows false states and figures](bug-web-ui-figures.md)
 
 ### Fixed
 
 - [ADD COLUMNS shifted the fields of a CSV table](bug-add-columns-shifts-csv.md)
 - [ADD PARTITION hid the rows of an existing partition](bug-add-existing-partition.md)
 - [An added column returned the values of another column](bug-added-column-file-name.md)
+- [An added host made jobs on attached tables fail](bug-added-host-allows-other-paths.md)
 - [aggregate failed for a result of 60 KB](bug-aggregate-string-state.md)
 - [A column was NULL in subtotals if its alias preceded ROLLUP](bug-alias-beside-grouping-sets.md)
 - [An alias changed a GROUP BY expression that was bound again](bug-alias-in-grouping-key.md)
@@ -140,28 +157,39 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A catalog's 405 or 406 hung DROP TABLE](bug-catalog-refusal-status.md)
 - [SQL read the cluster's secrets and deleted its data](bug-cluster-files-reachable.md)
 - [Garbage collection obeyed any catalog](bug-collection-obeys-any-catalog.md)
+- [An INSERT with a column list swapped struct fields](bug-column-list-struct-fields.md)
+- [Commands exited 0 when their output was lost](bug-command-output-lost.md)
+- [A committed import was reported as failed](bug-committed-import-reported-failed.md)
+- [array_sort ordered ties opposite to Spark](bug-comparator-ties.md)
 - [Compressed text lost everything after its first stream](bug-compressed-remainder.md)
+- [Concurrent submissions of short scripts exhausted every coordinator](bug-concurrent-submissions-exhaust-heap.md)
 - [A grouping key replaced equal literals and parts of expanded functions](bug-constant-grouping-key.md)
 - [A coordinator that missed a restore could undo later commits](bug-coordinator-misses-restore.md)
 - [Both copies of a file could be on one disk](bug-copies-on-one-disk.md)
+- [The loss of a third copy left the other two on one disk](bug-corrupt-third-copy.md)
 - [CREATE TABLE LIKE lost the format, options and overwrite mode](bug-create-like-loses-clauses.md)
 - [CSV headers lost a column or became rows](bug-csv-header-names.md)
 - [CSV ids became text or were rounded](bug-csv-long-integers.md)
 - [A CSV file was read in another file's notation](bug-csv-notation-of-other-file.md)
 - [A note beside a table dropped the rows above it](bug-csv-rows-as-titles.md)
+- [A copy with a damaged inode counted as intact](bug-damaged-inode.md)
 - [Damage to the last log entry passed for a torn write](bug-damaged-last-entry.md)
 - [`--data-dir` silently dropped the saved disks](bug-data-dir-drops-saved-disks.md)
+- [A comparison with an integer literal rounded a decimal](bug-decimal-compared-with-literal.md)
 - [A RANGE frame was empty near a decimal type's maximum](bug-decimal-range-boundary.md)
+- [decode without a default had another type than in Spark](bug-decode-default-type.md)
 - [A stage of 140 windows disconnected a worker for good](bug-deep-stage-disconnects-worker.md)
 - [A deeply nested type wrote a log entry that no coordinator could decode](bug-deep-type-in-log.md)
 - [A descending percentile took NaN as the least value](bug-descending-percentile-nan.md)
 - [A job that did not fit the disks kept resetting or blocking others](bug-disk-pressure-victims.md)
+- [Copies stayed on one disk, and no drain ended](bug-disk-separation-stalls.md)
 - [A struct field returned the values of a column with a dot in its name](bug-dotted-column-name.md)
 - [A drain silently lowered the copy count](bug-drain-lowers-copy-count.md)
 - [A drained worker held a running job's only files](bug-drained-with-uncommitted-files.md)
 - [DROP VIEW dropped a table of a REST catalog](bug-drop-view-drops-table.md)
 - [dry_run => 'True' deleted files](bug-dry-run-deletes.md)
 - [A dynamic overwrite without rows deleted rows](bug-empty-dynamic-overwrite.md)
+- [Empty partition values turned into NULL after an upgrade](bug-empty-partition-value-rewritten.md)
 - [A full disk published an empty snapshot that prevented every start](bug-empty-snapshot.md)
 - [An election on a full disk discarded every intact log](bug-empty-vote-discards-log.md)
 - [Two columns of equal value counted as one in ROLLUP and PIVOT](bug-equal-grouping-keys.md)
@@ -172,14 +200,20 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Expiry removed a concurrently created tag](bug-expiry-drops-concurrent-tag.md)
 - [Expiry evicted a retained version of a managed table](bug-expiry-evicts-history.md)
 - [Expiry ignored the table's retention](bug-expiry-ignores-retention.md)
+- [Exponential expressions held planners and cores after their cancellation](bug-exponential-expressions.md)
+- [Extracted JSON had other text than Spark's](bug-extracted-json-text.md)
 - [A failed disk broke `restart-node` and `cluster down`](bug-failed-disk-breaks-restart.md)
+- [A job failed while the only copies were on a disk that was out](bug-failed-disk-fails-readers.md)
 - [After one failed write, a coordinator never wrote again](bug-failed-log-write.md)
+- [Jobs deadlocked if their driver was replaced while the disks were full](bug-failover-on-full-disks.md)
 - [After a failover, a job read a later snapshot of a REST catalog's table](bug-failover-reads-later-snapshot.md)
 - [A fence counted toward retain_last](bug-fence-counts-as-retained.md)
 - [A repeated fence rolled back commits](bug-fence-rolls-back-commits.md)
+- [A row change's file query blocked other statements, and outlived its job](bug-file-query-outlives-job.md)
 - [Committed files were deleted after a 404](bug-files-deleted-after-404.md)
 - [Two first(x, true) calls returned values of different rows](bug-first-ignore-nulls-rows.md)
 - [A first start that was stopped at once left a cluster that never started](bug-first-start-stopped-early.md)
+- [from_csv kept the quotes of a field that white space follows](bug-from-csv-quotes.md)
 - [One JSON date ended every worker](bug-from-json-date-crash.md)
 - [from_json lost values that Spark reads](bug-from-json-values.md)
 - [A full output file system suspended other jobs](bug-full-output-suspends-jobs.md)
@@ -189,32 +223,41 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A small Snappy file exhausted the heap](bug-hadoop-chunk-length.md)
 - [An insert-only Hive ACID table returned overwritten rows](bug-hive-insert-only.md)
 - [A host that joined without `--host` could hold both copies](bug-host-added-without-name.md)
+- [A burst of requests left its threads for hours](bug-http-threads-after-burst.md)
 - [One hung data disk kept every node of its host from starting](bug-hung-disk-blocks-start.md)
+- [A hung disk blocked `restart-node` and `cluster down`](bug-hung-disk-blocks-stop.md)
+- [Jobs that were writing to a hung disk never ended](bug-hung-disk-blocks-writers.md)
 - [The files of a hung disk were never repaired](bug-hung-disk-not-repaired.md)
 - [Spark missed Willow's CHAR values in Iceberg tables](bug-iceberg-char-padding.md)
 - [A property of an Iceberg table overrode the script's overwrite mode](bug-iceberg-overwrite-mode-conflict.md)
+- [JDBC ignored a schema and a target type](bug-ignored-client-arguments.md)
 - [An INSERT during a replacement made the table unreadable](bug-insert-during-replace.md)
 - [An interrupted first start permitted a second bootstrap](bug-interrupted-first-start.md)
 - [A leader that reached no worker repaired nothing](bug-isolated-leader-stops-repair.md)
 - [JDBC lost session changes and cancellations](bug-jdbc-session.md)
-- [JDBC shifted timestamps and changed numbers](bug-jdbc-values.md)
 - [A job that crashed a coordinator did so after every restart](bug-job-crashes-coordinator.md)
 - [Date keys of a map were misread from JSON](bug-json-date-keys.md)
 - [An attached JSON column rounded its large integers](bug-json-integer-rounded.md)
+- [Spark read a JSON row with invalid UTF-8 as NULL](bug-json-invalid-utf8.md)
 - [One malformed byte made a whole JSON document NULL](bug-json-malformed-byte.md)
+- [An expression that repeats a key of grouping sets read that key](bug-key-by-position-repeated.md)
 - [Large plans were admitted, and then failed with an internal error](bug-large-plan-internal-error.md)
 - [A late request undid a reported outcome](bug-late-requests.md)
 - [Exploding a list of a lateral subquery paired all rows](bug-lateral-collection.md)
 - [collect_list above a lateral join made it a cross join](bug-lateral-row-order.md)
 - [collect_list ignored the order of a left join's right input](bug-left-join-row-order.md)
 - [The legacy time parser wrote wrong fractions](bug-legacy-fraction.md)
+- [`run` omitted a file that is a link to another of its files](bug-linked-script-omitted.md)
+- [Conversions of local times differed from Spark in a session time zone](bug-local-time-conversions.md)
+- [An array of 60,000 strings in a text file exceeded the row size limit](bug-long-array-scratch.md)
 - [Dropping a field of a map's key left equal keys](bug-map-key-field-dropped.md)
 - [A window in MERGE counted the unmatched rows of the affected files](bug-merge-window.md)
 - [A value that a file lacked was NULL instead of its DEFAULT](bug-missing-value-with-default.md)
+- [Mounting a missing disk made empty logs count as intact](bug-mount-hides-lost-log.md)
+- [The branches of a multi-insert had different values of now()](bug-multi-insert-now.md)
 - [The branches of a multi-insert numbered tied rows differently](bug-multi-insert-ties.md)
 - [A one-host cluster with `--host` kept one copy](bug-named-host-one-copy.md)
 - [Names that differ only in case became one column](bug-names-differing-in-case.md)
-- [NOT of a flag kept the rows whose IN subquery is unknown](bug-negated-in-flag.md)
 - [NOT NULL on a field of a struct was ignored](bug-nested-not-null-ignored.md)
 - [Nodes of a deleted directory deleted a new cluster's files](bug-nodes-of-deleted-directory.md)
 - [A file whose name is not UTF-8 was skipped](bug-non-utf8-file-name.md)
@@ -224,7 +267,10 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [An expression in ORDER BY read the input column of an output name](bug-order-by-output-name.md)
 - [Orphan removal deleted other tables](bug-orphan-removal-deletes-other-tables.md)
 - [Eight stalled jobs stopped the planning of all outside tables](bug-outage-blocks-planning.md)
+- [Overlapping log segments made a coordinator delete its log](bug-overlapping-segments.md)
 - [Overlapping starts lost a pid](bug-overlapping-starts.md)
+- [Spark read an overwritten directory with its old columns](bug-overwrite-keeps-parquet-summary.md)
+- [An overwrite kept rows, or failed, because of `name=value` directories](bug-overwrite-misjudges-directories.md)
 - [An overwrite of streaming output hid its own rows](bug-overwrite-streaming-output.md)
 - [An overwrite deleted files behind a symbolic link](bug-overwrite-through-link.md)
 - [PARTITION (column) on an ordinary column replaced the table](bug-partition-clause-unchecked.md)
@@ -233,6 +279,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Files were read twice or under another partition](bug-partition-read-twice.md)
 - [A declared column was NULL although its directory named the value](bug-partitions-after-creation.md)
 - [A path pattern read part of a commit](bug-pattern-reads-part-of-commit.md)
+- [A pattern over partitions read part of a commit](bug-pattern-spans-commit.md)
 - [A candidate reopened its log in the middle of an election](bug-pending-vote-taken-for-failed.md)
 - [Commits deleted a pinned metadata file](bug-pinned-metadata-deleted.md)
 - [PIVOT dropped IGNORE NULLS](bug-pivot-ignore-nulls.md)
@@ -243,19 +290,25 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [RANGE INTERVAL frames differed from Spark's at the end of a month](bug-range-bound-moves-back.md)
 - [A range join failed only after a worker was lost](bug-range-join-error-depends-on-tasks.md)
 - [A write to a read-only catalog hung](bug-read-only-catalog-hang.md)
+- [`cluster down` failed on a read-only cluster directory](bug-read-only-directory-prevents-stop.md)
 - [The rebase mode shifted Iceberg dates](bug-rebase-shifts-iceberg-dates.md)
 - [A refused repetition was taken as final](bug-refusal-taken-as-final.md)
 - [A refused worker of a backup took over when the original restarted](bug-refused-backup-takes-over.md)
+- [Valid names and keys of an aggregation were refused](bug-refused-grouping-names.md)
 - [A refused start left coordinators running](bug-refused-start-leaves-coordinators.md)
+- [Four differences in regular expressions](bug-regex-differences.md)
 - [A lost uncommitted entry blocked every election](bug-rejoin-bound-blocks-election.md)
 - [Relative locations named files in a node's directory](bug-relative-location.md)
 - [A rename with both names taken never ended](bug-rename-with-both-names-taken.md)
 - [A renamed CSV header emptied a table](bug-renamed-csv-header.md)
+- [A key of grouping sets was not recognized with reordered operands](bug-reordered-grouping-key.md)
 - [A repeated DROP hid the next table](bug-repeated-drop.md)
 - [A replaced table's files and definition changed separately](bug-replace-definition-not-atomic.md)
 - [CREATE OR REPLACE emptied a directory that was not the table's](bug-replace-deletes-foreign-files.md)
 - [Replacing a version 1 table swapped partition values](bug-replace-swaps-partitions.md)
 - [REPLACE WHERE assigned struct fields by name](bug-replace-where-struct-fields.md)
+- [A replaced coordinator that missed a restore could still undo later commits](bug-replaced-coordinator-misses-restore.md)
+- [Names in finished jobs exhausted every coordinator](bug-retained-names.md)
 - [Parameters of finished runs exhausted every coordinator](bug-retained-parameters.md)
 - [A retry lost rows or passed a failed statement](bug-retry-identity.md)
 - [A retry repeated a commit whose outcome was unknown](bug-retry-repeats-unknown-commit.md)
@@ -272,26 +325,40 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A semi join saw -0.0 as 0.0](bug-semi-join-negative-zero.md)
 - [A session gap of '1 day' was 24 hours](bug-session-gap-days.md)
 - [session_window beside ROLLUP did not merge sessions in subtotals](bug-session-window-rollup.md)
+- [Workers on one file system each counted all of its free space](bug-shared-free-space.md)
 - [A cut result looked complete](bug-short-result.md)
+- [skewness and kurtosis of equal values were not NULL](bug-skewness-of-equal-values.md)
 - [uuid() before a sliding window() repeated its values](bug-sliding-window-binding-order.md)
+- [Small wrong results and refusals of single functions](bug-small-function-results.md)
 - [A snapshot of a small catalog did not fit the heap](bug-snapshot-exceeds-heap.md)
 - [sort_array put a struct with -0.0 before one with 0.0](bug-sort-array-negative-zero.md)
 - [A LIMIT in sort_order deleted rows](bug-sort-order-drops-rows.md)
 - [A worker that started on a full disk could never spill](bug-spill-budget-fixed-at-start.md)
+- [A shuffle never finished while the workers were split in two](bug-split-workers-stall-shuffle.md)
 - [Staged writes changed main](bug-staged-write-changes-main.md)
 - [Rules of an earlier column applied to a new one](bug-stale-column-rules.md)
 - [A replaced Parquet file was pruned by its predecessor's statistics](bug-stale-footer.md)
 - [Readers committed stale rows](bug-stale-readers.md)
 - [A leader whose disk hung stopped the cluster](bug-stalled-leader-log.md)
+- [A node that root restarted was out of the service user's reach](bug-start-by-another-user.md)
+- [A stored view with decode changed its rows after the upgrade](bug-stored-decode-view.md)
 - [A scan confused the struct field `u.id` with a column of that name](bug-struct-field-or-dotted-column.md)
 - [The supervisor used outdated settings](bug-supervisor-keeps-old-settings.md)
 - [The supervisor leaked a port per restart](bug-supervisor-leaks-ports.md)
 - [The supervisor undid `cluster down` and `stop-node`](bug-supervisor-undoes-stop.md)
+- [Jobs that each fit the disks deadlocked](bug-suspended-jobs-keep-files.md)
+- [A reader of `sales.history` depended on a table `sales`](bug-table-named-like-metadata.md)
+- [One job's task outputs exhausted a worker's heap](bug-task-outputs-heap.md)
+- [A name resolved to the wrong one of a temporary view and a table](bug-temporary-view-names.md)
+- [Text records ended a worker](bug-text-record-heap.md)
 - [A fallback plan numbered tied rows differently](bug-ties-depend-on-plan.md)
 - [The copies of a limit or window broke ties differently](bug-ties-in-copies.md)
 - [The calls of one window used different orders of tied rows](bug-ties-within-window.md)
 - [Time travel failed after a partition column's type was replaced](bug-time-travel-partition-type.md)
+- [A transient read error made intact copies unavailable for good](bug-transient-read-error.md)
+- [A worker could read a truncated `kernels.compile-commands`](bug-truncated-compile-commands.md)
 - [DROPMALFORMED kept the first elements of a truncated array](bug-truncated-json-array.md)
+- [A truncated S3 listing without a token started again](bug-truncated-listing-without-token.md)
 - [A commit that could not be applied blocked its table forever](bug-unappliable-directory-commit.md)
 - [DROP was unfenced if the catalog refused renames](bug-unfenced-drop.md)
 - [A join after a UNION lost rows](bug-union-distribution.md)
@@ -299,11 +366,15 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Two scans of one job saw different files](bug-unpinned-listing.md)
 - [Committed files were invisible to their own table](bug-unreadable-committed-files.md)
 - [The log was purged before a received snapshot was synced](bug-unsynced-received-snapshot.md)
+- [Only the first queue got the cores that another left](bug-unused-queue-share.md)
 - [An UPDATE undid a concurrent equality delete](bug-update-undoes-equality-delete.md)
+- [A name with upper-case letters selected another table](bug-upper-case-name-selects-other-table.md)
 - [USE of a catalog was ignored](bug-use-catalog-ignored.md)
 - [UTF-32 text was read as UTF-16](bug-utf32-text.md)
 - [Values after the sample were changed or dropped](bug-value-after-sample.md)
 - [A view over a join swapped columns after ALTER COLUMN FIRST](bug-view-with-repeated-names.md)
+- [The watchdog missed a task that polled beside working ones](bug-watchdog-misses-polling-task.md)
 - [Appends to more than 512 partitions were never compacted](bug-wide-appends-never-compacted.md)
 - [to_csv of a wide struct exhausted the heap](bug-wide-to-csv.md)
 - [Two max_by calls over one window chose different rows](bug-window-max-by-rows.md)
+- [Two spellings of one sliding window multiplied the rows twice](bug-window-spellings.md)

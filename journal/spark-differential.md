@@ -62,3 +62,16 @@ run had found that Spark reads the JSON string `"12"` as an epoch day.
 | A Hive text table with `NULL DEFINED AS`, or with a NULL partition | Ignores the clause, and returns the text `__HIVE_DEFAULT_PARTITION__` | A written NULL is read as a string |
 | `SELECT r.k FROM t LEFT JOIN r USING (k) GROUP BY r.k, t.k HAVING k > 1` | Filters by `r.k` | `k` is the column of `USING`, which is `t.k`. Spark loses that name once `r.k` is read: with `r.k AS j` it reports that `k` does not exist |
 | `SELECT k AS a FROM t GROUP BY k, CUBE (a) HAVING k IS NOT NULL` | Drops the rows of the set without `a` | `k` is a key of every set. Spark replaces it, and even a literal, by an equal item of the select list |
+
+## After the correctness fixes
+
+`bin/test` now runs 800 seeds. An internal error of Willow fails the test whatever Spark answers, and three quarters of the seeds must
+compare rows.
+
+| Queries | Reported | Cause |
+|---|---|---|
+| 20,000 from seed 41,000,000 | 10 | Spark cannot negate 38 nines (6) or format a decimal with `%f` (1); both have a pattern now. Spark drops the sort below an `OFFSET` (2); both seeds agree since the oracle excludes `EliminateSorts`. Evaluation order (41,012,027) |
+| 20,000 from seed 51,000,000, at faf5e006 | 2 | Evaluation order (51,000,152 and 51,007,892). There was no internal error |
+
+In those three seeds Spark returns NULL for the row whose text is no timestamp, in ANSI mode, so it skipped the cast. The other operand was
+not looked up. The pattern for that cause needs NULL in all rows, and was not widened, so the test still reports them.

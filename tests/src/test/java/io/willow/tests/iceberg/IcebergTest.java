@@ -434,7 +434,13 @@ class IcebergTest extends IcebergFixture {
     TestCluster.waitUntil(
         "the files are deleted",
         () -> Path.of(table.location(), "data").toFile().list().length == 0);
-    assertThat(listFiles(server.loadTable("required"))).isEmpty();
+    // A refused request is fenced, which adds an empty snapshot.
+    assertThat(server.loadTable("required").snapshots())
+        .allSatisfy(
+            snapshot ->
+                assertThat(snapshot.summary())
+                    .containsKey("willow.fenced-job")
+                    .containsEntry("total-data-files", "0"));
   }
 
   @Test

@@ -5,6 +5,8 @@ import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileStore;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -12,8 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Detects the commits to other tables whose files a job lists: through a pattern, a partition's
- * location, or a directory above or below theirs. A directory's log is in the nearest directory
- * that is not a partition.
+ * location, or a directory above or below theirs. A table's own name may look like a partition's,
+ * so a directory's log may be in it or in any ancestor up to the first with a plain name.
  */
 final class ListedDirectories {
   private final FileStore store;
@@ -32,12 +34,20 @@ final class ListedDirectories {
 
   /** Must precede each listing of {@code directory}. It completes an interrupted commit. */
   void addDirectory(String directory) {
-    String root = directory;
-    while (root.lastIndexOf('/') > 0
-        && PartitionNames.parseName(root.substring(root.lastIndexOf('/') + 1)) != null) {
-      root = root.substring(0, root.lastIndexOf('/'));
+    List<String> roots = new ArrayList<>();
+    for (String path = directory; ; path = path.substring(0, path.lastIndexOf('/'))) {
+      if (path.equals(ownLocation)) {
+        // The directories so far are the caller's own partitions.
+        roots.clear();
+      } else {
+        roots.add(path);
+      }
+      int separator = path.lastIndexOf('/');
+      if (separator <= 0 || PartitionNames.parseName(path.substring(separator + 1)) == null) {
+        break;
+      }
     }
-    if (!root.equals(ownLocation)) {
+    for (String root : roots.reversed()) {
       versions.computeIfAbsent(root, key -> ConcurrentIo.callUnchecked(() -> readVersion(key)));
       directories.add(directory);
     }

@@ -283,4 +283,14 @@ class HiveConnectorTest {
       assertThat(listSplits(table, _ -> true)).hasSize(1);
     }
   }
+
+  @ParameterizedTest
+  @CsvSource({"env=prod/p=*", "env=*", "env=prod/p=1"})
+  void scanDetectsACommitToATableThatIsNamedLikeAPartition(String path) throws IOException {
+    writeFiles("env=prod/p=1/a.json");
+    TableSnapshot table = load(attach(path, Map.of("recursiveFileLookup", "true")));
+    writeFile(
+        "env=prod/.willow/log/9999999998.commit", "willow-commit-1 job\nadd staged p=1/b.json\n");
+    assertThatThrownBy(() -> listSplits(table, _ -> true)).hasMessageContaining("has committed");
+  }
 }

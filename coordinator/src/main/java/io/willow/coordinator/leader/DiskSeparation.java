@@ -84,14 +84,17 @@ public final class DiskSeparation {
   }
 
   /** Returns the number of files whose copies share a disk, or null while a check is due. */
-  public static @Nullable Long countColocatedFiles(Members members, WorkerRegistry workers) {
+  public static @Nullable Long countColocatedFiles(ClusterState state, WorkerRegistry workers) {
+    Members members = state.getMembers();
     if (!members.isSingleHost()
         || members.getTargetCopyCount() < 2
         || streamDisks(workers).map(DiskId::path).distinct().count() < 2) {
       return 0L;
     }
     Members.DiskCheck last = members.getDiskCheck();
-    return last.fingerprint() == computeFingerprint(workers) ? last.colocatedFileCount() : null;
+    return last.fingerprint() == computeFingerprint(state, workers)
+        ? last.colocatedFileCount()
+        : null;
   }
 
   /** Returns false if no worker, not even a draining one, can hold a copy on a second disk. */
@@ -111,7 +114,7 @@ public final class DiskSeparation {
         .map(DiskReport::id);
   }
 
-  private static long computeFingerprint(WorkerRegistry workers) {
+  private static long computeFingerprint(ClusterState state, WorkerRegistry workers) {
     long fingerprint = 0;
     for (WorkerSession worker : workers.getTopology().getRing()) {
       for (DiskReport disk : worker.getDisks()) {
@@ -119,6 +122,15 @@ public final class DiskSeparation {
             new SplittableRandom(fingerprint + worker.getDiskIncarnation()).nextLong()
                 + 2 * disk.colocatedWriteCount()
                 + (disk.isUsable() ? 1 : 0);
+      }
+      // Such a worker writes colocated replicas, and may report them only after their commit.
+      if (worker.getDisks().stream()
+              .filter(disk -> disk.freeBytes() >= DiskReport.MIN_FREE_BYTES)
+              .count()
+          < 2) {
+        fingerprint =
+            new SplittableRandom(fingerprint + state.getCatalog().getBlocks().getNewestManifestId())
+                .nextLong();
       }
     }
     return fingerprint;
@@ -130,7 +142,7 @@ public final class DiskSeparation {
         || elapsedMillis < state.getCatalog().getBlocks().getFileCount() / LISTED_FILES_PER_MILLI) {
       return;
     }
-    Long count = countColocatedFiles(state.getMembers(), workers);
+    Long count = countColocatedFiles(state, workers);
     if (count == null || (count > 0 && elapsedMillis >= retryMillis)) {
       check = new Check();
       for (WorkerSession worker : check.pendingWorkers) {
@@ -170,7 +182,7 @@ public final class DiskSeparation {
   /** One comparison of the listings of all workers whose copies count. */
   private final class Check {
     final long requestId = random.nextLong();
-    final long fingerprint = computeFingerprint(workers);
+    final long fingerprint = computeFingerprint(state, workers);
     final List<WorkerSession> pendingWorkers = new ArrayList<>(workers.getTopology().getRing());
     long colocatedCount;
     private int moveCount;

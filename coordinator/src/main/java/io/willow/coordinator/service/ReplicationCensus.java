@@ -34,7 +34,7 @@ final class ReplicationCensus {
   private boolean addColocatedFiles(ClusterState state, WorkerRegistry workers) {
     long count =
         Objects.requireNonNullElse(
-            DiskSeparation.countColocatedFiles(state.getMembers(), workers), referencedCount);
+            DiskSeparation.countColocatedFiles(state, workers), referencedCount);
     blockCount = Math.min(referencedCount, blockCount + count);
     mayLackSecondDisk = count > 0 && DiskSeparation.hasSeveralUsableDisks(workers);
     return mayLackSecondDisk;

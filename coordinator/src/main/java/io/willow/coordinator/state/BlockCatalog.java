@@ -48,6 +48,11 @@ public final class BlockCatalog {
     return null;
   }
 
+  /** Returns a value that each commit of files changes, or -1 without files. */
+  public long getNewestManifestId() {
+    return manifests.isEmpty() ? -1 : manifests.lastKey();
+  }
+
   /** Returns the manifest after {@code previous}, which may have been removed, or the first one. */
   @Nullable Manifest findNextManifest(@Nullable Manifest previous) {
     Map.Entry<Long, Manifest> next = manifests.higherEntry(previous == null ? -1 : previous.id);

@@ -96,6 +96,7 @@ class ReplicaPlacementTest {
     Files.createFile(disks.resolve("b"));
     try (TestCluster cluster = startWithTwoDisks(2)) {
       cluster.queryRows(CREATE_TABLE);
+      assertThat(cluster.getClient().getClusterStatus().underReplicatedFileCount()).isPositive();
       Path disk = Files.createDirectory(disks.resolve("replacement"));
       Files.createFile(disk.resolve("worker-2"));
       Files.delete(disks.resolve("b"));

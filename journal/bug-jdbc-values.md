@@ -9,3 +9,5 @@ Found by a model that did not write the code (clients-1, 6, 12, ulake-2, ulake-3
 - **Status:** open for a parameter that reaches a comparison with a `DATE` through a column, which stays an instant (`timestampParameterInASubqueryMeetsADateAtLocalMidnight`). Counting that use caused xsql-1.
 - Cost: Such a statement is planned twice, if the caller's offset is not the session's.
 - Test: `JdbcTest`.
+
+A later test (ysql-6) found that a parameter inside a struct, or assigned to a string, counted as no use, so one `DATE` use shifted it. Both now count; `JdbcTest.dateUseOfATimestampParameterShiftsNoOtherStoredValue` shows it.

@@ -386,6 +386,9 @@ class JdbcTest {
               "CREATE TABLE aliased AS SELECT ? AS time, to_date(time) AS day",
               "CREATE TABLE epochs (epoch BIGINT, day DATE)",
               "INSERT INTO epochs SELECT unix_timestamp(x), x FROM (SELECT ? AS x)",
+              "CREATE TABLE nested AS SELECT named_struct('t', ?) AS fields, to_date(fields.t) AS day",
+              "CREATE TABLE texts (day DATE, text STRING)",
+              "INSERT INTO texts SELECT x, x FROM (SELECT ? AS x)",
               "CREATE TABLE days (day DATE)",
               "INSERT INTO days SELECT ? - INTERVAL 12 HOURS FROM range(1)")) {
         prepareWithTimestamps(connection, sql).execute();
@@ -394,9 +397,10 @@ class JdbcTest {
           connection
               .createStatement()
               .executeQuery(
-                  "SELECT epoch, unix_timestamp(time), string(days.day) FROM aliased, epochs, days");
+                  "SELECT epoch, unix_timestamp(time), string(days.day), unix_timestamp(fields.t), unix_timestamp(text) FROM aliased, epochs, days, nested, texts");
       result.next();
-      assertThat(List.of(result.getLong(1), result.getLong(2)))
+      assertThat(
+              List.of(result.getLong(1), result.getLong(2), result.getLong(4), result.getLong(5)))
           .containsOnly(BERLIN_NOON.getEpochSecond());
       assertThat(result.getString(3)).isEqualTo("2026-03-01");
     }

@@ -97,6 +97,18 @@ class RepeatedEvaluationTest {
   }
 
   @Test
+  void branchOfAMultiInsertMayEndWithAStar() {
+    assertRow(
+        """
+        CREATE TABLE first_stars (id INT);
+        CREATE TABLE second_stars (id INT);
+        FROM (SELECT 7 AS id) INSERT INTO first_stars SELECT * INSERT INTO second_stars SELECT *;
+        TABLE second_stars
+        """,
+        "7");
+  }
+
+  @Test
   void multiInsertOfARunHasOneTimestampAfterThatOfThePrecedingStatement() {
     CLUSTER.runJobs(
         """

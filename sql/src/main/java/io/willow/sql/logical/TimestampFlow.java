@@ -126,11 +126,15 @@ public final class TimestampFlow {
   /** Records that {@code value} is written to a column of {@code type}. */
   public void addAssignment(Expression value, DataType type) {
     addOperands(List.of(createOperand(value), createTarget(type)), Operation.ASSIGNMENT);
+    if (!type.containsType(DataType::isDatetime)) {
+      addInstantUses(List.of(value));
+    }
   }
 
   /** Records that the TIMESTAMP values among {@code values} have a use that is no DATE. */
   public void addInstantUses(List<Expression> values) {
-    instantUses.addAll(Lists.filter(values, value -> value.type().equals(DataType.TIMESTAMP)));
+    instantUses.addAll(
+        Lists.filter(values, value -> value.type().containsType(DataType.TIMESTAMP::equals)));
   }
 
   /** Records that {@code values} are coerced to one type. */

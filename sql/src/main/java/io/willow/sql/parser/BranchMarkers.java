@@ -9,14 +9,16 @@ import java.util.regex.Pattern;
  * its first job. A marker holds either the job's index among the branches, or that time itself.
  */
 public final class BranchMarkers {
+  /** Without the space, the lexer would join a final star and the slash. */
   private static final Pattern MARKER =
-      Pattern.compile("/\\*willow:(branch|start) (\\d{1,15})\\*/\\z");
+      Pattern.compile(" /\\*willow:(branch|start) (\\d{1,15})\\*/\\z");
+
   private static final int MAX_MARKER_LENGTH = 40;
 
   private BranchMarkers() {}
 
   static String appendIndex(String sql, int branchIndex) {
-    return branchIndex == 0 ? sql : sql + "/*willow:branch " + branchIndex + "*/";
+    return branchIndex == 0 ? sql : sql + " /*willow:branch " + branchIndex + "*/";
   }
 
   /** Returns 0 for the first branch and for any other statement. */
@@ -25,7 +27,7 @@ public final class BranchMarkers {
   }
 
   public static String replaceIndexByStart(String sql, long startMillis) {
-    return removeMarker(sql) + "/*willow:start " + startMillis + "*/";
+    return removeMarker(sql) + " /*willow:start " + startMillis + "*/";
   }
 
   public static OptionalLong findStartMillis(String sql) {

@@ -59,18 +59,26 @@ def compute_quarters(samples: list[Event], resource: Resource) -> list[float]:
     return [median(values[len(values) * index // 4 : len(values) * (index + 1) // 4]) for index in range(4)]
 
 
+def compute_disk_trend(subject: str, disk_quarters: list[list[float]]) -> Trend:
+    return Trend(subject, DISK, [mean(values) for values in zip(*disk_quarters, strict=True)])
+
+
 def compute_trends(samples: list[Event]) -> Iterator[Trend]:
     """Yield the trends of each process that never restarted, and of each role's disks, since files move."""
     for role in ROLES:
-        disk_quarters = []
+        disk_quarters, intact_disk_quarters = [], []
         for node in sorted({sample["node"] for sample in samples if sample["node"].startswith(role)}):
             node_samples = [sample for sample in samples if sample["node"] == node]
             disk_quarters.append(compute_quarters(node_samples, DISK))
             if node_samples[0]["pid"] == node_samples[-1]["pid"]:
+                intact_disk_quarters.append(disk_quarters[-1])
                 for resource in PROCESS_RESOURCES:
                     if any(sample[resource.field] is not None for sample in node_samples):
                         yield Trend(node, resource, compute_quarters(node_samples, resource))
-        yield Trend(f"mean {role}", DISK, [mean(values) for values in zip(*disk_quarters, strict=True)])
+        yield compute_disk_trend(f"mean {role}", disk_quarters)
+        # An erased disk loses what has leaked, which dilutes the first mean.
+        if 0 < len(intact_disk_quarters) < len(disk_quarters):
+            yield compute_disk_trend(f"mean never restarted {role}", intact_disk_quarters)
 
 
 def check_growth(samples: list[Event]) -> list[str]:

@@ -28,6 +28,16 @@ class GrowthTest(unittest.TestCase):
             [message] = check_growth(create_samples(resource.field, lambda minute: 1 + minute / 400))
             self.assertIn(resource.field.removesuffix("_bytes"), message)
 
+    def test_erased_disks_do_not_dilute_a_leak(self) -> None:
+        samples = create_samples("disk_bytes", lambda minute: 1 + minute / 400)
+        samples += [
+            {**sample, "node": "worker-2"}
+            for sample in create_samples("pid", lambda minute: minute)
+            if sample["node"] == "worker-1"
+        ]
+        [message] = check_growth(samples)
+        self.assertIn("never restarted worker disk", message)
+
     def test_fails_if_every_worker_restarted(self) -> None:
         [message] = check_growth(create_samples("pid", lambda minute: minute))
         self.assertIn("no worker", message)

@@ -85,7 +85,7 @@ public final class JobDispatcher {
     jobs = state.getJobs();
     admission = new WeightedAdmission(name -> jobs.getQueues().getQueue(name).weight());
     admissionRound = new CoalescedAction(loop, this::admitJobs);
-    jobs.getJobs().forEach(this::onJobChanged);
+    jobs.listUnfinishedJobs().forEach(this::onJobChanged);
   }
 
   /** Call when a job becomes ready, gets a driver or ends. */

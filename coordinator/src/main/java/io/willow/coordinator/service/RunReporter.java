@@ -77,7 +77,7 @@ final class RunReporter {
     int limit = Math.min(requestedLimit, MAX_LISTED_RUNS);
     // The history lags the state by a moment, and has no unfinished runs.
     List<Run> retained =
-        access.readLatest(() -> List.copyOf(state.getJobs().getRuns())).stream()
+        access.readLatest(() -> state.getJobs().getRuns()).stream()
             .filter(run -> !run.spec().isInteractive() && run.submittedAtMillis() < beforeMillis)
             .sorted(Comparator.comparingLong(Run::submittedAtMillis).reversed())
             .toList();

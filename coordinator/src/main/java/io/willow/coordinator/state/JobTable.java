@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
 import io.willow.spi.RowScope;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +19,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +45,18 @@ public final class JobTable {
       Map<String, Integer> queueWeights,
       Map<Long, Long> fences) {}
 
+  private record Compressors(RecordCompressor<Run> runs, RecordCompressor<Job> jobs) {
+    Compressors() {
+      this(new RecordCompressor<>(Run.class), new RecordCompressor<>(Job.class));
+    }
+  }
+
   private final Catalog catalog;
   private final StateListener listener;
-  private final NavigableMap<Long, Job> jobs = new TreeMap<>();
-  private final Map<String, Run> runs = new LinkedHashMap<>();
+  private final NavigableMap<Long, Supplier<Job>> jobs = new TreeMap<>();
+  private final Map<String, Supplier<Run>> runs = new LinkedHashMap<>();
+  private final Map<RunRetention.Category, Compressors> compressors =
+      new EnumMap<>(RunRetention.Category.class);
   private final RunRetention retention = new RunRetention();
   private final QueueTable queues = new QueueTable();
   private final FenceTable fences = new FenceTable();
@@ -53,7 +64,7 @@ public final class JobTable {
 
   private TableLocks locks = new TableLocks();
   private long nextJobId = 1;
-  private int unfinishedJobCount;
+  private final NavigableSet<Long> unfinishedJobIds = new TreeSet<>();
   private final NavigableSet<Long> runningJobIds = new TreeSet<>();
 
   JobTable(Catalog catalog, StateListener listener) {
@@ -62,32 +73,40 @@ public final class JobTable {
   }
 
   public @Nullable Job findJob(long jobId) {
-    return jobs.get(jobId);
+    Supplier<Job> job = jobs.get(jobId);
+    return job == null ? null : job.get();
   }
 
   public Job getJob(long jobId) {
-    return requireNonNull(jobs.get(jobId));
+    return requireNonNull(findJob(jobId));
   }
 
   /** Returns the retained jobs, newest first. */
   public Collection<Job> getJobs() {
-    return Collections.unmodifiableCollection(jobs.descendingMap().values());
+    return copyLazily(jobs.descendingMap().values());
+  }
+
+  /** Returns the queued and running jobs, newest first. */
+  public List<Job> listUnfinishedJobs() {
+    return unfinishedJobIds.reversed().stream().map(this::getJob).toList();
   }
 
   public @Nullable Run findRun(String runId) {
-    return runs.get(runId);
+    Supplier<Run> run = runs.get(runId);
+    return run == null ? null : run.get();
   }
 
   public Run getRun(Job job) {
-    return requireNonNull(runs.get(job.runId()));
+    return requireNonNull(findRun(job.runId()));
   }
 
+  /** Returns an immutable copy, which any thread may read. */
   public Collection<Run> getRuns() {
-    return Collections.unmodifiableCollection(runs.values());
+    return copyLazily(runs.values());
   }
 
   public List<Run> listUnfinishedRuns() {
-    return unfinishedRunIds.stream().map(runId -> requireNonNull(runs.get(runId))).toList();
+    return unfinishedRunIds.stream().map(runId -> requireNonNull(findRun(runId))).toList();
   }
 
   public RunRetention getRetention() {
@@ -119,7 +138,7 @@ public final class JobTable {
   }
 
   public int getUnfinishedJobCount() {
-    return unfinishedJobCount;
+    return unfinishedJobIds.size();
   }
 
   /** Sums the statements and parameters of the unfinished runs, in time linear in their jobs. */
@@ -135,8 +154,7 @@ public final class JobTable {
 
   /** Returns whether the job is known to have ended. A lagging replica errs towards false. */
   public boolean hasEnded(long jobId) {
-    Job job = jobs.get(jobId);
-    return job == null ? jobId < nextJobId : job.outcome() != null;
+    return jobId < nextJobId && !unfinishedJobIds.contains(jobId);
   }
 
   /** Returns an earlier job for which the queued {@code job} waits, or null. */
@@ -169,7 +187,7 @@ public final class JobTable {
 
   /** Returns whether a job from {@code firstJobId} on may write a name that {@code specs} use. */
   boolean hasWriterSince(long firstJobId, List<JobSpec> specs) {
-    Collection<Job> later = jobs.tailMap(firstJobId, true).values();
+    Collection<Job> later = copyLazily(jobs.tailMap(firstJobId, true).values());
     Set<String> targets =
         later.stream()
             .flatMap(job -> job.spec().listTargets().stream())
@@ -181,12 +199,12 @@ public final class JobTable {
   }
 
   public boolean canQueueJobs(int jobCount) {
-    return unfinishedJobCount + jobCount <= MAX_UNFINISHED_JOBS;
+    return unfinishedJobIds.size() + jobCount <= MAX_UNFINISHED_JOBS;
   }
 
   /** The attempt number fences a selection that was made before another retry committed jobs. */
   void retryRun(Command.RetryRun command, long timeMillis) {
-    Run run = runs.get(command.run().id());
+    Run run = findRun(command.run().id());
     if (run == null
         || !run.isFinished()
         || command.attempt() != run.attempt() + 1
@@ -222,7 +240,7 @@ public final class JobTable {
                     committed.stream().map(FinishedJob::textHash),
                     jobSpecs.stream().map(job -> FinishedJob.hashText(job.describeStatement())))
                 .toList());
-    runs.put(spec.id(), run);
+    putRun(run);
     unfinishedRunIds.add(spec.id());
     for (JobSpec job : jobSpecs) {
       JobSpec expanded = job.expandViews(catalog::getViewInputs);
@@ -252,9 +270,9 @@ public final class JobTable {
   }
 
   private void addJob(Job job) {
-    jobs.put(job.id(), job);
+    putJob(job);
     if (job.outcome() == null) {
-      unfinishedJobCount++;
+      unfinishedJobIds.add(job.id());
       queues.countJobs(getRun(job), job.getState(), 1);
       locks.enqueueJob(job);
       if (job.execution() != null) {
@@ -265,7 +283,7 @@ public final class JobTable {
   }
 
   void assignDriver(Command.AssignDriver command, long timeMillis) {
-    Job job = jobs.get(command.jobId());
+    Job job = findJob(command.jobId());
     if (job == null) {
       return;
     }
@@ -299,14 +317,14 @@ public final class JobTable {
     } else {
       return;
     }
-    jobs.put(job.id(), job);
+    putJob(job);
     listener.onJobChanged(job);
     notifyReadyJobs(locks.releaseReadLocks(job));
   }
 
   /** Returns whether the job is running under the driver of {@code epoch}. */
   public boolean isCurrentDriver(long jobId, long epoch) {
-    Job job = jobs.get(jobId);
+    Job job = findJob(jobId);
     return job != null && job.execution() != null && job.execution().epoch() == epoch;
   }
 
@@ -336,8 +354,7 @@ public final class JobTable {
 
   private void setLayouts(Job job, long planFingerprint, Map<Integer, StageLayout> layouts) {
     Job.Execution execution = requireNonNull(job.execution());
-    jobs.put(
-        job.id(),
+    putJob(
         job.withExecution(
             new Job.Execution(
                 execution.epoch(),
@@ -352,8 +369,7 @@ public final class JobTable {
     if (isCurrentDriver(command.jobId(), command.epoch())) {
       Job job = getJob(command.jobId());
       Job.Execution execution = requireNonNull(job.execution());
-      jobs.put(
-          job.id(),
+      putJob(
           job.withExecution(
               new Job.Execution(
                   execution.epoch(),
@@ -413,8 +429,8 @@ public final class JobTable {
             outcome.shrinkError(),
             job.startedAtMillis(),
             timeMillis);
-    jobs.put(job.id(), ended);
-    unfinishedJobCount--;
+    putJob(ended);
+    unfinishedJobIds.remove(job.id());
     queues.countJobs(getRun(job), job.getState(), -1);
     if (job.execution() != null) {
       runningJobIds.remove(job.id());
@@ -426,7 +442,7 @@ public final class JobTable {
       }
     }
     Run run = getRun(job).withJobEnded(timeMillis);
-    runs.put(job.runId(), run);
+    putRun(run);
     listener.onJobChanged(ended);
     if (run.isFinished()) {
       finishRun(run);
@@ -474,19 +490,52 @@ public final class JobTable {
     listener.onRunFinished(run);
   }
 
-  private void retainRun(Run run) {
-    runs.put(run.spec().id(), run.withSpec(run.spec().shrinkParameters()));
+  private void retainRun(Run finished) {
+    Run run = finished.withSpec(finished.spec().shrinkParameters());
     if (run.getTotalJobCount() == 1 && run.spec().isInteractive()) {
+      putRun(run);
       retention.addFinishedRun(run, RunRetention.Category.INTERACTIVE);
     } else if (run.getJobIds().allMatch(jobId -> getJob(jobId).getState() == JobState.COMMITTED)) {
-      retention.addFinishedRun(run, RunRetention.Category.COMMITTED);
+      retainCompressedRun(run, RunRetention.Category.COMMITTED);
     } else {
-      retention.addFinishedRun(run, RunRetention.Category.RETRYABLE);
+      retainCompressedRun(run, RunRetention.Category.RETRYABLE);
     }
   }
 
+  /** A category takes hours or days to fill, and a job takes about 1 KB as objects. */
+  private void retainCompressedRun(Run run, RunRetention.Category category) {
+    Compressors target = compressors.computeIfAbsent(category, _ -> new Compressors());
+    runs.put(run.spec().id(), target.runs().addRecord(run));
+    run.getJobIds().forEach(jobId -> jobs.put(jobId, target.jobs().addRecord(getJob(jobId))));
+    retention.addFinishedRun(run, category);
+  }
+
+  private void putJob(Job job) {
+    jobs.put(job.id(), () -> job);
+  }
+
+  private void putRun(Run run) {
+    runs.put(run.spec().id(), () -> run);
+  }
+
+  /** Returns an immutable list that decompresses an element only when it is read. */
+  private static <T> List<T> copyLazily(Collection<Supplier<T>> records) {
+    List<Supplier<T>> copy = List.copyOf(records);
+    return new AbstractList<>() {
+      @Override
+      public T get(int index) {
+        return copy.get(index).get();
+      }
+
+      @Override
+      public int size() {
+        return copy.size();
+      }
+    };
+  }
+
   private Run removeRun(String runId) {
-    Run run = requireNonNull(runs.remove(runId));
+    Run run = requireNonNull(runs.remove(runId)).get();
     run.getJobIds().forEach(jobs::remove);
     return run;
   }
@@ -513,8 +562,8 @@ public final class JobTable {
   Snapshot createSnapshot() {
     return new Snapshot(
         nextJobId,
-        List.copyOf(runs.values()),
-        List.copyOf(jobs.values()),
+        copyLazily(runs.values()),
+        copyLazily(jobs.values()),
         retention.createSnapshot(),
         queues.createSnapshot(),
         fences.createSnapshot());
@@ -528,11 +577,11 @@ public final class JobTable {
     queues.restoreWeights(snapshot.queueWeights());
     fences.restoreSnapshot(snapshot.fences());
     locks = new TableLocks();
-    unfinishedJobCount = 0;
+    unfinishedJobIds.clear();
     runningJobIds.clear();
 
     nextJobId = snapshot.nextJobId();
-    snapshot.runs().forEach(run -> runs.put(run.spec().id(), run));
+    snapshot.runs().forEach(this::putRun);
     snapshot.jobs().forEach(this::addJob);
     snapshot.jobs().stream()
         .filter(job -> job.getState() == JobState.QUEUED)
@@ -543,6 +592,6 @@ public final class JobTable {
     snapshot
         .retention()
         .finishedRunIds()
-        .forEach(runId -> retainRun(requireNonNull(runs.get(runId))));
+        .forEach(runId -> retainRun(requireNonNull(findRun(runId))));
   }
 }

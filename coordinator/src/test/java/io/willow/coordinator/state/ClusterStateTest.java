@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.willow.api.JobState;
 import io.willow.api.RunIds;
 import io.willow.columnar.Schema;
+import io.willow.memory.MemoryCurve;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WrittenBlock;
+import io.willow.scheduler.GrantSensitivity;
+import io.willow.scheduler.StageProfile;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -133,6 +138,62 @@ class ClusterStateTest {
     assertThat(state.getJobs().getUnfinishedJobCount()).isZero();
     assertThat(state.getJobs().hasEnded(1)).isTrue();
     assertThat(StoredBlocks.listBlockIds(state)).hasSize(1);
+  }
+
+  @Test
+  void retainedJobsTakeLittleHeapAndKeepTheirContent() {
+    String sql = "SELECT region, sum(amount) FROM sales GROUP BY region UNION ALL ".repeat(7);
+    int jobCount = 25_000;
+    long initialBytes = measureLiveHeapBytes();
+    for (int firstId = 1; firstId <= jobCount; firstId += 10) {
+      List<JobSpec> specs =
+          IntStream.range(firstId, firstId + 10)
+              .mapToObj(
+                  id -> new JobSpec("job_" + id, new JobSpec.Sql(sql + id), "t" + id, List.of(), 0))
+              .toList();
+      apply(new Command.SubmitRun(createRun("run-" + firstId), specs));
+      apply(new Command.CancelRun("run-" + firstId, 1, "cancelled"));
+    }
+
+    assertThat((measureLiveHeapBytes() - initialBytes) / jobCount).isLessThan(400);
+    state.restoreSnapshot(
+        StateCodec.SNAPSHOT.decode(StateCodec.SNAPSHOT.encode(state.createSnapshot())));
+    assertThat(state.getJobs().getJobs())
+        .hasSize(jobCount)
+        .allMatch(job -> job.spec().describeStatement().equals(sql + job.id()))
+        .allMatch(job -> job.equals(state.getJobs().getJob(job.id())))
+        .allMatch(job -> state.getJobs().getRun(job).getJobIds().anyMatch(id -> id == job.id()));
+  }
+
+  @Test
+  void profilesStayOffTheHeapAndKeepTheirContent() {
+    int profileCount = 250_000;
+    long initialBytes = measureLiveHeapBytes();
+    for (long key = 0; key <= profileCount; key++) {
+      apply(new Command.SaveProfiles(Map.of(key, createProfile(key))));
+    }
+
+    assertThat((measureLiveHeapBytes() - initialBytes) / profileCount).isLessThan(40);
+    state.restoreSnapshot(state.createSnapshot());
+    assertThat(state.getProfiles().getProfile(0)).isEqualTo(StageProfile.EMPTY);
+    assertThat(LongStream.rangeClosed(1, profileCount))
+        .allMatch(key -> state.getProfiles().getProfile(key).equals(createProfile(key)));
+  }
+
+  private static StageProfile createProfile(long outputBytes) {
+    GrantSensitivity sensitivity =
+        new GrantSensitivity(
+            new GrantSensitivity.Sample(11, 12, 13), new GrantSensitivity.Sample(14, 15, 16));
+    return new StageProfile(
+        1, 2, 3, 4, 5, 6, new MemoryCurve(7, 8, 9, 10), sensitivity, outputBytes);
+  }
+
+  private static long measureLiveHeapBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+        .sum();
   }
 
   @Test

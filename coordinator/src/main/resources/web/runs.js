@@ -68,17 +68,19 @@ export function renderQueues(queues) {
   return section;
 }
 
-function renderCriticalPath(path, state) {
+function renderCriticalPath(path, run, state) {
+  const getSubmissionSeconds = (job) => (job.submitted_at_millis - run.submitted_at_millis) / 1000;
+  const getStartSeconds = (job) => getSubmissionSeconds(job) + job.queued_seconds;
   const steps = path.map((job, index) => {
-    const readySeconds = index > 0 ? path[index - 1].queued_seconds + path[index - 1].seconds : 0;
-    return { job, waitSeconds: Math.max(0, job.queued_seconds - readySeconds) };
+    const readySeconds = index > 0 ? getStartSeconds(path[index - 1]) + path[index - 1].seconds : 0;
+    return { job, waitSeconds: Math.max(0, getStartSeconds(job) - Math.max(readySeconds, getSubmissionSeconds(job))) };
   });
   const columns = [
     { title: "Job", render: ({ job }) => createJobLink(job) },
     {
       title: "Starts after",
-      render: ({ job }) => formatDuration(job.queued_seconds),
-      getSortKey: ({ job }) => job.queued_seconds,
+      render: ({ job }) => formatDuration(getStartSeconds(job)),
+      getSortKey: ({ job }) => getStartSeconds(job),
     },
     { title: "Waited while ready", render: ({ waitSeconds }) => formatDuration(waitSeconds) },
     { title: "Duration", render: ({ job }) => formatDuration(job.seconds), getSortKey: ({ job }) => job.seconds },
@@ -141,7 +143,7 @@ export function renderRun(analysis, state) {
       !summary.finished &&
         createNote(createCancelButton(`Cancel run ${summary.id}`, `runs/${encodeURIComponent(summary.id)}`)),
     ),
-    renderCriticalPath(analysis.critical_path, state),
+    renderCriticalPath(analysis.critical_path, summary, state),
     renderChanges(analysis, state),
     renderJobList(analysis.jobs, state),
   ];

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A run's progress or outcome. Its counters never include the work of other runs.
  *
- * @param seconds the time from submission to the run's end, or to now
+ * @param seconds the time from the latest attempt's submission to the run's end, or to now
  * @param remainingSeconds as in {@link RunSummary}
  * @param shrinkCount how often a task gave memory back or was refused more
  * @param taskRetryCount attempts that replaced a failed attempt or lost output

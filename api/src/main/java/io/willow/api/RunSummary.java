@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A run without its jobs.
  *
- * @param attempt 1, plus the number of retries; times are those of the latest attempt
- * @param seconds the time from submission to the run's end, or to now
+ * @param attempt 1, plus the number of retries
+ * @param seconds the time from the first submission to the run's end, or to now
  * @param jobCounts the number of jobs in each state that occurs
  * @param remainingSeconds the estimated time to the run's end; null if it has ended or nothing
  *     supports an estimate

@@ -1,5 +1,6 @@
 package io.willow.coordinator;
 
+import io.willow.api.JobState;
 import io.willow.coordinator.driver.DriverFactory;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobPreparer;
@@ -77,6 +78,9 @@ public final class ControlPlane {
     default void onRunSubmitted(Run run) {}
 
     default void onRunFinished(Run run) {}
+
+    /** The counters of a cancelled job have arrived after the end of its run. */
+    default void onFinishedRunChanged(Run run) {}
 
     /** A job that this coordinator drove has ended. */
     default void onJobEnded(JobProgress progress) {}
@@ -161,7 +165,16 @@ public final class ControlPlane {
                 pushMergePolicy,
                 predictor),
             environment.observer()::onProgress,
-            environment.observer()::onJobEnded);
+            this::onDrivenJobEnded);
+  }
+
+  private void onDrivenJobEnded(JobProgress progress) {
+    if (progress.counters().startedTaskCount() > 0
+        && state.getJobs().findJob(progress.jobId()) instanceof Job job
+        && job.getState() == JobState.CANCELLED) {
+      proposer.propose(new Command.SaveCounters(job.id(), progress.counters()));
+    }
+    environment.observer().onJobEnded(progress);
   }
 
   public BackgroundQueue getBackground() {
@@ -390,6 +403,11 @@ public final class ControlPlane {
     public void onRunFinished(Run run) {
       environment.observer().onRunFinished(run);
       runIfLeader(role -> role.timeLimits().onRunChanged(run));
+    }
+
+    @Override
+    public void onFinishedRunChanged(Run run) {
+      environment.observer().onFinishedRunChanged(run);
     }
 
     @Override

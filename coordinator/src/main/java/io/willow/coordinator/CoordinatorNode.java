@@ -453,6 +453,11 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     @Override
+    public void onFinishedRunChanged(Run run) {
+      recorder.recordRunLater(run.spec().id());
+    }
+
+    @Override
     public void onJobEnded(JobProgress progress) {
       recorder.onJobEnded(progress);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.willow.api.JobState;
 import io.willow.api.JobStatus;
 import io.willow.api.QueryRequest;
+import io.willow.api.RunAnalysis;
 import io.willow.api.RunRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Idempotency keys, retries, cancellation and time limits. */
 class RunControlTest {
@@ -115,14 +115,17 @@ class RunControlTest {
   }
 
   @Test
-  @ExpectedToFail("A cancellation logs no counters")
   void runReportCountsTheTasksOfACancelledJob() {
     String runId = cluster.submitJobs(List.of(TestCluster.ENDLESS_QUERY));
     TestCluster.waitUntil(
         "a task has started",
         () -> cluster.getClient().getRun(runId, 0).jobs().getFirst().startedTaskCount() > 0);
     cluster.getClient().cancelRun(runId);
-    assertThat(cluster.awaitRun(runId).jobs().getFirst().startedTaskCount()).isPositive();
+    TestCluster.waitUntil(
+        "the driver has logged its counters",
+        () -> cluster.awaitRun(runId).jobs().getFirst().startedTaskCount() > 0);
+    JobStatus job = cluster.awaitRun(runId).jobs().getFirst();
+    assertThat(cluster.getClient().getJob(job.id()).status()).isEqualTo(job);
   }
 
   @Test
@@ -190,19 +193,24 @@ class RunControlTest {
   }
 
   @Test
-  @ExpectedToFail("A retry replaces the run's start, duration and critical path")
   void retriedRunKeepsItsStartTime(@TempDir Path directory) throws IOException {
     Path file =
         Files.writeString(
-            directory.resolve("night.sql"), "CREATE TABLE never_created AS TABLE absent_input");
+            directory.resolve("night.sql"),
+            "CREATE TABLE retried_first AS SELECT 1 AS v; CREATE TABLE retried_last AS TABLE retried_first UNION TABLE retried_input");
     Object[] command = {"run", file, "--id", "retried-start", "--retry-failed"};
     cluster.tryCommand(command);
-    long startMillis =
-        cluster.getClient().analyzeRun("retried-start").summary().submittedAtMillis();
+    RunAnalysis first = cluster.getClient().analyzeRun("retried-start");
 
     cluster.tryCommand(command);
+    cluster.queryRows("CREATE TABLE retried_input (v INT)");
+    cluster.runCommand(command);
 
-    assertThat(cluster.getClient().analyzeRun("retried-start").summary().submittedAtMillis())
-        .isEqualTo(startMillis);
+    RunAnalysis last = cluster.getClient().analyzeRun("retried-start");
+    assertThat(last.summary().submittedAtMillis())
+        .isEqualTo(first.summary().submittedAtMillis())
+        .isLessThan(last.jobs().getLast().submittedAtMillis());
+    assertThat(last.summary().seconds()).isGreaterThan(first.summary().seconds());
+    assertThat(last.criticalPath()).containsExactly(first.jobs().getFirst(), last.jobs().getLast());
   }
 }

@@ -51,12 +51,13 @@ public final class HistoryWriter implements AutoCloseable {
   }
 
   /** A replay of the log reports a run again, and then with less of its workers' usage. */
-  public void addRunIfAbsent(String runId, long submittedAtMillis, Supplier<RunRecord> record) {
+  public void addRunIfAbsent(Supplier<RunRecord> record) {
     queueWrite(
         () -> {
           RunHistory runs = new RunHistory(store);
-          if (!runs.hasRun(runId, submittedAtMillis)) {
-            runs.saveRun(record.get());
+          RunRecord run = record.get();
+          if (!runs.hasRun(run)) {
+            runs.saveRun(run);
           }
         });
   }

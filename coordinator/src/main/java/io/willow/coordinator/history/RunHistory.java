@@ -50,8 +50,21 @@ public final class RunHistory {
     store.putValue(Table.RUNS, "run/" + summary.id(), HistoryStore.encodeValue(run));
   }
 
-  public boolean hasRun(String runId, long submittedAtMillis) {
-    return store.findBytes(Table.RUNS, getSummaryKey(submittedAtMillis, runId)).isPresent();
+  /** Returns whether the same attempt is stored, with the counters of its cancelled jobs. */
+  boolean hasRun(RunRecord run) {
+    return findRun(run.summary().id())
+        .filter(
+            stored ->
+                stored.isAttempt(
+                    run.summary().attempt(),
+                    run.summary().submittedAtMillis(),
+                    run.summary().seconds()))
+        .filter(stored -> countStartedTasks(stored) >= countStartedTasks(run))
+        .isPresent();
+  }
+
+  private static long countStartedTasks(RunRecord run) {
+    return run.report().jobs().stream().mapToLong(JobStatus::startedTaskCount).sum();
   }
 
   public Optional<RunRecord> findRun(String runId) {

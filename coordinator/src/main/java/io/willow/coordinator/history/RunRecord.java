@@ -39,6 +39,13 @@ public record RunRecord(RunSummary summary, RunReport report, List<String> criti
     return jobsByKey;
   }
 
+  /** A catalog that was restored from a backup assigns attempt numbers again, hence the times. */
+  public boolean isAttempt(int attempt, long submittedAtMillis, double seconds) {
+    return summary.attempt() == attempt
+        && summary.submittedAtMillis() == submittedAtMillis
+        && summary.seconds() == seconds;
+  }
+
   public RunAnalysis compareWith(@Nullable RunRecord previous) {
     List<RunAnalysis.JobChange> changes = new ArrayList<>();
     if (previous != null) {

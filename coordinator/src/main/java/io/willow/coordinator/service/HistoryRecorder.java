@@ -7,8 +7,10 @@ import io.willow.coordinator.runtime.BackgroundQueue;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobTable;
 import io.willow.coordinator.state.Run;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Passes finished runs and jobs to the history. Confined to the event loop. */
 public final class HistoryRecorder {
@@ -20,6 +22,7 @@ public final class HistoryRecorder {
   private final BackgroundQueue background;
   private final WorkerTelemetry telemetry;
   private final HistoryWriter writer;
+  private final Set<String> pendingRunIds = new HashSet<>();
 
   public HistoryRecorder(
       JobTable jobs,
@@ -42,8 +45,7 @@ public final class HistoryRecorder {
               JobView.listRunJobs(jobs, run),
               telemetry.getUsage(run.spec().id()),
               LiveStatus.ofEndedJobs(workers, Map.of()));
-      writer.addRunIfAbsent(
-          run.spec().id(), run.submittedAtMillis(), () -> view.createRecord(_ -> Map.of()));
+      writer.addRunIfAbsent(() -> view.createRecord(_ -> Map.of()));
     }
   }
 
@@ -66,12 +68,18 @@ public final class HistoryRecorder {
         .reversed()
         .stream()
         .limit(MAX_RECOVERED_RUNS)
-        .forEach(
-            runId ->
-                background.addAction(
-                    () ->
-                        Optional.ofNullable(jobs.findRun(runId))
-                            .filter(Run::isFinished)
-                            .ifPresent(this::onRunFinished)));
+        .forEach(this::recordRunLater);
+  }
+
+  public void recordRunLater(String runId) {
+    if (pendingRunIds.add(runId)) {
+      background.addAction(
+          () -> {
+            pendingRunIds.remove(runId);
+            Optional.ofNullable(jobs.findRun(runId))
+                .filter(Run::isFinished)
+                .ifPresent(this::onRunFinished);
+          });
+    }
   }
 }

@@ -53,15 +53,15 @@ record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecesso
     JobOutcome outcome = job.outcome();
     long endMillis = outcome != null ? job.endedAtMillis() : live.nowMillis();
     JobOutcome.Counters counters = getCounters(progress);
+    long submittedAtMillis = run.findAttempt(job.id()).submittedAtMillis();
     return new JobStatus(
         Long.toString(job.id()),
         job.runId(),
         job.spec().name(),
         job.getState(),
-        run.submittedAtMillis(),
+        submittedAtMillis,
         toSeconds(
-            run.submittedAtMillis(),
-            job.startedAtMillis() == 0 ? endMillis : job.startedAtMillis()),
+            submittedAtMillis, job.startedAtMillis() == 0 ? endMillis : job.startedAtMillis()),
         job.startedAtMillis() == 0 ? 0 : toSeconds(job.startedAtMillis(), endMillis),
         outcome != null ? 1 : progress == null ? 0 : progress.fraction(),
         counters.startedTaskCount(),

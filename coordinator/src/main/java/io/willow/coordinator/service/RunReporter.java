@@ -78,8 +78,9 @@ final class RunReporter {
     // The history lags the state by a moment, and has no unfinished runs.
     List<Run> retained =
         access.readLatest(() -> state.getJobs().getRuns()).stream()
-            .filter(run -> !run.spec().isInteractive() && run.submittedAtMillis() < beforeMillis)
-            .sorted(Comparator.comparingLong(Run::submittedAtMillis).reversed())
+            .filter(
+                run -> !run.spec().isInteractive() && run.getFirstSubmissionMillis() < beforeMillis)
+            .sorted(Comparator.comparingLong(Run::getFirstSubmissionMillis).reversed())
             .toList();
     List<Run> latest =
         Stream.concat(
@@ -112,7 +113,11 @@ final class RunReporter {
     return (isFinished ? history.findRun(runId) : Optional.<RunRecord>empty())
         .filter(
             stored ->
-                run == null || stored.summary().submittedAtMillis() == run.submittedAtMillis())
+                run == null
+                    || stored.isAttempt(
+                        run.attempt(),
+                        run.getFirstSubmissionMillis(),
+                        JobView.toSeconds(run.getFirstSubmissionMillis(), run.endedAtMillis())))
         .or(
             () ->
                 findCurrentRecord(
@@ -145,7 +150,7 @@ final class RunReporter {
     if (previous == null) {
       previous =
           history
-              .findPreviousRun(run.spec().id(), run.submittedAtMillis(), jobs)
+              .findPreviousRun(run.spec().id(), run.getFirstSubmissionMillis(), jobs)
               .map(RunRecord::indexJobs)
               .orElse(Map.of());
       previousJobs.put(run.firstJobId(), previous);

@@ -32,9 +32,8 @@ record RunView(Run run, List<JobView> jobs, WorkerTelemetry.RunUsage usage, Live
   /** {@code previousJobsLoader} is called only for an unfinished run. */
   RunRecord createRecord(Function<List<JobStatus>, Map<String, JobStatus>> previousJobsLoader) {
     List<JobStatus> statuses = jobs.stream().map(job -> job.createStatus(live)).toList();
-    double seconds =
-        JobView.toSeconds(
-            run.submittedAtMillis(), run.isFinished() ? run.endedAtMillis() : live.nowMillis());
+    long endMillis = run.isFinished() ? run.endedAtMillis() : live.nowMillis();
+    double seconds = JobView.toSeconds(run.submittedAtMillis(), endMillis);
     Double remainingSeconds =
         run.isFinished() || live.capacity().workerCount() == 0
             ? null
@@ -61,9 +60,9 @@ record RunView(Run run, List<JobView> jobs, WorkerTelemetry.RunUsage usage, Live
             run.spec().id(),
             run.spec().scheduling().queue(),
             run.attempt(),
-            run.submittedAtMillis(),
+            run.getFirstSubmissionMillis(),
             run.isFinished(),
-            seconds,
+            JobView.toSeconds(run.getFirstSubmissionMillis(), endMillis),
             statuses.stream()
                 .collect(
                     Collectors.groupingBy(
@@ -122,11 +121,7 @@ record RunView(Run run, List<JobView> jobs, WorkerTelemetry.RunUsage usage, Live
         Comparator.comparingLong(
             job -> job.outcome() == null ? Long.MAX_VALUE : job.endedAtMillis());
     List<Job> started =
-        jobs.stream()
-            .skip(run.earlierJobIds().size())
-            .map(JobView::job)
-            .filter(job -> job.startedAtMillis() > 0)
-            .toList();
+        jobs.stream().map(JobView::job).filter(job -> job.startedAtMillis() > 0).toList();
     Map<Long, Job> startedById = started.stream().collect(Collectors.toMap(Job::id, job -> job));
     for (Job job : started) {
       Stream<Job> writers =

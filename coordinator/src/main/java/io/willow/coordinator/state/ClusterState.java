@@ -154,6 +154,7 @@ public final class ClusterState {
       case Command.SetExternalUse set -> jobs.setExternalUse(set);
       case Command.DiscardLayout discard -> jobs.discardLayout(discard);
       case Command.EndJob end -> endJob(end, timeMillis);
+      case Command.SaveCounters save -> jobs.saveCounters(save.jobId(), save.counters());
       case Command.SaveProfiles save -> profiles.putProfiles(save.profiles());
       case Command.StageFiles stage -> {
         if (jobs.isCurrentDriver(stage.jobId(), stage.epoch())) {

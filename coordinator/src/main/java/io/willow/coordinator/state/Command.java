@@ -104,6 +104,9 @@ public sealed interface Command {
 
   record CancelJob(long jobId, String reason) implements Command {}
 
+  /** Adds what only its driver knows to the outcome of a job that has been cancelled. */
+  record SaveCounters(long jobId, JobOutcome.Counters counters) implements Command {}
+
   /** Records that a worker has gained and lost copies of blocks. */
   record UpdateReplicas(String workerId, List<BlockId> added, List<BlockId> removed)
       implements Command {}

@@ -51,6 +51,7 @@ final class FormatHistory {
           List.of(
               new RecordMigration<>(Members.Snapshot.class, MembersV6.class, MembersV6::migrate),
               new RecordMigration<>(WorkerInfo.class, WorkerInfoV6.class, WorkerInfoV6::migrate),
+              new RecordMigration<>(Run.class, RunV6.class, RunV6::migrate),
               new RecordMigration<>(JobSpec.class, JobSpecV6.class, JobSpecV6::migrate),
               new RecordMigration<>(Job.Execution.class, ExecutionV6.class, ExecutionV6::migrate),
               new RecordMigration<>(
@@ -128,6 +129,7 @@ final class FormatHistory {
           submittedAtMillis,
           endedAtMillis,
           1,
+          List.of(),
           List.of(),
           List.of());
     }
@@ -264,6 +266,31 @@ final class FormatHistory {
     Job.Execution migrate() {
       return new Job.Execution(
           epoch, sessionId, snapshot, planFingerprint, layouts, ExternalUse.NONE);
+    }
+  }
+
+  private record RunV6(
+      RunSpec spec,
+      long firstJobId,
+      int jobCount,
+      int unfinishedJobCount,
+      long submittedAtMillis,
+      long endedAtMillis,
+      int attempt,
+      List<Long> earlierJobIds,
+      List<Long> statementHashes) {
+    Run migrate() {
+      return new Run(
+          spec,
+          firstJobId,
+          jobCount,
+          unfinishedJobCount,
+          submittedAtMillis,
+          endedAtMillis,
+          attempt,
+          earlierJobIds,
+          statementHashes,
+          List.of());
     }
   }
 

@@ -226,6 +226,7 @@ public final class JobTable {
       List<FinishedJob> committed,
       List<JobSpec> jobSpecs,
       long timeMillis) {
+    List<Long> committedJobIds = committed.stream().map(FinishedJob::id).toList();
     Run run =
         new Run(
             spec,
@@ -235,11 +236,14 @@ public final class JobTable {
             timeMillis,
             timeMillis,
             attempt,
-            committed.stream().map(FinishedJob::id).toList(),
+            committedJobIds,
             Stream.concat(
                     committed.stream().map(FinishedJob::textHash),
                     jobSpecs.stream().map(job -> FinishedJob.hashText(job.describeStatement())))
-                .toList());
+                .toList(),
+            findRun(spec.id()) instanceof Run previous
+                ? previous.listKeptAttempts(committedJobIds)
+                : List.of());
     putRun(run);
     unfinishedRunIds.add(spec.id());
     for (JobSpec job : jobSpecs) {
@@ -449,6 +453,29 @@ public final class JobTable {
     }
   }
 
+  void saveCounters(long jobId, JobOutcome.Counters counters) {
+    if (findJob(jobId) instanceof Job job && job.outcome() instanceof JobOutcome outcome) {
+      JobOutcome counted =
+          new JobOutcome(outcome.state(), outcome.errorCode(), outcome.error(), counters);
+      Job updated =
+          new Job(
+              jobId,
+              job.runId(),
+              job.spec(),
+              null,
+              counted,
+              job.startedAtMillis(),
+              job.endedAtMillis());
+      Run run = getRun(job);
+      if (run.isFinished() && !run.spec().isInteractive()) {
+        jobs.put(jobId, getCompressors(RunRetention.Category.RETRYABLE).jobs().addRecord(updated));
+        listener.onFinishedRunChanged(run);
+      } else {
+        putJob(updated);
+      }
+    }
+  }
+
   /** Keeps only what reports and retries need, because up to 55,000 finished jobs are retained. */
   private static JobSpec shrinkSpec(JobSpec spec) {
     String text = spec.describeStatement();
@@ -504,10 +531,14 @@ public final class JobTable {
 
   /** A category takes hours or days to fill, and a job takes about 1 KB as objects. */
   private void retainCompressedRun(Run run, RunRetention.Category category) {
-    Compressors target = compressors.computeIfAbsent(category, _ -> new Compressors());
+    Compressors target = getCompressors(category);
     runs.put(run.spec().id(), target.runs().addRecord(run));
     run.getJobIds().forEach(jobId -> jobs.put(jobId, target.jobs().addRecord(getJob(jobId))));
     retention.addFinishedRun(run, category);
+  }
+
+  private Compressors getCompressors(RunRetention.Category category) {
+    return compressors.computeIfAbsent(category, _ -> new Compressors());
   }
 
   private void putJob(Job job) {

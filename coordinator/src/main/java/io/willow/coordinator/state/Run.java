@@ -1,7 +1,9 @@
 package io.willow.coordinator.state;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The latest attempt of a submitted run. The attempt's jobs have consecutive ids.
@@ -11,6 +13,8 @@ import java.util.stream.LongStream;
  * @param earlierJobIds the jobs that earlier attempts committed
  * @param statementHashes of {@link #getJobIds}, whose SQL is truncated when they end; empty for a
  *     run of format version 3 or earlier
+ * @param earlierAttempts the first attempt and those with committed jobs, without the latest; empty
+ *     before format version 7
  */
 public record Run(
     RunSpec spec,
@@ -21,7 +25,38 @@ public record Run(
     long endedAtMillis,
     int attempt,
     List<Long> earlierJobIds,
-    List<Long> statementHashes) {
+    List<Long> statementHashes,
+    List<Attempt> earlierAttempts) {
+  public record Attempt(long firstJobId, long submittedAtMillis) {}
+
+  public long getFirstSubmissionMillis() {
+    return earlierAttempts.isEmpty()
+        ? submittedAtMillis
+        : earlierAttempts.getFirst().submittedAtMillis();
+  }
+
+  /** Returns the attempt that submitted the job {@code jobId}. */
+  public Attempt findAttempt(long jobId) {
+    Attempt latest = new Attempt(firstJobId, submittedAtMillis);
+    return jobId >= firstJobId
+        ? latest
+        : earlierAttempts.reversed().stream()
+            .filter(earlier -> earlier.firstJobId() <= jobId)
+            .findFirst()
+            .orElse(latest);
+  }
+
+  /** Returns {@code earlierAttempts} for a retry that keeps {@code committedJobIds}. */
+  List<Attempt> listKeptAttempts(List<Long> committedJobIds) {
+    return Stream.concat(
+            Stream.of(
+                earlierAttempts.isEmpty() ? findAttempt(firstJobId) : earlierAttempts.getFirst()),
+            committedJobIds.stream().map(this::findAttempt))
+        .distinct()
+        .sorted(Comparator.comparingLong(Attempt::firstJobId))
+        .toList();
+  }
+
   public boolean isFinished() {
     return unfinishedJobCount == 0;
   }
@@ -49,7 +84,8 @@ public record Run(
         timeMillis,
         attempt,
         earlierJobIds,
-        statementHashes);
+        statementHashes,
+        earlierAttempts);
   }
 
   Run withSpec(RunSpec newSpec) {
@@ -62,6 +98,7 @@ public record Run(
         endedAtMillis,
         attempt,
         earlierJobIds,
-        statementHashes);
+        statementHashes,
+        earlierAttempts);
   }
 }

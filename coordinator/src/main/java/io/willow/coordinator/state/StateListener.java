@@ -12,6 +12,9 @@ public interface StateListener {
 
   default void onRunFinished(Run run) {}
 
+  /** The counters of a cancelled job have arrived after the end of its run. */
+  default void onFinishedRunChanged(Run run) {}
+
   /** A job became ready, got a driver or ended. Readiness may be reported more than once. */
   default void onJobChanged(Job job) {}
 

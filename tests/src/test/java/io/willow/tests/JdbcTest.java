@@ -43,7 +43,6 @@ import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import sqlline.SqlLine;
 
 class JdbcTest {
@@ -364,6 +363,13 @@ class JdbcTest {
       strings = {
         "SELECT unix_seconds(x) = 1772362800 AND to_date(x) = DATE '2026-03-01' FROM (SELECT ? AS x)",
         "SELECT unix_seconds(a) = 1772362800 AND b = TIMESTAMP_NTZ '2026-03-01 12:00:00' FROM (SELECT ? AS a, ? AS b)",
+        "SELECT x > DATE '2020-01-01' AND x = '2026-03-01 11:00:00' FROM (SELECT ? AS x)",
+        "SELECT x > DATE '2020-01-01' AND x = TIMESTAMP '2026-03-01 11:00:00Z' FROM (SELECT ? AS x)",
+        "SELECT x > DATE '2020-01-01' AND x LIKE '%11:00:00' FROM (SELECT ? AS x)",
+        "SELECT x > DATE '2020-01-01' AND split(x, ' ')[1] = '11:00:00' FROM (SELECT ? AS x)",
+        "SELECT x > DATE '2020-01-01' AND hour(x) = 11 FROM (SELECT ? AS x)",
+        "SELECT x > DATE '2020-01-01' AND to_json(struct(*)) LIKE '%T11:00%' FROM (SELECT ? AS x)",
+        "SELECT x > DATE '2020-01-01' AND exists(array(x), t -> hour(t) = 11) FROM (SELECT ? AS x)",
         "SELECT ? BETWEEN DATE '2020-01-01' AND TIMESTAMP '2026-03-01 11:30:00Z'",
         "SELECT unix_seconds(coalesce(?, current_date())) = 1772362800",
         "SELECT CAST(? - INTERVAL 12 HOURS AS DATE) = DATE '2026-03-01'",
@@ -406,14 +412,29 @@ class JdbcTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("A DATE decides the type only of a constant operand or an assignment")
-  void timestampParameterInASubqueryMeetsADateAtLocalMidnight() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "x = DATE '2026-03-01'",
+        "x = day",
+        "to_date(x) = day",
+        "day BETWEEN x AND x + INTERVAL 1 MINUTE",
+        "day IN (x, ?)",
+        "day = (SELECT max(? - INTERVAL 12 HOURS))",
+        "day IN (SELECT ? - INTERVAL 12 HOURS)",
+        "day = coalesce(x, day)",
+        "day = if(id = 0, ? - INTERVAL 12 HOURS, NULL)",
+        "day = timestampadd(HOUR, id - 12, ?)"
+      })
+  void timestampParameterInASubqueryMeetsADateAtLocalMidnight(String condition)
+      throws SQLException {
     try (Connection connection = DriverManager.getConnection(url)) {
       ResultSet result =
           prepareWithTimestamps(
                   connection,
-                  "SELECT x = DATE '2026-03-01' FROM (SELECT ? - INTERVAL 12 HOURS AS x)")
+                  "SELECT "
+                      + condition
+                      + " FROM (SELECT id, ? - INTERVAL 12 HOURS AS x, DATE '2026-03-01' AS day FROM range(1))")
               .executeQuery();
       result.next();
       assertThat(result.getBoolean(1)).isTrue();

@@ -13,6 +13,7 @@ import io.willow.plan.Expression.Call;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Lambda;
@@ -143,6 +144,7 @@ final class HigherOrderFunctions {
     int mergeEnd = Math.min(2, operands.size());
     Expression merge =
         createLambda(
+            array,
             List.of(type, array.type().elementType()),
             parameterScopes.size(),
             parameters -> {
@@ -225,7 +227,7 @@ final class HigherOrderFunctions {
     List<DataType> types =
         Lists.concat(
             List.of(DataType.INTEGER), Lists.map(collection.type().children(), Field::type));
-    Expression lambda = createLambda(types, depth, body);
+    Expression lambda = createLambda(collection, types, depth, body);
     return new Call(
         ScalarFunction.TRANSFORM, List.of(collection, lambda), DataType.array(lambda.type()));
   }
@@ -237,10 +239,14 @@ final class HigherOrderFunctions {
   }
 
   private static Expression createLambda(
-      List<DataType> types, int depth, Function<List<Expression>, Expression> body) {
+      Expression collection,
+      List<DataType> types,
+      int depth,
+      Function<List<Expression>, Expression> body) {
     List<Expression> parameters = new ArrayList<>();
     for (DataType type : types) {
       parameters.add(createParameter(depth, parameters.size(), type));
+      TimestampParameters.recordFlow(flow -> flow.addSource(parameters.getLast(), collection));
     }
     Expression result = body.apply(parameters);
     return new Call(

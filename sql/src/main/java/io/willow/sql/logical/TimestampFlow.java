@@ -35,18 +35,11 @@ public final class TimestampFlow {
     LOCAL_TIME,
     DATE,
     STORED_INSTANT,
-    /** A constant such as {@code now()}, or a result, which also stands beside local times. */
+    /**
+     * A constant such as {@code now()}, a text or a result, which also stands beside local times.
+     */
     CONSTANT_INSTANT
   }
-
-  private enum Operation {
-    /** The result is a timestamp again. */
-    PROPAGATION,
-    CONSUMPTION,
-    ASSIGNMENT
-  }
-
-  private record Combination(List<Operand> operands, Operation operation) {}
 
   /** The part of {@code value} that has {@code type}, or a target column if it is a NULL. */
   private record Operand(Expression value, DataType type, boolean isTarget) {
@@ -66,7 +59,7 @@ public final class TimestampFlow {
   private final IdentityHashMap<Expression, List<Expression>> sources = new IdentityHashMap<>();
 
   private final Set<Relation> relations = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final List<Combination> combinations = new ArrayList<>();
+  private final List<List<Operand>> combinations = new ArrayList<>();
 
   private final List<Expression> instantUses = new ArrayList<>();
 
@@ -120,12 +113,12 @@ public final class TimestampFlow {
   }
 
   public void addCast(Expression value, DataType type) {
-    addOperands(List.of(createOperand(value), createTarget(type)), Operation.CONSUMPTION);
+    addOperands(List.of(createOperand(value), createTarget(type)));
   }
 
   /** Records that {@code value} is written to a column of {@code type}. */
   public void addAssignment(Expression value, DataType type) {
-    addOperands(List.of(createOperand(value), createTarget(type)), Operation.ASSIGNMENT);
+    addOperands(List.of(createOperand(value), createTarget(type)));
     if (!type.containsType(DataType::isDatetime)) {
       addInstantUses(List.of(value));
     }
@@ -139,7 +132,7 @@ public final class TimestampFlow {
 
   /** Records that {@code values} are coerced to one type. */
   void addCoercion(List<? extends Expression> values) {
-    addOperands(Lists.map(values, TimestampFlow::createOperand), Operation.PROPAGATION);
+    addOperands(Lists.map(values, TimestampFlow::createOperand));
   }
 
   /** Records that the arguments with equal parameter types are combined. */
@@ -157,11 +150,7 @@ public final class TimestampFlow {
       }
       operandsByType.computeIfAbsent(type, _ -> new ArrayList<>()).add(operand);
     }
-    Operation operation =
-        binding.returnType().containsType(DataType::isTimestamp)
-            ? Operation.PROPAGATION
-            : Operation.CONSUMPTION;
-    operandsByType.values().forEach(operands -> addOperands(operands, operation));
+    operandsByType.values().forEach(operands -> addOperands(operands));
   }
 
   private static Operand createOperand(Expression value) {
@@ -172,20 +161,22 @@ public final class TimestampFlow {
     return new Operand(new Literal(null, type), type, true);
   }
 
-  private void addOperands(List<Operand> operands, Operation operation) {
+  private void addOperands(List<Operand> operands) {
     if (operands.size() < 2
         || operands.stream()
             .noneMatch(operand -> operand.type().containsType(DataType.TIMESTAMP::equals))) {
       return;
     }
     combinations.add(
-        new Combination(Lists.filter(operands, operand -> operand.type().isDatetime()), operation));
+        Lists.filter(
+            operands,
+            operand -> operand.type().isDatetime() || operand.type().equals(DataType.VARCHAR)));
     List<Operand> nested = Lists.filter(operands, operand -> operand.type().isNested());
     int childCount =
         nested.stream().mapToInt(operand -> operand.type().children().size()).min().orElse(0);
     for (int index = 0; index < childCount; index++) {
       int childIndex = index;
-      addOperands(Lists.map(nested, operand -> operand.selectChild(childIndex)), operation);
+      addOperands(Lists.map(nested, operand -> operand.selectChild(childIndex)));
     }
   }
 
@@ -200,11 +191,13 @@ public final class TimestampFlow {
         use -> !use.parameters().isEmpty());
   }
 
-  private Use createUse(Combination combination) {
+  private Use createUse(List<Operand> operands) {
     Use use = new Use(new LinkedHashSet<>(), EnumSet.noneOf(Partner.class));
-    // A value that is a column, or is passed on, may have other uses that need its instant.
-    boolean isOnlyUse = combination.operation() == Operation.CONSUMPTION;
-    for (Operand operand : combination.operands()) {
+    for (Operand operand : operands) {
+      if (operand.type().equals(DataType.VARCHAR)) {
+        use.partners().add(Partner.CONSTANT_INSTANT);
+        continue;
+      }
       if (!operand.type().equals(DataType.TIMESTAMP)) {
         use.partners().add(operand.type().isTimestamp() ? Partner.LOCAL_TIME : Partner.DATE);
         continue;
@@ -213,7 +206,6 @@ public final class TimestampFlow {
       boolean isConstant = Expressions.findColumns(operand.value()).isEmpty();
       if (!found.isEmpty()) {
         use.parameters().addAll(found);
-        isOnlyUse &= isConstant;
       } else if (!isCoerced(operand.value())) {
         use.partners()
             .add(
@@ -221,9 +213,6 @@ public final class TimestampFlow {
                     ? Partner.CONSTANT_INSTANT
                     : Partner.STORED_INSTANT);
       }
-    }
-    if (!isOnlyUse && combination.operation() != Operation.ASSIGNMENT) {
-      use.partners().remove(Partner.DATE);
     }
     return use;
   }

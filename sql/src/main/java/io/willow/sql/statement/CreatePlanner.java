@@ -21,6 +21,7 @@ import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.binder.ViewOutputs;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.Statement;
@@ -172,6 +173,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
           ErrorCode.TABLE_NOT_FOUND, "View " + view.target() + " does not exist");
     }
     BoundQuery query = new JobPlanner(context).bindQuery(view.query());
+    TimestampParameters.recordFlow(flow -> flow.addInstantUses(JobPlanner.listValues(query)));
     List<String> queryNames = Lists.map(query.columns(), NamedColumn::name);
     Schema schema = requireDistinctNames(getStoredSchema(query.applyAlias("", view.columns())));
     List<String> names = Lists.map(schema.names(), TableScope::quoteName);

@@ -1,16 +1,27 @@
 # NOT of a flag kept the rows whose IN subquery is unknown
 
-Found by a model that did not write the code (optimizer-10).
+Found by models that did not write the code (optimizer-10, ysql-3, ysql-4).
 
 - **Symptom:** `WHERE NOT flag` and `(x IN (...)) = false` gave 5 rows instead of none.
-- **Cause:** An unknown `IN` became false before the negation. Spark inlines the flag first.
-- **Fix:** `Negations` follows a flag to its subquery and binds `NOT IN`. One difference remains: a select list that uses the flag several
-  times keeps Spark from inlining it, and its `NOT flag` is then true. The SQL standard gives NULL, and Willow false, as Spark does for one
-  use.
-- **Second fix:** 900 random queries against Spark showed that the search for the flag stopped at `flag = true`, at the join of a scalar
-  subquery, at an `explode` and at a sort. It now passes them. A union, an aggregation or an outer join hides the operands, so a conjunct
-  `NOT flag` also filters below them.
-- **Status:** open for such a hidden flag inside a larger condition, as in `NOT flag OR x > 9`, which is true for an unknown `IN`. A fix
-  must move the whole condition, which was not tried. `spark-known-differences.txt` has the case.
-- **Test:** `SparkCompatibilityTest`, section "NOT reaches an IN subquery through a flag or a comparison" of `spark-jobs.txt`.
-- **Cost:** A second mark join for each negated flag.
+- **Cause:** An unknown `IN` became false before the negation. Spark does that too, but only after its optimizer has moved the negation.
+- **Failed attempts:** Three versions imitated that optimizer: they followed the flag through the operators that Spark inlines or pushes a
+  filter through, and bound `NOT IN` there. Each left cases that were wrong both by Spark and by the standard, such as `NOT flag OR x > 9`
+  above `DISTINCT`, and the second changed select lists above joins to a value that neither gives.
+- **Fix:** `InFlags` traces each negated condition to its `IN` subqueries, through all operators. If it finds any, the statement is bound
+  again, and those subqueries have the standard's three values. All others stay false when unknown, as in Spark.
+- **Test:** `SparkCompatibilityTest`: the cases with `NOT f` in `spark-function-queries.txt`, where Spark agrees with the standard, and in
+  `standard-sql-queries.txt`, where it does not.
+- **Cost:** A second binding of such a statement, and a second mark join for each negated flag.
+
+## Spark's result depends on its plan
+
+`flags` is `SELECT id IN (SELECT int(NULL)) AS f FROM range(n)`, in Spark 4.1.2.
+
+| Query | Spark | Standard and Willow |
+|---|---|---|
+| `SELECT NOT f FROM flags` | false | NULL |
+| `SELECT NOT f FROM flags CROSS JOIN range(1)` | true | NULL |
+| `SELECT * FROM flags WHERE NOT f` | No row | No row |
+| The same with `LIMIT 1` inside `flags` | One row | No row |
+| `(id IN (SELECT int(NULL))) = false` | false | NULL |
+| The same without the optimizer rule `SimplifyBinaryComparison` | true | NULL |

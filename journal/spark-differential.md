@@ -45,9 +45,9 @@ of evaluation order and 9 of Spark's bugs.
 | Outcome | Cause |
 |---|---|
 | `EVALUATION_ORDER` | One engine skips an operand that fails in both, or Spark's running sum overflows and the total does not |
-| `SPARK_BUG` | Negating a decimal rounds it to 34 digits; an empty match splits a surrogate pair; an internal error |
+| `SPARK_BUG` | Negating a decimal rounds it to 34 digits; an empty match splits a surrogate pair; `%f` of `format_string` fails for some decimals; an internal error |
 | `INVALID_IN_SPARK` | Spark's analyzer refuses the query, so nothing is compared |
-| Not counted | The oracle turns off Spark's old bug for NULL in an empty `IN` |
+| Not counted | The oracle turns off Spark's old bug for NULL in an empty `IN`, and its rule `EliminateSorts`. Spark then evaluates unused sort keys, so a fixed case checks that Willow does not |
 
 At f76ef4e5, `compare_files.py` read 700 random layouts and files from seed 300: 689 agree and 11 fail in both engines. An earlier
 run had found that Spark reads the JSON string `"12"` as an epoch day.
@@ -62,6 +62,8 @@ run had found that Spark reads the JSON string `"12"` as an epoch day.
 | A Hive text table with `NULL DEFINED AS`, or with a NULL partition | Ignores the clause, and returns the text `__HIVE_DEFAULT_PARTITION__` | A written NULL is read as a string |
 | `SELECT r.k FROM t LEFT JOIN r USING (k) GROUP BY r.k, t.k HAVING k > 1` | Filters by `r.k` | `k` is the column of `USING`, which is `t.k`. Spark loses that name once `r.k` is read: with `r.k AS j` it reports that `k` does not exist |
 | `SELECT k AS a FROM t GROUP BY k, CUBE (a) HAVING k IS NOT NULL` | Drops the rows of the set without `a` | `k` is a key of every set. Spark replaces it, and even a literal, by an equal item of the select list |
+| `SELECT abs(x) FROM t GROUP BY CUBE (x, abs(x)) HAVING abs(x) IS NULL` | Returns rows whose `abs(x)` is 3 | The result contradicts its own filter. With the key `x + 1`, Spark reads the key |
+| `NOT flag` of an unknown `IN (query)` | True or false, [by plan](bug-negated-in-flag.md) | The standard gives NULL |
 
 ## After the correctness fixes
 

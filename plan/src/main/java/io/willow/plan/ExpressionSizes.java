@@ -23,7 +23,7 @@ public final class ExpressionSizes {
     var _ = countNodes(expression);
   }
 
-  private long countNodes(Expression expression) {
+  public long countNodes(Expression expression) {
     if (!(expression instanceof Call call)) {
       return 1;
     }

@@ -312,7 +312,7 @@ class PlanShapeTest {
   @Test
   void oversizedPlansAreRefused() {
     String doublings =
-        IntStream.range(0, 14)
+        IntStream.range(0, 13)
             .mapToObj(
                 index ->
                     "c%d AS (SELECT * FROM c%d UNION ALL SELECT * FROM c%2$d)"
@@ -321,7 +321,7 @@ class PlanShapeTest {
     assertThatThrownBy(
             () ->
                 planQuery(
-                    "WITH c0 AS (SELECT page_id FROM pages), " + doublings + " SELECT * FROM c14"))
+                    "WITH c0 AS (SELECT page_id FROM pages), " + doublings + " SELECT * FROM c13"))
         .hasMessageContaining("more than 10000 operators");
     assertThatThrownBy(() -> planQuery("SELECT 1 FROM " + repeatTemplate(129, "pages p#")))
         .hasMessageContaining("the limit is 128");

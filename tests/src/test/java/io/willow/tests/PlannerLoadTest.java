@@ -33,15 +33,37 @@ class PlannerLoadTest {
         .contains("more than 2,000,000 operations");
   }
 
+  private static String formatAliasChain() {
+    return IntStream.range(0, 36)
+        .mapToObj(index -> "a%d + a%<d AS a%d".formatted(index, index + 1))
+        .collect(joining(", ", "SELECT id AS a0, ", " FROM range(1, 2)"));
+  }
+
   @Test
-  void exponentialAliasesAreRefused() {
-    String aliases =
-        IntStream.range(0, 36)
-            .mapToObj(index -> "a%d + nanvl(a%<d, 0) AS a%d".formatted(index, index + 1))
-            .collect(joining(", "));
-    String query = "SELECT CAST(id AS DOUBLE) AS a0, " + aliases + " FROM range(1)";
-    assertThat(CLUSTER.runJobs(query).jobs().getFirst().error())
-        .contains("more than 2,000,000 operations");
+  void chainOfAliasesThatEachUseThePreviousOneTwiceRuns() {
+    assertThat(CLUSTER.queryRows(formatAliasChain()).getFirst()).endsWith(String.valueOf(1L << 36));
+  }
+
+  @Test
+  void exponentialAliasesInHavingAreRefused() {
+    assertThat(
+            CLUSTER
+                .runJobs(formatAliasChain() + " GROUP BY id HAVING a36 > 0")
+                .jobs()
+                .getFirst()
+                .error())
+        .contains("more than 50,000 times");
+  }
+
+  @Test
+  void exponentialCommonTablesAreRefused() {
+    String query =
+        IntStream.range(0, 26)
+            .mapToObj(
+                index ->
+                    "c%d AS (SELECT id FROM c%d JOIN c%<d USING (id))".formatted(index + 1, index))
+            .collect(joining(", ", "WITH c0 AS (SELECT id FROM range(1)), ", " TABLE c26"));
+    assertThat(CLUSTER.runJobs(query).jobs().getFirst().error()).contains("more than 20,000 times");
   }
 
   @Test

@@ -104,17 +104,14 @@ class SparkCompatibilityTest {
         .containsExactly(expected.split(": ", 2));
   }
 
+  /** The expected rows follow from the SQL standard. docs/sql.md lists these bugs of Spark. */
   @ParameterizedTest
   @CsvFileSource(
-      resources = "/spark-known-differences.txt",
+      resources = "/standard-sql-queries.txt",
       delimiterString = " => ",
       quoteCharacter = '\0')
-  void knownDifferenceFromSparkIsExpectedToFail(String query, String expectedRows) {
-    assertThatThrownBy(
-            () -> jobQueryMatchesSpark(query, expectedRows),
-            "Move to spark-function-queries.txt: %s",
-            query)
-        .isInstanceOf(AssertionError.class);
+  void queryFollowsTheStandardWhereSparkContradictsItself(String query, String expectedRows) {
+    jobQueryMatchesSpark(query, expectedRows);
   }
 
   @Test

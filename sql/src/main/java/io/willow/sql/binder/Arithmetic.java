@@ -55,7 +55,9 @@ final class Arithmetic {
     if (!commonType.isNumeric()) {
       throw Errors.createInvalid("Cannot apply " + function + " to " + commonType);
     }
-    if (commonType.isDecimal()) {
+    // In Spark, an untyped NULL as the dividend makes the quotient a DOUBLE.
+    if (commonType.isDecimal()
+        && !(function == ScalarFunction.DIVIDE && Expressions.isVoid(left))) {
       List<Expression> operands =
           Lists.map(
               List.of(left, right),

@@ -69,7 +69,6 @@ final class ExpressionBinder {
   final NameResolver names = new NameResolver(this);
   final HigherOrderFunctions lambdas = new HigherOrderFunctions(this);
   final TimeWindows timeWindows = new TimeWindows(this);
-  final Negations negations = new Negations(this);
 
   /** Replaced while the body of a macro is bound. */
   Environment environment;
@@ -134,7 +133,6 @@ final class ExpressionBinder {
     assignedColumns.clear();
     Set<ColumnReference> keyInputs = findColumns(newGrouping.keys().keySet().stream());
     boundValues.values().removeIf(value -> !readsOnly(value, keyInputs));
-    negations.retainResults(keyInputs);
   }
 
   void addFilter(Expression predicate) {

@@ -27,7 +27,7 @@ record JoinConditionBinder(List<NamedColumn> columns, Environment environment) {
     List<Expression> conjuncts = new ArrayList<>(boundConjuncts);
     if (type == JoinType.INNER) {
       ExpressionBinder binder =
-          createConditionBinder(new Join(type, inputs.getFirst(), inputs.getLast(), List.of()));
+          createBinder(new Join(type, inputs.getFirst(), inputs.getLast(), List.of()));
       if (condition != null) {
         conjuncts.addAll(splitConjuncts(binder.bindPredicate(condition)));
       }
@@ -35,8 +35,8 @@ record JoinConditionBinder(List<NamedColumn> columns, Environment environment) {
     }
     List<Relation> sides = new ArrayList<>(inputs);
     if (condition != null) {
-      Join pairs = new Join(JoinType.INNER, inputs.getFirst(), inputs.getLast(), List.of());
-      ExpressionBinder binder = createConditionBinder(pairs);
+      Relation pairs = new Join(JoinType.INNER, inputs.getFirst(), inputs.getLast(), List.of());
+      ExpressionBinder binder = createBinder(pairs);
       streamSubqueries(condition)
           .forEach(subquery -> binder.setBoundValue(subquery, bindOverOneInput(subquery, sides)));
       conjuncts.addAll(splitConjuncts(binder.bindPredicate(condition)));
@@ -62,12 +62,6 @@ record JoinConditionBinder(List<NamedColumn> columns, Environment environment) {
     }
     throw Errors.createUnsupported(
         "A subquery that reads both inputs of an outer, semi or anti join");
-  }
-
-  private ExpressionBinder createConditionBinder(Join pairs) {
-    ExpressionBinder binder = createBinder(pairs);
-    binder.negations.enterCondition(pairs);
-    return binder;
   }
 
   private ExpressionBinder createBinder(Relation relation) {

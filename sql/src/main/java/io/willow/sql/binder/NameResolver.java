@@ -2,6 +2,7 @@ package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createString;
 
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
@@ -31,11 +32,17 @@ import org.jspecify.annotations.Nullable;
  * order. An alias comes first in ORDER BY, and where an aggregation has removed the column.
  */
 final class NameResolver {
+  /** Each use of an alias binds its expression again, which a chain of aliases can multiply. */
+  private static final int MAX_ALIAS_EXPANSIONS = 50_000;
+
   private final ExpressionBinder binder;
   private final Map<String, ExpressionNode> aliases = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final List<ColumnName> correlatedNames = new ArrayList<>();
+  private final List<ExpressionNode> groupingArguments = new ArrayList<>();
   private List<NamedColumn> outputs = List.of();
   private boolean prefersAliases;
+  private boolean isInHaving;
+  private int aliasExpansionCount;
 
   NameResolver(ExpressionBinder binder) {
     this.binder = binder;
@@ -65,8 +72,10 @@ final class NameResolver {
   /** Runs {@code action}, in which {@code k} can also name the selected column {@code t.k}. */
   void runInHaving(Select select, Runnable action) {
     Set<String> ownNames = Set.copyOf(aliases.keySet());
+    isInHaving = true;
     addQualifiedColumns(select);
     action.run();
+    isInHaving = false;
     aliases.keySet().retainAll(ownNames);
   }
 
@@ -91,12 +100,42 @@ final class NameResolver {
     addQualifiedColumns(select);
   }
 
+  /**
+   * Makes {@code k} an alias of the selected column {@code t.k}, unless {@code u.k} is selected.
+   */
   private void addQualifiedColumns(Select select) {
+    Map<String, List<ColumnName>> columnsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (ExpressionNode item : select.items()) {
-      if (item instanceof ColumnName name && !name.isSimple()) {
-        aliases.putIfAbsent(name.parts().getLast(), name);
+      for (ColumnName name : listQualifiedColumns(item)) {
+        columnsByName.computeIfAbsent(name.parts().getLast(), _ -> new ArrayList<>()).add(name);
       }
     }
+    columnsByName.forEach(
+        (name, columns) -> {
+          if (columns.size() == 1
+              || columns.stream()
+                      .map(column -> binder.scope.findColumn(column.parts()))
+                      .distinct()
+                      .count()
+                  == 1) {
+            aliases.putIfAbsent(name, columns.getFirst());
+          }
+        });
+  }
+
+  private List<ColumnName> listQualifiedColumns(ExpressionNode item) {
+    return switch (item) {
+      case ColumnName name when !name.isSimple() -> List.of(name);
+      case ExpressionNode.Star star when isInHaving && !star.qualifier().isEmpty() ->
+          binder.scope.expandStar(star).stream()
+              .filter(column -> binder.scope.isAmbiguous(column.name()))
+              .map(
+                  column ->
+                      new ColumnName(
+                          star.span(), Lists.concat(star.qualifier(), List.of(column.name()))))
+              .toList();
+      default -> List.of();
+    };
   }
 
   Expression bindIdentifier(ColumnName identifier) {
@@ -142,6 +181,9 @@ final class NameResolver {
     }
     boolean mentionsAlias = mentionsName(node, this::isAlias);
     if (grouping.hasSets()) {
+      if (node instanceof FunctionCall call && call.name().matches("grouping(_id)?")) {
+        groupingArguments.addAll(call.arguments());
+      }
       int nodeCount = GroupingKey.countNodes(node);
       boolean mayBeKey = false;
       for (GroupingKey key : grouping.outputs().keySet()) {
@@ -151,10 +193,13 @@ final class NameResolver {
         mayBeKey |= key.nodeCount() == nodeCount;
       }
       if (mayBeKey
-          && !(prefersAliases && mentionsAlias)
+          && !(prefersAliases && (mentionsAlias || readsOnlyOutputs(node)))
           && bindOverInput(node) instanceof Expression value
           && grouping.findOutput(GroupingKey.create(node, value))
               instanceof ColumnReference output) {
+        return output;
+      }
+      if (isInHaving && findRepeatedItem(node, grouping) instanceof Expression output) {
         return output;
       }
     }
@@ -166,6 +211,30 @@ final class NameResolver {
             && grouping.keys().containsKey(value)
         ? value
         : null;
+  }
+
+  /** ORDER BY computes such an expression from the result's columns, even if it is a key. */
+  private boolean readsOnlyOutputs(ExpressionNode node) {
+    return !groupingArguments.contains(node)
+        && mentionsName(node, _ -> true)
+        && !mentionsName(node, name -> findOutput(name.parts()).isEmpty());
+  }
+
+  /** Returns the output of a key, given by alias or position, that {@code node} repeats. */
+  private @Nullable Expression findRepeatedItem(ExpressionNode node, Grouping grouping) {
+    if (node instanceof ColumnName) {
+      return null;
+    }
+    int nodeCount = GroupingKey.countNodes(node);
+    for (GroupingKey key : grouping.outputs().keySet()) {
+      if (key.item() != null
+          && key.stripAlias().nodeCount() == nodeCount
+          && bindOverInput(node) instanceof Expression value
+          && key.stripAlias().isEquivalentTo(GroupingKey.create(node, value))) {
+        return grouping.outputs().get(key);
+      }
+    }
+    return null;
   }
 
   /** Returns null unless {@code node} is valid with only the columns of the FROM clause. */
@@ -227,11 +296,20 @@ final class NameResolver {
     if (definition == null) {
       return Optional.empty();
     }
+    if (++aliasExpansionCount > MAX_ALIAS_EXPANSIONS) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "With its aliases expanded, the SELECT uses them more than %,d times, which is the limit. Compute the first aliases in a subquery"
+              .formatted(MAX_ALIAS_EXPANSIONS));
+    }
     // Inside an aliased expression, names mean what they mean in the select list.
     boolean previousPreference = prefersAliases;
+    boolean wasInHaving = isInHaving;
     prefersAliases = false;
+    isInHaving = false;
     Expression value = binder.lambdas.bindWithoutParameters(definition);
     prefersAliases = previousPreference;
+    isInHaving = wasInHaving;
     aliases.put(names.getFirst(), definition);
     if (names.size() > 1 && !NestedValues.hasField(value.type(), names.get(1))) {
       return binder.scope.findColumn(names);

@@ -86,7 +86,9 @@ record Operators(ExpressionBinder binder) {
   /** Spark moves NOT down to each IN subquery, and then takes an unknown IN or NOT IN as false. */
   private Expression bindNegation(ExpressionNode node) {
     if (!containsMembership(node)) {
-      return binder.negations.negateCondition(binder.bindOperand(node));
+      Expression condition = binder.bindOperand(node);
+      binder.environment.allocator().getInFlags().addNegation(condition);
+      return createCall(ScalarFunction.NOT, condition);
     }
     if (!(node instanceof Operation operation)) {
       return new SubqueryBinder(binder).bindNonMembership((ExpressionNode.Subquery) node);
@@ -104,10 +106,11 @@ record Operators(ExpressionBinder binder) {
   }
 
   private Expression createComparison(ScalarFunction function, List<Expression> values) {
-    return binder
-        .negations
-        .tryNegateComparand(function, values)
-        .orElseGet(() -> Comparisons.createPaddedComparison(function, values, binder.environment));
+    if ((function == ScalarFunction.EQUAL && values.contains(Expressions.FALSE))
+        || (function == ScalarFunction.NOT_EQUAL && values.contains(Expressions.TRUE))) {
+      values.forEach(binder.environment.allocator().getInFlags()::addNegation);
+    }
+    return Comparisons.createPaddedComparison(function, values, binder.environment);
   }
 
   private List<Expression> padComparands(List<Expression> operands) {

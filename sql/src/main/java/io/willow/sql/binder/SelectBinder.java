@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the clauses of one SELECT in their order of evaluation. */
 final class SelectBinder {
+  /**
+   * Later items read a larger alias as a column, or a chain of aliases could grow exponentially.
+   */
+  private static final int MAX_INLINED_ALIAS_NODES = 200;
+
   private final Select select;
   private final List<SortItem> order;
   private final BoundQuery from;
@@ -43,7 +48,9 @@ final class SelectBinder {
     applyFilter(select.where());
     binder.enterSelectList(select);
     new AggregationBinder(binder).bindAggregation(select, order);
-    binder.names.runInHaving(select, () -> applyFilter(select.having()));
+    if (select.having() != null) {
+      binder.names.runInHaving(select, () -> applyFilter(select.having()));
+    }
     List<NamedColumn> outputs = new ArrayList<>();
     Map<ColumnReference, Map<String, ColumnReference>> namesByColumn = new HashMap<>();
     for (NamedColumn item : bindItems()) {
@@ -133,12 +140,22 @@ final class SelectBinder {
     ExpressionNode value = item.stripAlias();
     List<String> names = item instanceof Alias alias ? alias.names() : List.of();
     if (Generators.isGenerator(value)) {
-      return Generators.bindGenerator((FunctionCall) value, binder).applyAlias("", names).columns();
+      List<NamedColumn> generated =
+          Generators.bindGenerator((FunctionCall) value, binder).applyAlias("", names).columns();
+      if (names.size() == 1) {
+        binder.setBoundValue(value, generated.getFirst().value());
+      }
+      return generated;
     }
     if (names.size() > 1) {
       throw Errors.createInvalid("Only a generator can have several aliases");
     }
     Expression bound = binder.bindExpression(value);
+    if (!names.isEmpty()
+        && binder.environment.allocator().getExpressionSizes().countNodes(bound)
+            > MAX_INLINED_ALIAS_NODES) {
+      bound = binder.rememberValue(value, binder.assignColumn(bound));
+    }
     return List.of(new NamedColumn("", deriveName(item), bound));
   }
 
@@ -157,9 +174,7 @@ final class SelectBinder {
       chain.operands().forEach(this::applyFilter);
     } else if (!binder.environment.locateErrors(
         condition, () -> new SubqueryBinder(binder).tryFilteringJoin(condition))) {
-      Expression predicate = binder.bindPredicate(condition);
-      binder.negations.pushNegatedFlag(predicate);
-      binder.addFilter(predicate);
+      binder.addFilter(binder.bindPredicate(condition));
     }
   }
 }

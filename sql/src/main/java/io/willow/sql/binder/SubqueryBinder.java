@@ -19,7 +19,6 @@ import io.willow.sql.logical.Decorrelator;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
-import io.willow.sql.logical.Membership;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Join;
@@ -68,26 +67,26 @@ record SubqueryBinder(ExpressionBinder binder) {
 
   /** Binds NOT IN, which is false unless every comparison is false. */
   Expression bindNonMembership(Subquery call) {
+    if (isThreeValued(call)) {
+      return createCall(ScalarFunction.NOT, bindPredicate(call));
+    }
     BoundQuery subquery = bindSubquery(call.query());
     List<Expression> comparisons = bindComparisons(call, subquery);
-    Membership membership =
-        new Membership(
-            subquery.relation(), comparisons, addMarkJoin(subquery.relation(), comparisons));
-    // A negation of the result is the mark, which may be negated again.
-    binder.environment.allocator().setMembership(membership.mark(), membership);
-    return negateMembership(membership);
+    ColumnReference anyTrue = addMarkJoin(subquery.relation(), comparisons);
+    binder.environment.allocator().getInFlags().addMark(anyTrue, createKey(call));
+    return createCall(
+        ScalarFunction.AND,
+        createCall(ScalarFunction.NOT, anyTrue),
+        createCall(ScalarFunction.NOT, addUnknownTest(subquery.relation(), comparisons)));
   }
 
-  Expression negateMembership(Membership membership) {
-    Expression negation =
-        createCall(
-            ScalarFunction.AND,
-            createCall(ScalarFunction.NOT, membership.mark()),
-            createCall(
-                ScalarFunction.NOT,
-                addUnknownTest(membership.subquery(), membership.comparisons())));
-    binder.environment.allocator().setMembership(negation, membership);
-    return negation;
+  private boolean isThreeValued(Subquery membership) {
+    return binder.environment.allocator().getInFlags().isThreeValued(createKey(membership));
+  }
+
+  /** Identifies {@code subquery} in every expansion of its CTE or view. */
+  private Object createKey(Subquery subquery) {
+    return List.of(binder.environment.source().getText(), subquery.span());
   }
 
   Expression bindValue(Subquery subquery) {
@@ -100,16 +99,14 @@ record SubqueryBinder(ExpressionBinder binder) {
     BoundQuery subquery = bindSubquery(call.query());
     List<Expression> comparisons = bindComparisons(call, subquery);
     ColumnReference anyTrue = addMarkJoin(subquery.relation(), comparisons);
-    if (call instanceof Exists
-        || (isMembership(call)
-            && !(((Call) comparisons.getFirst()).arguments().getFirst() instanceof Literal literal
-                && literal.value() == null))) {
-      if (isMembership(call)) {
-        binder
-            .environment
-            .allocator()
-            .setMembership(anyTrue, new Membership(subquery.relation(), comparisons, anyTrue));
-      }
+    if (call instanceof Exists) {
+      return anyTrue;
+    }
+    if (isMembership(call)
+        && !isThreeValued(call)
+        && !(((Call) comparisons.getFirst()).arguments().getFirst() instanceof Literal literal
+            && literal.value() == null)) {
+      binder.environment.allocator().getInFlags().addMark(anyTrue, createKey(call));
       return anyTrue;
     }
     return new Call(

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,16 +20,27 @@ public final class ColumnAllocator {
   /** Bounds the plan of a statement whose CTEs or views expand exponentially. */
   private static final int MAX_COLUMN_COUNT = 1_000_000;
 
+  private static final int MAX_EXPANSION_COUNT = 20_000;
+
   private final Map<Object, Integer> firstIdsByDefinition = new HashMap<>();
   private final Map<Integer, Integer> originalIds = new HashMap<>();
   private final Map<ColumnReference, String> outputNames = new HashMap<>();
   private final Map<ColumnReference, ColumnRules.StringLength> stringLengths = new HashMap<>();
   private final Map<Integer, Integer> extraCopiesByOriginalId = new HashMap<>();
   private final Map<ColumnReference, Integer> sharedQueryEndIds = new HashMap<>();
-  private final Map<Expression, Membership> memberships = new HashMap<>();
+  private final InFlags inFlags;
   private final ExpressionSizes expressionSizes = new ExpressionSizes();
   private int definitionDepth;
+  private int expansionCount;
   private int columnCount;
+
+  public ColumnAllocator() {
+    this(new InFlags(Set.of()));
+  }
+
+  public ColumnAllocator(InFlags inFlags) {
+    this.inFlags = inFlags;
+  }
 
   public ColumnReference createColumn(DataType type) {
     if (columnCount == MAX_COLUMN_COUNT) {
@@ -72,21 +84,18 @@ public final class ColumnAllocator {
     return value instanceof ColumnReference column ? stringLengths.get(column) : null;
   }
 
-  /** Records that {@code value} is the result of {@code membership} or of its NOT IN. */
-  public void setMembership(Expression value, Membership membership) {
-    memberships.put(value, membership);
-  }
-
-  public @Nullable Membership findMembership(Expression value) {
-    return memberships.get(value);
-  }
-
-  public boolean hasMemberships() {
-    return !memberships.isEmpty();
+  public InFlags getInFlags() {
+    return inFlags;
   }
 
   /** Binds a reference to a CTE or view. Each creates corresponding columns in the same order. */
   public <T> T expandDefinition(Object definition, Supplier<T> binder) {
+    if (++expansionCount > MAX_EXPANSION_COUNT) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "With its views and CTEs expanded, the statement reads them more than %,d times, which is the limit. Store an inner one in a table"
+              .formatted(MAX_EXPANSION_COUNT));
+    }
     int firstId = columnCount;
     definitionDepth++;
     T expansion = binder.get();

@@ -164,6 +164,10 @@ public final class ParsedQuery {
     return reuse == Reuse.RESULT;
   }
 
+  public String getText() {
+    return source.text();
+  }
+
   public QueryNode getRoot() {
     return root;
   }

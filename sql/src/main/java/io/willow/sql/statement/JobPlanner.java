@@ -27,6 +27,7 @@ import io.willow.sql.binder.TextFields;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.InFlags;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SortKey;
@@ -41,6 +42,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +52,7 @@ final class JobPlanner {
   private static final String RESULT_TIME_ZONE = "willow.result.timeZone";
 
   private final PlanningContext context;
-  private final ColumnAllocator allocator = new ColumnAllocator();
+  private ColumnAllocator allocator = new ColumnAllocator();
 
   private final @Nullable InPlaceRewrite rewrite;
   private @Nullable TextFields textFields;
@@ -74,7 +76,14 @@ final class JobPlanner {
             : null;
   }
 
+  /** Binds the only query of this planner. */
   BoundQuery bindQuery(ParsedQuery query) {
+    BoundQuery bound = QueryBinder.bindQuery(query, context, allocator);
+    Set<Object> negatedSubqueries = allocator.getInFlags().findNegatedSubqueries(bound.relation());
+    if (negatedSubqueries.isEmpty()) {
+      return bound;
+    }
+    allocator = new ColumnAllocator(new InFlags(negatedSubqueries));
     return QueryBinder.bindQuery(query, context, allocator);
   }
 

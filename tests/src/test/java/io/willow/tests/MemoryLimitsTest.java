@@ -95,7 +95,8 @@ class MemoryLimitsTest {
   @ValueSource(
       strings = {
         "get_json_object(to_json(named_struct('a', s)), '$.a') = s",
-        "get_json_object(to_json(named_struct('a', array(s))), '$.a') = to_json(array(s))",
+        "get_json_object(to_json(named_struct('a', array(s))), '$.a') ="
+            + " replace(to_json(array(s)), '😀', '\\\\uD83D\\\\uDE00')",
         "from_json('[\"' || repeat('a\\\\ud83d\\\\ude00', 99999) || '\"]', 'ARRAY<STRING>')[0] ="
             + " repeat('a😀', 99999)",
         "url_decode(url_encode(s)) = s",

@@ -157,6 +157,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A catalog's 405 or 406 hung DROP TABLE](bug-catalog-refusal-status.md)
 - [SQL read the cluster's secrets and deleted its data](bug-cluster-files-reachable.md)
 - [Garbage collection obeyed any catalog](bug-collection-obeys-any-catalog.md)
+- [Files on one disk counted as replicated just after their commit](bug-colocated-commit-reported-late.md)
 - [An INSERT with a column list swapped struct fields](bug-column-list-struct-fields.md)
 - [Commands exited 0 when their output was lost](bug-command-output-lost.md)
 - [A committed import was reported as failed](bug-committed-import-reported-failed.md)

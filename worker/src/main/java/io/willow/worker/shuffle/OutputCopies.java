@@ -148,6 +148,9 @@ public final class OutputCopies {
       DictionaryKey key = new DictionaryKey(StageKey.of(id), header.dictionaryId());
       if (header.dictionaryId() != 0 && findDictionaryBytes(key) < header.dictionaryBytes()) {
         fetchDictionary(key, source, connections);
+        if (findDictionaryBytes(key) < header.dictionaryBytes()) {
+          throw new IOException(source.id() + " has lost the dictionary of " + id);
+        }
       }
       TaskOutput output = TaskOutput.ofCopy(List.copyOf(spools), header);
       spools.clear();
@@ -204,9 +207,13 @@ public final class OutputCopies {
     }
   }
 
-  /** Returns the size of the longest copy, or 0. */
+  /** Returns the size of the longest copy that was not discarded as unreadable, or 0. */
   private synchronized int findDictionaryBytes(DictionaryKey key) {
-    return dictionarySizes.get(key) instanceof NavigableSet<Integer> sizes ? sizes.last() : 0;
+    if (!(dictionarySizes.get(key) instanceof NavigableSet<Integer> sizes)) {
+      return 0;
+    }
+    sizes.removeIf(bytes -> !store.hasOutput(getDictionaryOutputId(key, bytes)));
+    return sizes.isEmpty() ? 0 : sizes.last();
   }
 
   /** No attempt and no forwarded piece has a negative task index. */

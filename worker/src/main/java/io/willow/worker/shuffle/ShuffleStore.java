@@ -281,12 +281,17 @@ public final class ShuffleStore implements AutoCloseable {
     return new InputLostException(workerId, attempts, false, cause.toString());
   }
 
+  /** Prefers this worker's own dictionary, which may have grown since a copy of it came back. */
   public void serveDictionary(DataRequest.FetchDictionary request, Connection connection)
       throws IOException {
+    if (dictionaries.tryServeFetch(request, connection)) {
+      return;
+    }
     if (outputCopies.findDictionary(request) instanceof DataRequest.FetchShuffle copy) {
       serveFetch(copy, connection);
     } else {
-      dictionaries.serveFetch(request, connection);
+      ChunkStream.writeFailure(
+          connection, new RemoteFailure(request + " names no dictionary", List.of()));
     }
   }
 

@@ -72,4 +72,50 @@ class OutputCopiesTest extends ShuffleTestBase {
     assertThat(nodes.getFirst().memory.getStatistics().pages().liveCount())
         .isEqualTo(idlePageCount);
   }
+
+  /** Returns rows with four strings of their own, which become dictionary entries. */
+  private List<List<Object>> generateRowsWithPrefix(String prefix) {
+    List<List<Object>> rows = generateRows(random, 4000);
+    rows.forEach(row -> row.set(7, prefix.repeat(3 + random.nextInt(4))));
+    return rows;
+  }
+
+  @Test
+  void copyThatReturnsToItsWriterDoesNotHideLaterDictionaryEntries() throws IOException {
+    startNodes(false);
+    List<List<Object>> firstRows = generateRowsWithPrefix("first-");
+    List<List<Object>> laterRows = generateRowsWithPrefix("later-");
+    writeRows(1, 1, firstRows, random);
+    writeRows(1, 1, firstRows, random);
+    moveOutput(0);
+    moveOutput(0);
+
+    writeRows(1, 1, laterRows, random);
+
+    assertThat(readRows(0, 1, 2, 3, () -> {})).isEqualTo(laterRows);
+    moveOutput(2);
+    assertThat(readRows(0, 1, 2, 3, () -> {})).isEqualTo(laterRows);
+  }
+
+  @Test
+  void lostDictionaryCopyIsReportedAsItsOutputsAndCopiedAgain() throws Exception {
+    startNodes(false);
+    List<List<Object>> rows = generateRows(random, 4000);
+    for (int map = 0; map < 3; map++) {
+      writeRows(1, 1, rows, random);
+    }
+    moveOutput(0);
+    evictAllPages(nodes.getFirst());
+    corruptSpillFile(nodes.getFirst());
+    moveOutput(1);
+
+    assertThatThrownBy(() -> readRows(0, 1, 1, 2, () -> {}))
+        .cause()
+        .isInstanceOfSatisfying(
+            InputLostException.class,
+            lost -> assertThat(lost.getFailure().attempts()).containsExactly(getMapId(1)));
+
+    moveOutput(2);
+    assertThat(readRows(0, 1, 2, 3, () -> {})).isEqualTo(rows);
+  }
 }

@@ -7,14 +7,12 @@ import io.willow.memory.RangeChecksum;
 import io.willow.memory.Reservation;
 import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
-import io.willow.rpc.data.RemoteFailure;
 import io.willow.rpc.transport.Connection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -76,14 +74,12 @@ public final class DictionaryRegistry implements AutoCloseable {
     return freePages.poll();
   }
 
-  /** Sends the size of the entries, their checksum, and the entries. */
-  public void serveFetch(DataRequest.FetchDictionary request, Connection connection)
+  /** Sends the entries' size, their checksum and the entries. Returns false if there are none. */
+  public boolean tryServeFetch(DataRequest.FetchDictionary request, Connection connection)
       throws IOException {
     StageDictionary dictionary = tryRetain(request);
     if (dictionary == null) {
-      ChunkStream.writeFailure(
-          connection, new RemoteFailure(request + " names no dictionary", List.of()));
-      return;
+      return false;
     }
     try {
       int length = dictionary.getUsedBytes();
@@ -100,6 +96,7 @@ public final class DictionaryRegistry implements AutoCloseable {
           connection,
           NativeMemory.asByteBuffer(dictionary.getAddress() + skipped, length - skipped));
       ChunkStream.writeEnd(connection);
+      return true;
     } finally {
       dictionary.release();
     }

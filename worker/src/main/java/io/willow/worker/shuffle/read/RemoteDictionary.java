@@ -8,6 +8,7 @@ import io.willow.memory.TaskContext;
 import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.network.ResponseStream;
 import io.willow.worker.shuffle.DictionaryCache;
+import io.willow.worker.shuffle.InputLostException;
 import io.willow.worker.shuffle.ShuffleSource;
 import io.willow.worker.shuffle.packet.DictionaryRegistry;
 import io.willow.worker.shuffle.packet.StageDictionary;
@@ -49,7 +50,7 @@ final class RemoteDictionary implements AutoCloseable {
               dictionaryId);
       copy = dictionaries.tryPinCopy(key, minBytes, reservation);
       if (copy == null) {
-        copy = fetchDictionary(dictionaryId);
+        copy = fetchDictionary(dictionaryId, minBytes);
         dictionaries.addCopy(key, copy);
       }
       dictionary = copy;
@@ -58,7 +59,7 @@ final class RemoteDictionary implements AutoCloseable {
     return copy.page().address();
   }
 
-  private DictionaryCache.Copy fetchDictionary(int dictionaryId) {
+  private DictionaryCache.Copy fetchDictionary(int dictionaryId, int minBytes) {
     Page page = reservation.allocate(DictionaryRegistry.HEADER_BYTES);
     try (ResponseStream stream =
         new ResponseStream(
@@ -78,7 +79,15 @@ final class RemoteDictionary implements AutoCloseable {
         // The source computed the checksum for this transfer, so its copy is not at fault.
         throw source.createLostException(true, "the dictionary fails its checksum");
       }
+      if (length < minBytes) {
+        throw source.createLostException(
+            false, "the dictionary has %d of %d bytes".formatted(length, minBytes));
+      }
       return new DictionaryCache.Copy(page, length);
+    } catch (InputLostException e) {
+      reservation.free(page);
+      // A copied dictionary is an output that the driver does not know, and so cannot replace.
+      throw source.createLostException(e.getFailure().isUnreachable(), e.getFailure().message());
     } catch (RuntimeException | Error e) {
       reservation.free(page);
       throw e;

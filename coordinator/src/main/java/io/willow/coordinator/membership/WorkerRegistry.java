@@ -97,18 +97,17 @@ public final class WorkerRegistry {
   }
 
   /**
-   * Returns whether every member that is not draining has been available, with all its disks, for
-   * this long.
+   * Returns whether every member has been available, with all its disks, for this long. A draining
+   * one may be down instead.
    */
   public boolean isCompleteFor(long durationMillis) {
     return loop.getElapsedMillis() - lastChangeMillis >= durationMillis
         && members.getWorkers().stream()
-            .allMatch(worker -> hasAllDisks(worker.id()) || members.isDraining(worker.id()));
-  }
-
-  private boolean hasAllDisks(String workerId) {
-    return findAvailable(workerId) instanceof WorkerSession worker
-        && worker.getDisks().stream().allMatch(DiskReport::isUsable);
+            .allMatch(
+                worker ->
+                    findAvailable(worker.id()) instanceof WorkerSession session
+                        ? session.hasAllDisks()
+                        : members.isDraining(worker.id()));
   }
 
   /** Returns how many active workers are on time. Others may not be suspected yet. */

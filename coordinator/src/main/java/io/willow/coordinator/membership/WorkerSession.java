@@ -56,9 +56,12 @@ public final class WorkerSession {
     return diskFaultMillis >= millis;
   }
 
-  /** Changes whenever the worker may have lost blocks: with each process and each disk fault. */
+  /** Changes with each process, and whenever a disk has a fault or returns with its blocks. */
   public long getDiskIncarnation() {
-    return info.incarnation() + getDisks().stream().mapToLong(DiskReport::faultCount).sum();
+    return info.incarnation()
+        + getDisks().stream()
+            .mapToLong(disk -> 2L * disk.faultCount() - (disk.isUsable() ? 0 : 1))
+            .sum();
   }
 
   /** The worker forgets a job once any coordinator has seen it end, so each keeps its own set. */
@@ -78,6 +81,10 @@ public final class WorkerSession {
 
   public List<DiskReport> getDisks() {
     return heartbeat == null ? List.of() : heartbeat.disks();
+  }
+
+  public boolean hasAllDisks() {
+    return getDisks().stream().allMatch(DiskReport::isUsable);
   }
 
   boolean haveAllDisksFailed() {

@@ -59,8 +59,9 @@ public final class ClusterReporter {
     replies.put(config.nodeId(), localReadiness.get());
     boolean hasLeader = access.callOnLoop(access::findLeaderId) != null;
     // The census may miss a drain or a commit during it, so only workers that are idle before it
-    // can be reported as drained.
-    Set<String> drainingIds = access.callOnLoop(this::listIdleDrainingWorkers);
+    // can be reported as drained. Without a leader, the local catalog may lack files.
+    Set<String> drainingIds =
+        hasLeader ? access.callOnLoop(this::listIdleDrainingWorkers) : Set.of();
     ReplicationCensus census = ReplicationCensus.collect(access, state, workers);
     Long underReplicatedCount = hasLeader ? census.getBlockCount() : null;
     return access.callOnLoop(

@@ -3,10 +3,14 @@ package io.willow.coordinator.service;
 import io.willow.coordinator.leader.DiskSeparation;
 import io.willow.coordinator.leader.DomainCounter;
 import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.ManifestCursor;
+import io.willow.coordinator.state.Members;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 
 /** The stored files with too few copies on available workers that are not draining. */
 final class ReplicationCensus {
@@ -14,6 +18,12 @@ final class ReplicationCensus {
   private final BitSet workerIndexes = new BitSet();
   private long blockCount;
   private long referencedCount;
+
+  /** Draining workers that may hold a needed copy which the catalog does not record. */
+  private final Set<String> unlistedWorkerIds = new HashSet<>();
+
+  /** The files with fewer copies than a commit needs. */
+  private long belowCommitCount;
 
   /** Whether a draining worker may have a file's only copy on a second disk. */
   private boolean mayLackSecondDisk;
@@ -43,20 +53,42 @@ final class ReplicationCensus {
   private boolean countNext(ClusterState state, WorkerRegistry workers) {
     DomainCounter counter = DomainCounter.ofConfirmedCopies(state, workers);
     int targetCount = state.getMembers().getTargetCopyCount();
-    return cursor.visitNext(
-        state.getCatalog().getBlocks(),
-        manifest -> {
-          for (int index = 0; index < manifest.getFileCount(); index++) {
-            referencedCount += manifest.isReferenced(index) ? 1 : 0;
-            if (manifest.isReferenced(index)
-                && counter.countDomains(manifest, index) < targetCount) {
-              blockCount++;
-              for (int slot = manifest.getReplicaCount(index) - 1; slot >= 0; slot--) {
-                workerIndexes.set(manifest.getReplica(index, slot));
+    int commitCount = state.getMembers().getCommitCopyCount();
+    long previousCount = belowCommitCount;
+    boolean hasMore =
+        cursor.visitNext(
+            state.getCatalog().getBlocks(),
+            manifest -> {
+              for (int index = 0; index < manifest.getFileCount(); index++) {
+                if (!manifest.isReferenced(index)) {
+                  continue;
+                }
+                referencedCount++;
+                int domainCount = counter.countDomains(manifest, index);
+                belowCommitCount += domainCount < commitCount ? 1 : 0;
+                if (domainCount < targetCount) {
+                  blockCount++;
+                  for (int slot = manifest.getReplicaCount(index) - 1; slot >= 0; slot--) {
+                    workerIndexes.set(manifest.getReplica(index, slot));
+                  }
+                }
               }
-            }
-          }
-        });
+            });
+    if (belowCommitCount > previousCount) {
+      addUnlistedWorkers(state.getMembers(), workers);
+    }
+    return hasMore;
+  }
+
+  /** A listing omits the disks that are out of use, whose files may well be intact. */
+  private void addUnlistedWorkers(Members members, WorkerRegistry workers) {
+    for (WorkerSession worker : workers.listAvailable()) {
+      if (members.isDraining(worker.getId())
+          && !(worker.hasAllDisks()
+              && members.isInventoryConfirmed(worker.getId(), worker.getDiskIncarnation()))) {
+        unlistedWorkerIds.add(worker.getId());
+      }
+    }
   }
 
   long getBlockCount() {
@@ -64,7 +96,8 @@ final class ReplicationCensus {
   }
 
   boolean hasBlockOnWorker(ClusterState state, String workerId) {
-    return state.getCatalog().getBlocks().findWorkerIndex(workerId) instanceof Integer index
-        && (mayLackSecondDisk || workerIndexes.get(index));
+    return unlistedWorkerIds.contains(workerId)
+        || (state.getCatalog().getBlocks().findWorkerIndex(workerId) instanceof Integer index
+            && (mayLackSecondDisk || workerIndexes.get(index)));
   }
 }

@@ -102,6 +102,58 @@ class DiskFaultTest {
     }
   }
 
+  @Test
+  void workerIsNotDrainedWhileAFailedDiskHoldsTheOnlyCopies() throws IOException {
+    try (TestCluster cluster = SmallClusters.startCluster("--data-dir=" + disks.resolve("a"))) {
+      cluster.queryRows(SmallClusters.CREATE_TABLE);
+      List<Path> probes =
+          List.of(disks.resolve("a/worker-1/probe"), disks.resolve("a/worker-2/probe"));
+      for (Path probe : probes) {
+        do {
+          Files.deleteIfExists(probe);
+        } while (!probe.toFile().mkdir());
+      }
+      awaitDisks(cluster, false);
+      String runId = cluster.submitJobs(List.of(SmallClusters.SUM_QUERY));
+
+      cluster.getClient().forceDrain("worker-1");
+
+      TestCluster.waitUntil(
+          "the workers have had 5 s to list their files",
+          () -> {
+            assertThat(isAnyWorkerDrained(cluster)).isFalse();
+            return cluster.getClient().getRun(runId, 200).seconds() > 5;
+          });
+      for (Path probe : probes) {
+        Files.delete(probe);
+      }
+      TestCluster.waitUntil("worker-1 is drained", () -> isAnyWorkerDrained(cluster));
+      cluster.runCommand("cluster", "stop-node", "worker-1");
+      assertThat(cluster.queryRows(SmallClusters.SUM_QUERY)).isEqualTo(SmallClusters.EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  void workerWithAFailedDiskIsDrainedOnceOthersHaveItsFiles() throws IOException {
+    try (TestCluster cluster =
+        SmallClusters.startCluster("--workers=3", "--data-dir=" + disks.resolve("a"))) {
+      cluster.queryRows(SmallClusters.CREATE_TABLE);
+      List<String> files = SmallClusters.listTableFiles(cluster, "t");
+      breakDisk("a");
+      awaitDisks(cluster, false);
+
+      cluster.runCommand("cluster", "drain", "worker-1");
+
+      assertThat(listBlocks("worker-2")).containsAll(files);
+      assertThat(listBlocks("worker-3")).containsAll(files);
+    }
+  }
+
+  private static boolean isAnyWorkerDrained(TestCluster cluster) {
+    return cluster.getClient().getClusterStatus().nodes().stream()
+        .anyMatch(node -> node.load() != null && node.load().drained());
+  }
+
   private Path getDirectory(String disk) {
     return disks.resolve(disk).resolve("worker-1");
   }

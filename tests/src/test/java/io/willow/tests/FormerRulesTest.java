@@ -45,6 +45,13 @@ class FormerRulesTest {
     cluster.queryRows("DELETE FROM empty_partition WHERE id = 1");
     assertThat(listIds("p = ''")).containsExactly("2");
 
+    String overwrite =
+        "SET spark.sql.sources.partitionOverwriteMode = dynamic;"
+            + "INSERT OVERWRITE empty_partition PARTITION (p) SELECT * FROM empty_partition WHERE ";
+    assertThatThrownBy(() -> cluster.queryRows(overwrite + "p = ''"))
+        .hasMessageContaining("UPDATE empty_partition SET p = NULL WHERE p = ''");
+    cluster.queryRows(overwrite + "p <> ''");
+
     cluster.queryRows("UPDATE empty_partition SET id = 5 WHERE id = 2");
     cluster.queryRows("INSERT INTO empty_partition VALUES (6, '')");
     assertThat(listIds("p IS NULL")).containsExactly("3", "6");

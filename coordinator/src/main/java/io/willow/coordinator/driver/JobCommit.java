@@ -13,6 +13,7 @@ import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.Manifest;
+import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.control.WrittenBlock;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -70,6 +71,11 @@ final class JobCommit {
     if (prepared.committer() instanceof Committer committer) {
       externalCommit.commitFiles(committer, blocks, this::proposeCommitted, this::failJob);
     } else {
+      if (prepared.change() instanceof CatalogChange.OverwriteWrittenPartitions
+          && state.getCatalog().findTable(requireNonNull(job.spec().target()))
+              instanceof TableVersion table) {
+        table.checkDynamicOverwrite(blocks.stream().map(WrittenBlock::partitionValues));
+      }
       logFiles(prepared.change(), blocks);
     }
   }

@@ -1,10 +1,16 @@
 package io.willow.coordinator.state;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.format.HivePartitions;
 import io.willow.rpc.BlockId;
 import io.willow.spi.TableRecord;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -87,6 +93,32 @@ public record TableVersion(
    */
   public boolean hasEmptyPartitionValue() {
     return segments.stream().anyMatch(segment -> segment.getPartitionValues().containsValue(""));
+  }
+
+  /**
+   * Throws if a written partition has NULL where a stored one has the empty string. New rows store
+   * both as NULL, so it is unknown which of the two partitions they replace.
+   */
+  public void checkDynamicOverwrite(Stream<Map<String, String>> writtenPartitions) {
+    if (!hasEmptyPartitionValue()) {
+      return;
+    }
+    Set<Map<String, String>> written = writtenPartitions.collect(Collectors.toSet());
+    for (Segment segment : segments) {
+      Map<String, String> values = new TreeMap<>(segment.getPartitionValues());
+      List<String> emptyColumns =
+          values.keySet().stream().filter(column -> "".equals(values.get(column))).toList();
+      emptyColumns.forEach(column -> values.put(column, HivePartitions.formatValue(null)));
+      if (!emptyColumns.isEmpty() && written.contains(values)) {
+        throw new WillowException(
+            ErrorCode.INVALID_QUERY,
+            """
+            Table %1$s has a partition with %2$s = '' from an earlier release. New rows store that value \
+            as NULL, so this overwrite could replace either partition. First run UPDATE %1$s SET %2$s = NULL WHERE %2$s = ''\
+            """
+                .formatted(name, emptyColumns.getFirst()));
+      }
+    }
   }
 
   public Stream<Block> streamBlocks() {

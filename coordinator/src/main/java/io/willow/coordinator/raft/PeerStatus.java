@@ -11,6 +11,7 @@ record PeerStatus(
     boolean knowsLeader,
     boolean hasLostLog,
     boolean hasLostVote,
+    boolean hasRejoined,
     AppliedHistory history) {
   /** Ratis sends this value for an empty log; real terms start at 1. */
   static final TermIndex EMPTY_LOG = TermIndex.valueOf(0, 0);
@@ -18,7 +19,7 @@ record PeerStatus(
   /** A log that contradicts {@code ownHistory} has none of its entries, and so counts as lost. */
   PeerStatus restrictTo(AppliedHistory ownHistory) {
     return history.contradicts(ownHistory)
-        ? new PeerStatus(0, EMPTY_LOG, false, false, true, true, history)
+        ? new PeerStatus(0, EMPTY_LOG, false, false, true, true, false, history)
         : this;
   }
 
@@ -29,7 +30,7 @@ record PeerStatus(
 
   byte[] encode() {
     byte[] encodedHistory = history.encode();
-    return ByteBuffer.allocate(3 * Long.BYTES + 4 + encodedHistory.length)
+    return ByteBuffer.allocate(3 * Long.BYTES + 5 + encodedHistory.length)
         .putLong(term)
         .putLong(lastEntry.getTerm())
         .putLong(lastEntry.getIndex())
@@ -37,6 +38,7 @@ record PeerStatus(
         .put((byte) (knowsLeader ? 1 : 0))
         .put((byte) (hasLostLog ? 1 : 0))
         .put((byte) (hasLostVote ? 1 : 0))
+        .put((byte) (hasRejoined ? 1 : 0))
         .put(encodedHistory)
         .array();
   }
@@ -46,6 +48,7 @@ record PeerStatus(
     return new PeerStatus(
         buffer.getLong(),
         TermIndex.valueOf(buffer.getLong(), buffer.getLong()),
+        buffer.get() != 0,
         buffer.get() != 0,
         buffer.get() != 0,
         buffer.get() != 0,

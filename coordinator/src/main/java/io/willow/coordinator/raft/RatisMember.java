@@ -195,7 +195,8 @@ final class RatisMember implements AutoCloseable {
     return reports;
   }
 
-  private String describeMissingReports(Map<String, PeerStatus> reports) {
+  private String describeMissingReports(Map<String, PeerStatus> reports) throws IOException {
+    PeerStatus own = getStatus();
     StringJoiner reason =
         new StringJoiner(
             ", ", "Cannot verify its log: ", ". See 'A coordinator waits' in docs/operations.md");
@@ -208,6 +209,8 @@ final class RatisMember implements AutoCloseable {
         reason.add(peerId + " has a different history");
       } else if (report != null && report.isTooOldToCompare(stateMachine.getHistory())) {
         reason.add(peerId + " has a much older log");
+      } else if (report != null && guard.isRefused(report, List.copyOf(reports.values()), own)) {
+        reason.add(peerId + " has a much newer log than a majority");
       } else if (report == null || report.hasLostLog()) {
         reason.add(peerId + (report == null ? " does not answer" : " has lost its log"));
       }
@@ -315,6 +318,7 @@ final class RatisMember implements AutoCloseable {
         info.getLeaderId() != null,
         hasLostLog,
         hasLostVote,
+        guard.hasRecovered(),
         stateMachine.getHistory());
   }
 

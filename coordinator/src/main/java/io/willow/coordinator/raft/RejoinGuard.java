@@ -29,8 +29,9 @@ final class RejoinGuard {
     this.clusterSize = clusterSize;
   }
 
-  /** Ends recovery and returns true if {@code reports}, one per other peer, are sufficient. */
-  boolean tryRecover(List<PeerStatus> reports, PeerStatus own) {
+  /** Ends recovery and returns true if {@code received}, one per other peer, are sufficient. */
+  boolean tryRecover(List<PeerStatus> received, PeerStatus own) {
+    List<PeerStatus> reports = removeRefused(received, own);
     if (!areSufficient(reports, own, isForced)) {
       return false;
     }
@@ -42,11 +43,12 @@ final class RejoinGuard {
   }
 
   /**
-   * Lowers the entry that candidates must have, and returns true, if the new {@code reports} are
+   * Lowers the entry that candidates must have, and returns true, if the new reports are
    * sufficient. A reported entry may have been uncommitted, and its only copy lost since. Each
    * sufficient set of reports bounds what this node forgot before it started.
    */
-  boolean tryLowerLastEntry(List<PeerStatus> reports, PeerStatus own) throws IOException {
+  boolean tryLowerLastEntry(List<PeerStatus> received, PeerStatus own) throws IOException {
+    List<PeerStatus> reports = removeRefused(received, own);
     if (!areSufficient(reports, own, /* trustsOperator= */ false)) {
       return false;
     }
@@ -56,6 +58,23 @@ final class RejoinGuard {
       bounds = new Bounds(current.minimumLeaderTerm(), current.minimumVoteTerm(), lastEntry);
     }
     return true;
+  }
+
+  boolean hasRecovered() {
+    return bounds != null;
+  }
+
+  /** A refused peer takes no part in the protocol, so it counts as one that does not answer. */
+  private List<PeerStatus> removeRefused(List<PeerStatus> reports, PeerStatus own) {
+    return reports.stream().filter(peer -> !isRefused(peer, reports, own)).toList();
+  }
+
+  /** Returns whether {@code peer} is too far ahead of a majority to rejoin without an operator. */
+  boolean isRefused(PeerStatus peer, List<PeerStatus> reports, PeerStatus own) {
+    return !peer.hasRejoined()
+        && isMajority(
+            Stream.concat(reports.stream(), Stream.of(own)).toList(),
+            status -> status.isTooOldToCompare(peer.history()));
   }
 
   private boolean areSufficient(List<PeerStatus> reports, PeerStatus own, boolean trustsOperator) {

@@ -11,9 +11,10 @@ import org.junit.jupiter.api.Test;
 class RejoinGuardTest {
   private static final TermIndex LAST_ENTRY = TermIndex.valueOf(4, 100);
   private static final PeerStatus LEADER =
-      new PeerStatus(4, LAST_ENTRY, true, true, false, false, AppliedHistory.EMPTY);
+      new PeerStatus(4, LAST_ENTRY, true, true, false, false, false, AppliedHistory.EMPTY);
   private static final PeerStatus FOLLOWER =
-      new PeerStatus(4, TermIndex.valueOf(4, 90), false, true, false, false, AppliedHistory.EMPTY);
+      new PeerStatus(
+          4, TermIndex.valueOf(4, 90), false, true, false, false, false, AppliedHistory.EMPTY);
 
   @Test
   void takesNoPartBeforeMajorityOfOthersHasReported() {
@@ -49,7 +50,8 @@ class RejoinGuardTest {
   @Test
   void majorityOfLostLogsNeedsAnOperator() {
     PeerStatus lost =
-        new PeerStatus(0, PeerStatus.EMPTY_LOG, false, false, true, false, AppliedHistory.EMPTY);
+        new PeerStatus(
+            0, PeerStatus.EMPTY_LOG, false, false, true, false, false, AppliedHistory.EMPTY);
 
     assertThat(new RejoinGuard(3, false).tryRecover(List.of(FOLLOWER, lost), FOLLOWER)).isTrue();
     assertThat(new RejoinGuard(3, false).tryRecover(List.of(FOLLOWER, lost), lost)).isFalse();
@@ -63,12 +65,7 @@ class RejoinGuardTest {
   /** Its history no longer has the terms in which a restored log would contradict it. */
   @Test
   void memberThatIsFarAheadOfAMajorityNeedsAnOperator() {
-    AppliedHistory history = AppliedHistory.EMPTY;
-    for (int term = 1; term <= 200; term++) {
-      history = history.withEntry(term, term * 1_000L, new byte[0]);
-    }
-    PeerStatus ahead =
-        new PeerStatus(200, TermIndex.valueOf(200, 200_000), false, false, false, false, history);
+    PeerStatus ahead = createFarAheadStatus(/* hasRejoined= */ false);
 
     assertThat(new RejoinGuard(3, false).tryRecover(List.of(LEADER, FOLLOWER), ahead)).isFalse();
     assertThat(new RejoinGuard(3, true).tryRecover(List.of(LEADER, FOLLOWER), ahead)).isTrue();
@@ -77,9 +74,40 @@ class RejoinGuardTest {
   }
 
   @Test
+  void refusedMemberThatIsFarAheadDoesNotPreventAnElection() throws IOException {
+    PeerStatus refused = createFarAheadStatus(/* hasRejoined= */ false);
+    RejoinGuard guard = new RejoinGuard(5, false);
+
+    assertThat(guard.tryRecover(List.of(refused, FOLLOWER, LEADER), FOLLOWER)).isFalse();
+    assertThat(guard.tryRecover(List.of(refused, FOLLOWER, FOLLOWER, LEADER), FOLLOWER)).isTrue();
+
+    guard.checkVote(6, LAST_ENTRY, false);
+  }
+
+  @Test
+  void runningMemberThatIsFarAheadBoundsTheVotesOfOldDisks() {
+    RejoinGuard guard = new RejoinGuard(3, false);
+    PeerStatus ahead = createFarAheadStatus(/* hasRejoined= */ true);
+
+    assertThat(guard.tryRecover(List.of(ahead, FOLLOWER), FOLLOWER)).isTrue();
+
+    assertThatThrownBy(() -> guard.checkVote(201, LAST_ENTRY, false))
+        .hasMessageContaining("is behind");
+  }
+
+  private static PeerStatus createFarAheadStatus(boolean hasRejoined) {
+    AppliedHistory history = AppliedHistory.EMPTY;
+    for (int term = 1; term <= 200; term++) {
+      history = history.withEntry(term, term * 1_000L, new byte[0]);
+    }
+    return new PeerStatus(
+        200, TermIndex.valueOf(200, 200_000), false, false, false, false, hasRejoined, history);
+  }
+
+  @Test
   void peerWithoutItsVoteCountsOnlyIfAllHaveReported() {
     PeerStatus voteless =
-        new PeerStatus(4, LAST_ENTRY, false, false, false, true, AppliedHistory.EMPTY);
+        new PeerStatus(4, LAST_ENTRY, false, false, false, true, false, AppliedHistory.EMPTY);
     RejoinGuard guard = new RejoinGuard(5, false);
 
     assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER, voteless), FOLLOWER)).isFalse();
@@ -90,7 +118,8 @@ class RejoinGuardTest {
   @Test
   void onlySufficientReportsLowerTheLastEntryAndTermsStay() throws IOException {
     PeerStatus lost =
-        new PeerStatus(0, PeerStatus.EMPTY_LOG, false, false, true, false, AppliedHistory.EMPTY);
+        new PeerStatus(
+            0, PeerStatus.EMPTY_LOG, false, false, true, false, false, AppliedHistory.EMPTY);
     RejoinGuard guard = new RejoinGuard(3, true);
     assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER), FOLLOWER)).isTrue();
 

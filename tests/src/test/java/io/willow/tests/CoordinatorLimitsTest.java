@@ -87,6 +87,36 @@ class CoordinatorLimitsTest {
   }
 
   @Test
+  void concurrentQueriesHoldTheTextOfOneStatementEach() throws Exception {
+    String script = LARGE_SCRIPT.replace("endless", "missing");
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertThat(
+              executor.invokeAll(
+                  Collections.<Callable<Object>>nCopies(96, () -> cluster.queryRows(script))))
+          .allSatisfy(query -> assertThat(query.exceptionNow()).hasMessageContaining("missing"));
+    }
+  }
+
+  @Test
+  void concurrentMultiInsertsKeepTheLimit() throws Exception {
+    // The statement has 55,000 characters, and its jobs 9 million.
+    String statement =
+        "FROM (SELECT '" + "x".repeat(50_000) + "')" + " INSERT INTO branches SELECT 1".repeat(180);
+    Deque<String> runIds = new ConcurrentLinkedDeque<>();
+    runIds.add(
+        cluster.submitJobs(List.of("CREATE TABLE branches AS " + TestCluster.ENDLESS_QUERY)));
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      executor.invokeAll(
+          Collections.<Callable<Boolean>>nCopies(
+              60, () -> runIds.add(cluster.submitJobs(List.of(statement)))));
+
+      assertThat(runIds).hasSizeBetween(2, 4);
+    } finally {
+      runIds.reversed().forEach(cluster.getClient()::cancelRun);
+    }
+  }
+
+  @Test
   void longNameOfAJobIsRefused() {
     RunRequest request =
         new RunRequest(

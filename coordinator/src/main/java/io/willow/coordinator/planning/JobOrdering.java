@@ -56,7 +56,7 @@ public final class JobOrdering {
   private static final int MAX_COMPARED_WRITERS = 512;
 
   /** {@code key} is unique in the run, even if {@code name} is not. */
-  private record SourceFile(String name, String key, String sql) {}
+  private record SourceFile(String name, String key, String sql, List<Script.Job> jobs) {}
 
   private static final class Node {
     final SourceFile file;
@@ -120,14 +120,14 @@ public final class JobOrdering {
   private final Map<String, List<String>> earlierViewInputs;
 
   /** {@code definitionLoader} returns what earlier runs have put behind the given names. */
-  public JobOrdering(RunRequest request, Function<List<String>, NameDefinitions> definitionLoader) {
-    JobTextLimit limit = new JobTextLimit();
+  public JobOrdering(SplitRun run, Function<List<String>, NameDefinitions> definitionLoader) {
+
     List<ParsedFile> files =
-        listFiles(request).parallelStream()
+        listFiles(run).parallelStream()
             .map(
                 file ->
                     PlanningHeap.SHARED.callWithinBudget(
-                        file.sql(), () -> parseScript(file, request.parameters(), limit)))
+                        file.sql(), () -> parseScript(file, run.request().parameters())))
             .toList();
     Set<String> usedNames = new TreeSet<>();
     files.stream()
@@ -184,7 +184,8 @@ public final class JobOrdering {
     }
   }
 
-  private static List<SourceFile> listFiles(RunRequest request) {
+  private static List<SourceFile> listFiles(SplitRun run) {
+    RunRequest request = run.request();
     Map<String, Long> counts =
         request.jobs().stream()
             .collect(Collectors.groupingBy(RunRequest.JobSource::name, Collectors.counting()));
@@ -196,7 +197,12 @@ public final class JobOrdering {
           count == 1
               ? ""
               : " (" + occurrences.merge(source.name(), 1, Integer::sum) + " of " + count + ")";
-      files.add(new SourceFile(source.name(), "'" + source.name() + "'" + suffix, source.sql()));
+      files.add(
+          new SourceFile(
+              source.name(),
+              "'" + source.name() + "'" + suffix,
+              source.sql(),
+              run.scripts().get(files.size())));
     }
     return files;
   }
@@ -224,10 +230,8 @@ public final class JobOrdering {
   /** {@code inferredTargets} is empty if every statement is valid. */
   private record ParsedFile(List<Node> nodes, List<ScriptTargets.Target> inferredTargets) {}
 
-  private static ParsedFile parseScript(
-      SourceFile file, Map<String, String> parameters, JobTextLimit limit) {
-    List<Script.Job> jobs = Script.splitJobs(file.sql(), parameters);
-    limit.addJobs(jobs);
+  private static ParsedFile parseScript(SourceFile file, Map<String, String> parameters) {
+    List<Script.Job> jobs = file.jobs();
     List<Node> nodes = new ArrayList<>();
     for (Script.Job job : jobs) {
       String queryName =

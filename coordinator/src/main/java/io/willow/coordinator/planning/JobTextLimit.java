@@ -1,21 +1,15 @@
 package io.willow.coordinator.planning;
 
 import io.willow.api.ApiException;
-import io.willow.api.RunRequest;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.JobTable;
 import io.willow.coordinator.state.RunSpec;
-import io.willow.sql.parser.Script;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
-/**
- * Bounds the text of unfinished jobs, which every coordinator holds on its heap. An instance counts
- * one run while its scripts are split, and is thread-safe.
- */
+/** Bounds the text of unfinished jobs, which every coordinator holds on its heap. */
 public final class JobTextLimit {
   private static final long MAX_CHARACTERS = Runtime.getRuntime().maxMemory() / 16;
 
@@ -34,45 +28,32 @@ public final class JobTextLimit {
   private static final int MAX_PENDING_CHARACTERS =
       Math.clamp(MAX_CHARACTERS / 4, 1, Integer.MAX_VALUE);
 
-  /** Covers the runs that are being split or logged, which the replicated state does not count. */
+  /** Covers the runs that are being parsed or logged, which the replicated state does not count. */
   private static final Semaphore PENDING_CHARACTERS =
       new Semaphore(MAX_PENDING_CHARACTERS, /* fair= */ true);
 
-  private final AtomicLong jobCount = new AtomicLong();
-  private final AtomicLong characterCount = new AtomicLong();
+  private JobTextLimit() {}
 
-  JobTextLimit() {}
-
-  void addJobs(List<Script.Job> jobs) {
-    if (jobCount.addAndGet(jobs.size()) > JobTable.MAX_UNFINISHED_JOBS) {
+  /** Throws unless the jobs of a run fit an empty queue. */
+  static void checkRunFits(long jobCount, long characterCount) {
+    if (jobCount > JobTable.MAX_UNFINISHED_JOBS) {
       throw new ApiException(
           ApiException.Kind.TOO_LARGE,
           "The run has more than %,d jobs, which is the limit"
               .formatted(JobTable.MAX_UNFINISHED_JOBS));
     }
-    checkRunFits(
-        characterCount.addAndGet(jobs.stream().mapToLong(job -> job.sql().length()).sum()));
+    checkTextFits(characterCount);
   }
 
-  /** Runs {@code submission} once the jobs of {@code request} fit. A longer one runs alone. */
-  public static void runWithReservation(
-      RunRequest request, BooleanSupplier isSubmitted, Runnable submission) {
-    // At worst, each statement of a script repeats all the others.
-    long maxCount =
-        request.jobs().stream()
-            .map(RunRequest.JobSource::sql)
-            .mapToLong(
-                sql ->
-                    sql.length() * (1 + sql.chars().filter(character -> character == ';').count()))
-            .sum();
-    if (maxCount < MIN_RESERVED_CHARACTERS || isSubmitted.getAsBoolean()) {
-      submission.run();
-      return;
+  /** Calls {@code submission} once the text of its jobs fits. A longer one runs alone. */
+  public static <T> T callWithReservation(long characterCount, Supplier<T> submission) {
+    if (characterCount < MIN_RESERVED_CHARACTERS) {
+      return submission.get();
     }
-    int reservedCount = Math.clamp(maxCount, 0, MAX_PENDING_CHARACTERS);
+    int reservedCount = Math.clamp(characterCount, 0, MAX_PENDING_CHARACTERS);
     PENDING_CHARACTERS.acquireUninterruptibly(reservedCount);
     try {
-      submission.run();
+      return submission.get();
     } finally {
       PENDING_CHARACTERS.release(reservedCount);
     }
@@ -93,11 +74,14 @@ public final class JobTextLimit {
     for (JobSpec job : jobs) {
       checkNameLength(job.name());
       job.listTargets().forEach(JobTextLimit::checkNameLength);
-      job.inputs().forEach(JobTextLimit::checkNameLength);
     }
-    long addedCount = run.countCharacters(jobs);
-    checkRunFits(addedCount);
-    if (addedCount > (long) MIN_LIMITED_CHARACTERS_PER_JOB * jobs.size()
+    checkQueueFits(jobs.size(), run.countCharacters(jobs), unfinishedCharacterCount);
+  }
+
+  public static void checkQueueFits(
+      long jobCount, long addedCount, LongSupplier unfinishedCharacterCount) {
+    checkTextFits(addedCount);
+    if (addedCount > MIN_LIMITED_CHARACTERS_PER_JOB * jobCount
         && addedCount + unfinishedCharacterCount.getAsLong() > MAX_CHARACTERS) {
       throw new ApiException(
           ApiException.Kind.QUEUE_FULL,
@@ -106,7 +90,7 @@ public final class JobTextLimit {
     }
   }
 
-  private static void checkRunFits(long runCharacterCount) {
+  private static void checkTextFits(long runCharacterCount) {
     if (runCharacterCount > MAX_CHARACTERS) {
       throw new ApiException(
           ApiException.Kind.TOO_LARGE,

@@ -9,6 +9,7 @@ import io.willow.columnar.WillowException;
 import io.willow.coordinator.leader.JobDispatcher;
 import io.willow.coordinator.planning.JobOrdering;
 import io.willow.coordinator.planning.JobTextLimit;
+import io.willow.coordinator.planning.SplitRun;
 import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
@@ -98,13 +99,26 @@ public final class JobSubmitter {
             new RunSpec.Scheduling(
                 request.queue(), request.deadlineMillis(), request.jobTimeoutMillis()));
     RequestFence fence = openFence(spec.id());
-    Runnable submission =
-        request.retryFailed()
-            ? () -> submitOrRetryRun(fence, spec, request)
-            : () -> submitJobs(fence, spec, request.jobs().size(), () -> orderJobs(request));
-    // A client that repeats a logged request must not wait behind other submissions again.
-    JobTextLimit.runWithReservation(
-        request, () -> !request.retryFailed() && isSubmitted(spec.id()), submission);
+    if (request.retryFailed()) {
+      submitOrRetryRun(fence, spec, request);
+    } else {
+      submitJobs(fence, spec, request.jobs().size(), () -> splitRun(request));
+    }
+  }
+
+  /** Jobs whose text {@code builder} may allocate only under a reservation of its length. */
+  private record PendingJobs(long characterCount, Supplier<List<JobSpec>> builder) {}
+
+  private PendingJobs splitRun(RunRequest request) {
+    SplitRun run = SplitRun.splitScripts(request);
+    return new PendingJobs(
+        run.characterCount(),
+        () -> {
+          // Parsing a run that cannot fit would delay the submissions that wait for a reservation.
+          JobTextLimit.checkQueueFits(
+              run.jobCount(), run.characterCount(), this::countUnfinishedCharacters);
+          return orderJobs(run);
+        });
   }
 
   /** Call when the request {@code id} arrives. */
@@ -114,8 +128,8 @@ public final class JobSubmitter {
     return fence;
   }
 
-  private List<JobSpec> orderJobs(RunRequest request) {
-    JobOrdering ordering = new JobOrdering(request, definitions::loadDefinitions);
+  private List<JobSpec> orderJobs(SplitRun run) {
+    JobOrdering ordering = new JobOrdering(run, definitions::loadDefinitions);
     return access.callOnLoop(
         () ->
             ordering.createSpecs(
@@ -126,13 +140,10 @@ public final class JobSubmitter {
   }
 
   private void submitOrRetryRun(RequestFence fence, RunSpec spec, RunRequest request) {
-    List<Command> commands = new ArrayList<>();
-    fence.applyOnce(
-        () -> {
-          commands.clear();
-          createNextAttempt(spec, request).ifPresent(commands::add);
-          return List.copyOf(commands);
-        });
+    SplitRun run = SplitRun.splitScripts(request);
+    List<Command> commands =
+        JobTextLimit.callWithReservation(
+            run.characterCount(), () -> commitNextAttempt(fence, spec, run));
     for (Command command : commands) {
       int attempt = command instanceof Command.RetryRun retry ? retry.attempt() : 1;
       if (access.callOnLoop(() -> findRunAttempt(state.getJobs(), spec.id())) < attempt) {
@@ -142,8 +153,19 @@ public final class JobSubmitter {
     }
   }
 
-  /** Returns no command if the run is unfinished, or has committed all of {@code request}. */
-  private Optional<Command> createNextAttempt(RunSpec spec, RunRequest request) {
+  private List<Command> commitNextAttempt(RequestFence fence, RunSpec spec, SplitRun run) {
+    List<Command> commands = new ArrayList<>();
+    fence.applyOnce(
+        () -> {
+          commands.clear();
+          createNextAttempt(spec, run).ifPresent(commands::add);
+          return List.copyOf(commands);
+        });
+    return commands;
+  }
+
+  /** Returns no command if the run is unfinished, or has committed all of {@code requested}. */
+  private Optional<Command> createNextAttempt(RunSpec spec, SplitRun requested) {
     record FinishedRun(Run run, List<FinishedJob> jobs) {}
     JobTable table = state.getJobs();
     FinishedRun finished =
@@ -157,10 +179,15 @@ public final class JobSubmitter {
     if (finished == null) {
       return access
               .callOnLoop(
-                  () -> findRun(table, spec, request.jobs().size(), System.currentTimeMillis()))
+                  () ->
+                      findRun(
+                          table,
+                          spec,
+                          requested.request().jobs().size(),
+                          System.currentTimeMillis()))
               .isPresent()
           ? Optional.empty()
-          : Optional.of(new Command.SubmitRun(spec, checkTextFits(spec, orderJobs(request))));
+          : Optional.of(new Command.SubmitRun(spec, checkTextFits(spec, orderJobs(requested))));
     }
     RunSpec earlier = finished.run().spec();
     if (!earlier.hasSameParameters(spec)) {
@@ -174,7 +201,7 @@ public final class JobSubmitter {
     boolean isSameRequest = earlier.fingerprint() == spec.fingerprint();
     boolean hasCommitted = finished.jobs().stream().allMatch(FinishedJob::isCommitted);
     List<JobSpec> jobs =
-        RetrySelection.selectJobs(finished.jobs(), orderJobs(request), isSameRequest);
+        RetrySelection.selectJobs(finished.jobs(), orderJobs(requested), isSameRequest);
     return jobs.isEmpty() && hasCommitted
         ? Optional.empty()
         : Optional.of(
@@ -228,7 +255,15 @@ public final class JobSubmitter {
             RunSpec.NO_OWNER,
             RunSpec.Scheduling.DEFAULT);
     return awaitCommit(
-        id, submitJobs(fence, spec, 1, () -> List.of(definitions.addLocks(job, files))));
+        id,
+        submitJobs(
+            fence,
+            spec,
+            1,
+            () ->
+                new PendingJobs(
+                    job.describeStatement().length(),
+                    () -> List.of(definitions.addLocks(job, files)))));
   }
 
   /**
@@ -313,7 +348,11 @@ public final class JobSubmitter {
             ownSessionId,
             RunSpec.Scheduling.DEFAULT);
     try {
-      return submitJobs(fence, spec, job.isExemptFromJobLimit() ? 0 : 1, () -> List.of(job));
+      return submitJobs(
+          fence,
+          spec,
+          job.isExemptFromJobLimit() ? 0 : 1,
+          () -> new PendingJobs(job.describeStatement().length(), () -> List.of(job)));
     } catch (ApiException e) {
       access.executeOnLoop(() -> cancelIfSubmitted(spec.id()));
       throw e;
@@ -351,7 +390,7 @@ public final class JobSubmitter {
   }
 
   private long submitJobs(
-      RequestFence fence, RunSpec spec, int jobCount, Supplier<List<JobSpec>> jobs) {
+      RequestFence fence, RunSpec spec, int jobCount, Supplier<PendingJobs> jobs) {
     Supplier<Optional<Run>> lookup =
         () -> findRun(state.getJobs(), spec, jobCount, System.currentTimeMillis());
     try {
@@ -360,9 +399,7 @@ public final class JobSubmitter {
               .callOnLoop(lookup)
               // A coordinator that is catching up may still hold a run that has expired.
               .flatMap(_ -> access.readLatest(lookup))
-              .or(
-                  () ->
-                      commitSubmission(fence, spec, () -> checkTextFits(spec, jobs.get()), lookup));
+              .or(() -> commitWithReservation(fence, spec, jobs.get(), lookup));
       if (run.isEmpty()) {
         fence.checkGuard(spec);
         throw createQueueFullError(jobCount);
@@ -386,6 +423,16 @@ public final class JobSubmitter {
       fence.recordFailure();
     }
     return !isSubmitted(runId);
+  }
+
+  private Optional<Run> commitWithReservation(
+      RequestFence fence, RunSpec spec, PendingJobs jobs, Supplier<Optional<Run>> lookup) {
+    Supplier<Optional<Run>> submission =
+        () ->
+            commitSubmission(fence, spec, () -> checkTextFits(spec, jobs.builder().get()), lookup);
+    // An earlier copy of the request may have been logged during the wait.
+    return JobTextLimit.callWithReservation(
+        jobs.characterCount(), () -> access.callOnLoop(lookup).or(submission));
   }
 
   /** Usually takes one log entry, which also admits a single job to a cluster with few others. */
@@ -424,9 +471,12 @@ public final class JobSubmitter {
   }
 
   private List<JobSpec> checkTextFits(RunSpec spec, List<JobSpec> jobs) {
-    JobTextLimit.checkQueueFits(
-        spec, jobs, () -> access.callOnLoop(state.getJobs()::countUnfinishedCharacters));
+    JobTextLimit.checkQueueFits(spec, jobs, this::countUnfinishedCharacters);
     return jobs;
+  }
+
+  private long countUnfinishedCharacters() {
+    return access.callOnLoop(state.getJobs()::countUnfinishedCharacters);
   }
 
   private static void checkNotExpired(JobTable jobs, String runId) {

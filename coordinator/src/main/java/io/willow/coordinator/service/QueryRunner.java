@@ -15,6 +15,7 @@ import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.planning.JobOrdering;
+import io.willow.coordinator.planning.SplitRun;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.JobSpec;
@@ -68,7 +69,7 @@ final class QueryRunner {
   QueryResult executeQuery(QueryRequest request) {
     JobSubmitter.checkId(request.id());
     RequestFence fence = submitter.openFence(request.id());
-    List<Script.Job> statements = Script.splitJobs(request.sql(), request.parameters());
+    List<Script.Job> statements = SplitRun.splitScript(request.sql(), request.parameters());
     int writeCount = 0;
     boolean isResuming = true;
     long statementStartMillis = 0;
@@ -115,7 +116,8 @@ final class QueryRunner {
   /** A job's text starts with the session, so that of an appended query is the final session. */
   static SessionState resolveSession(QueryRequest request) {
     String query = "SELECT 'end of script'";
-    List<Script.Job> jobs = Script.splitJobs(request.sql() + "\n;" + query, request.parameters());
+    List<Script.Job> jobs =
+        SplitRun.splitScript(request.sql() + "\n;" + query, request.parameters());
     Script.Job last = jobs.getLast();
     return last.statement().equals(query)
         ? new SessionState(

@@ -234,7 +234,7 @@ class JobOrderingTest {
                 index -> new RunRequest.JobSource(sourceName.apply(index), statements.get(index)))
             .toList();
     return new JobOrdering(
-            new RunRequest("run", sources, 0, 0, Map.of()),
+            SplitRun.splitScripts(new RunRequest("run", sources, 0, 0, Map.of())),
             _ ->
                 new NameDefinitions(
                     Map.of("stored_view", List.of("t")),

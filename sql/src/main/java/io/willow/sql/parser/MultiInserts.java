@@ -10,6 +10,7 @@ import io.willow.sql.logical.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.Token;
@@ -21,30 +22,36 @@ final class MultiInserts {
   private MultiInserts() {}
 
   /**
-   * Returns a statement per INSERT clause, in which the other clauses are blank. Throws before it
-   * would allocate more than {@code maxTotalLength} characters.
+   * Returns a statement per INSERT clause, in which the other clauses are blank. Throws if they
+   * have more than {@code maxTotalLength} characters.
    */
-  static List<String> splitStatement(String text, long maxTotalLength) {
+  static List<Supplier<String>> splitStatement(String text, long maxTotalLength) {
     List<Integer> starts = START.matcher(text).lookingAt() ? findClauses(text) : List.of();
     if (starts.size() < 2) {
-      return List.of(text);
+      return List.of(() -> text);
     }
     if (starts.stream().skip(1).mapToLong(start -> start).sum() + text.length() > maxTotalLength) {
       throw new WillowException(
           ErrorCode.LIMIT_EXCEEDED, "The multi-insert is too long to be split into jobs");
     }
     return IntStream.range(0, starts.size())
-        .mapToObj(
+        .<Supplier<String>>mapToObj(
             index ->
-                BranchMarkers.appendIndex(
-                    text.substring(0, starts.getFirst())
-                        + text.substring(starts.getFirst(), starts.get(index))
-                            .replaceAll("[^\n]", " ")
-                        + text.substring(
-                            starts.get(index),
-                            index + 1 < starts.size() ? starts.get(index + 1) : text.length()),
-                    index))
+                () ->
+                    BranchMarkers.appendIndex(
+                        text.substring(0, starts.getFirst())
+                            + blankText(text.substring(starts.getFirst(), starts.get(index)))
+                            + text.substring(
+                                starts.get(index),
+                                index + 1 < starts.size() ? starts.get(index + 1) : text.length()),
+                        index))
         .toList();
+  }
+
+  private static String blankText(String text) {
+    StringBuilder blank = new StringBuilder(text.length());
+    text.codePoints().forEach(character -> blank.append(character == '\n' ? '\n' : ' '));
+    return blank.toString();
   }
 
   private static List<Integer> findClauses(String text) {

@@ -2,10 +2,13 @@ package io.willow.sql.parser;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,8 +36,38 @@ public final class Script {
   private static final Pattern JOB_KEYWORD =
       Pattern.compile("(?i)(SELECT|WITH|INSERT|MERGE|UPDATE|DELETE|CREATE\\s++TABLE)\\b");
 
-  /** {@code sql} ends with {@code statement}, at the line number that it has in the script. */
-  public record Job(String sql, String statement) {}
+  /**
+   * Builds its text on each call, because the jobs of a script can be hundreds of times longer than
+   * the script.
+   */
+  public static final class Job {
+    private final CharSequence prefix;
+    private final Supplier<Part> part;
+    private final Function<Part, String> formatter;
+    private final int length;
+
+    private Job(CharSequence prefix, Supplier<Part> part, Function<Part, String> formatter) {
+      this.prefix = prefix;
+      this.part = part;
+      this.formatter = formatter;
+      length = prefix.length() + formatter.apply(part.get()).length();
+    }
+
+    /** Ends with the statement, at the line number that it has in the script. */
+    public String sql() {
+      String text = formatter.apply(part.get());
+      return prefix.isEmpty() ? text : prefix + text;
+    }
+
+    public String statement() {
+      return part.get().text;
+    }
+
+    /** Returns the length of {@link #sql}. */
+    public int getLength() {
+      return length;
+    }
+  }
 
   /** A statement without its semicolon. {@code line} and {@code column} count from 0. */
   record Part(String text, int line, int column) {
@@ -52,17 +85,23 @@ public final class Script {
 
   /** Returns at least one job. Parsing a job reports its errors, including those of the script. */
   public static List<Job> splitJobs(String script, Map<String, String> parameters) {
-    List<Job> whole = List.of(new Job(script, script));
+    List<Job> whole = List.of(new Job("", () -> new Part(script, 0, 0), Part::text));
     try {
-      List<Part> parts = new ArrayList<>();
+      List<Supplier<Part>> parts = new ArrayList<>();
+      long paddingLength = 0;
       long remainingLength = MAX_TOTAL_JOB_CHARACTERS;
       for (Part part : splitStatements(script)) {
-        for (String text : MultiInserts.splitStatement(part.text, remainingLength)) {
-          parts.add(new Part(text, part.line, part.column));
-          remainingLength -= text.length();
+        for (Supplier<String> text : MultiInserts.splitStatement(part.text, remainingLength)) {
+          parts.add(() -> new Part(text.get(), part.line, part.column));
+          paddingLength += part.line + part.column;
+          remainingLength -= text.get().length();
         }
       }
-      List<Job> jobs = parts.size() > 1 ? createJobs(parts, new Session(parameters)) : whole;
+      List<Job> jobs =
+          parts.size() > 1
+              ? createJobs(
+                  parts, paddingLength > MAX_TOTAL_PADDING_CHARACTERS, new Session(parameters))
+              : whole;
       return jobs.isEmpty() ? whole : jobs;
     } catch (WillowException invalid) {
       return whole;
@@ -74,25 +113,28 @@ public final class Script {
     return POSITION_MARKER.matcher(BranchMarkers.removeMarker(sql)).replaceAll(" ");
   }
 
-  private static List<Job> createJobs(List<Part> parts, Session session) {
+  private static List<Job> createJobs(
+      List<Supplier<Part>> parts, boolean usesMarkers, Session session) {
     List<Job> jobs = new ArrayList<>();
     StringBuilder prefix = new StringBuilder();
     int prefixLineCount = 0;
     long totalLength = 0;
-    boolean usesMarkers =
-        parts.stream().mapToLong(part -> part.line + part.column).sum()
-            > MAX_TOTAL_PADDING_CHARACTERS;
-    for (Part part : parts) {
-      String text =
+    for (Supplier<Part> source : parts) {
+      Part part = source.get();
+      int lineOffset = part.line - prefixLineCount;
+      Function<Part, String> formatter =
           usesMarkers
-              ? part.formatWithMarker()
-              : new Part(part.text, part.line - prefixLineCount, part.column).formatAtPosition();
+              ? Part::formatWithMarker
+              : statement ->
+                  new Part(statement.text, lineOffset, statement.column).formatAtPosition();
       if (tryApplyStatement(part, session)) {
+        String text = formatter.apply(part);
         prefix.append(text).append(';');
         prefixLineCount += SourceText.countLineBreaks(text);
       } else {
-        jobs.add(new Job(prefix + text, part.text));
-        totalLength += prefix.length() + text.length();
+        // The buffer is a view of the present characters, which later appends do not change.
+        jobs.add(new Job(CharBuffer.wrap(prefix), source, formatter));
+        totalLength += jobs.getLast().length;
         prefix.append(formatEffectOnViews(part, session));
       }
       if (totalLength + prefix.length() > MAX_TOTAL_JOB_CHARACTERS) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,6 +187,15 @@ class FilesTest {
                 SELECT CAST(struct(*) AS STRING) FROM files_empty
                 """))
         .containsExactly(List.of("{3, null}"));
+  }
+
+  @Test
+  void readsAPatternThatIsLongerThanAnyName() throws IOException {
+    Path directory = writeFile("long_pattern/7/part.json", "{\"id\": 7}").getParent().getParent();
+    String days = String.join(",", IntStream.range(0, 400).mapToObj(Integer::toString).toList());
+
+    assertThat(cluster.queryRows("SELECT id FROM json.`%s/{%s}`".formatted(directory, days)))
+        .containsExactly(List.of("7"));
   }
 
   @Test

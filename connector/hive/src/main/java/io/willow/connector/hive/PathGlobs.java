@@ -1,8 +1,11 @@
 package io.willow.connector.hive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import java.io.IOException;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class PathGlobs {
   private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
   private static final int MAX_MATCH_COUNT = 100_000;
+  private static final int MAX_FILE_NAME_BYTES = 255;
+  private static final int MAX_S3_KEY_BYTES = 1_024;
 
   private PathGlobs() {}
 
@@ -37,10 +42,21 @@ final class PathGlobs {
         : null;
   }
 
+  /** A store answers the lookup of a pattern that exceeds its limit for names with an error. */
+  private static boolean mayBeLiteral(String location) {
+    if (!isPattern(location)) {
+      return true;
+    }
+    return ExternalStorage.isS3Location(location)
+        ? location.replaceFirst("^\\w+://[^/]*/", "").getBytes(UTF_8).length < MAX_S3_KEY_BYTES
+        : Stream.of(location.split("/", -1))
+            .allMatch(name -> name.getBytes(UTF_8).length <= MAX_FILE_NAME_BYTES);
+  }
+
   /** Returns the entry at {@code location}, or else those that match it, in name order. */
   static List<FileEntry> expandLocation(
       FileStore store, String location, Consumer<String> beforeListing) throws IOException {
-    if (store.findEntry(location) instanceof FileEntry entry) {
+    if (mayBeLiteral(location) && store.findEntry(location) instanceof FileEntry entry) {
       return List.of(entry);
     }
     if (!(findBaseDirectory(location) instanceof String base)) {

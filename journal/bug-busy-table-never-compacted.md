@@ -1,20 +1,17 @@
-# A table that always had a queued writer was never compacted
+# A busy table was never compacted, or its compaction made unrelated jobs wait
 
-Found by reading, in a review of the journal (K50). A model that did not write the code found the regression (xcore-1).
+Found by reading, in a review of the journal (K50). Models that did not write the code found the waits (xcore-1, ystore-3).
 
-**Status:** open for writers that each name their partition
+**Symptom.** The file count of a table that always had a queued writer grew without a bound. Appends to one day waited for a
+compaction that waited for a long job on another. By reading: a reader behind a compaction was not skipped when an earlier writer failed.
 
-**Symptom.** Its file count, and so the coordinators' heaps, grew without a bound.
+**Cause.** A compaction locked the whole table as a writer, because its commit named files by their positions in the current version.
 
-**Cause.** Only the last queued writer submitted a compaction.
+**Fix.** Its commit names the files of the version that it read, keeps later appends after them, and has no effect if one was
+overwritten. So only writers of the whole table wait for it, and they wait for every earlier job anyway. Any commit submits one if it is due.
 
-**Fix.** Any commit submits one if it is due, none is queued, and the last queued writer may write any partition. Later jobs wait
-for that writer anyway.
+**Tried.** Submitting it only behind certain writers. Queued readers and cancellations defeated each such rule.
 
-**Tried.** Submitting it behind any writer made appends to one day wait for a long backfill of another, because a compaction locks
-the whole table. It cannot lock less while its commit names files by their positions in the table.
+**Test.** `CompactionPolicyTest`, from `tableThatAlwaysHasAQueuedWriterIsCompacted` on.
 
-**Test.** `CompactionPolicyTest.tableThatAlwaysHasAQueuedWriterIsCompacted` and `compactionIsNotQueuedBehindAWriterOfOnePartition`.
-`tableThatAlwaysHasAQueuedWriterOfOnePartitionIsCompacted` is expected to fail.
-
-**Cost.** Each commit visits the table's queued writers and its last segments.
+**Cost.** Format 7 gains `CatalogChange.MergeFiles`. A compaction that loses against an overwrite is wasted.

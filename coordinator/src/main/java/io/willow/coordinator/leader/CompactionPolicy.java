@@ -10,7 +10,6 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.Segment;
 import io.willow.coordinator.state.TableVersion;
-import io.willow.spi.RowScope;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,22 +41,10 @@ public final class CompactionPolicy {
         && job.spec().statement() instanceof JobSpec.Sql
         && job.spec().target() instanceof String name
         && state.getCatalog().findTable(name) instanceof TableVersion table
-        && mayQueueBehind(state.getJobs().listUnfinishedWriters(name))) {
+        && !state.getJobs().hasUnfinishedCompaction(name)) {
       return findDueCompaction(table);
     }
     return Optional.empty();
-  }
-
-  /**
-   * A compaction locks the whole table, so it would make later jobs wait for writers of other
-   * partitions, unless they wait for the last writer anyway. A queued one covers all earlier
-   * appends.
-   */
-  private static boolean mayQueueBehind(List<Job> writers) {
-    return writers.isEmpty()
-        || (writers.getLast().spec().locks().writeScope().equals(RowScope.ALL)
-            && writers.stream()
-                .noneMatch(writer -> writer.spec().statement() instanceof JobSpec.Compact));
   }
 
   private static Optional<Command.SubmitRun> findDueCompaction(TableVersion table) {
@@ -78,8 +65,7 @@ public final class CompactionPolicy {
       String runId =
           RunIds.formatGeneratedId(
               "compact-" + appendJobIds[0] + "-" + appendJobIds.length / MIN_APPEND_COUNT);
-      JobSpec spec =
-          new JobSpec("compact " + table.name(), new JobSpec.Compact(), table.name(), List.of(), 0);
+      JobSpec spec = JobSpec.createCompaction(table.name());
       return Optional.of(new Command.SubmitRun(RunSpec.createDefault(runId), List.of(spec)));
     }
     return Optional.empty();

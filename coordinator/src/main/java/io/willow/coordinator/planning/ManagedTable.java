@@ -240,7 +240,7 @@ final class ManagedTable implements TableSnapshot {
   @Override
   public Transaction beginWrite(WriteMode mode) {
     return new ManagedTransaction(
-        new TableTarget(null, false, definition.fields(), null, version.hasEmptyPartitionValue()),
+        createTarget(),
         switch (mode) {
           case WriteMode.Append _ -> new CatalogChange.Append();
           case WriteMode.Overwrite overwrite ->
@@ -252,7 +252,17 @@ final class ManagedTable implements TableSnapshot {
         });
   }
 
-  /** The job has locked the whole table, so the positions still hold when it commits. */
+  Transaction beginMerge(Set<String> locations) {
+    return new ManagedTransaction(
+        createTarget(), new CatalogChange.MergeFiles(version.id(), findOrdinals(locations)));
+  }
+
+  private TableTarget createTarget() {
+    return new TableTarget(
+        null, false, definition.fields(), null, version.hasEmptyPartitionValue());
+  }
+
+  /** If the job has locked the whole table, the positions still hold when it commits. */
   private long[] findOrdinals(Set<String> locations) {
     Set<BlockId> blockIds =
         locations.stream().map(BlockId::parseLocation).collect(Collectors.toSet());

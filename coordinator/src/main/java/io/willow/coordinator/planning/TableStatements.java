@@ -149,20 +149,26 @@ final class TableStatements {
 
   /** The table may have been dropped or replaced since the job was submitted. */
   PreparedJob compactAppends() {
-    return request.tables().get(getTargetName()) instanceof TableVersion version
-            && version.definition() instanceof TableDefinition.Managed
-        ? compactFiles(((ManagedTable) context.getTable(getTargetName())).selectSmallAppends(), "")
-        : NO_EFFECT;
+    if (!(request.tables().get(getTargetName()) instanceof TableVersion version
+        && version.definition() instanceof TableDefinition.Managed)) {
+      return NO_EFFECT;
+    }
+    ManagedTable table = (ManagedTable) context.getTable(getTargetName());
+    Set<String> locations = table.selectSmallAppends();
+    return locations.isEmpty()
+        ? NO_EFFECT
+        : prepareWrite(planCompaction(locations, ""), table.beginMerge(locations));
   }
 
   private PreparedJob compactFiles(Set<String> locations, String order) {
-    if (locations.isEmpty()) {
-      return NO_EFFECT;
-    }
-    return writeRows(
-        SqlPlanner.planCompaction(
-            getTargetName(), context.selectFiles(getTargetName(), locations), order, context),
-        new WriteMode.ReplaceFiles(locations, false));
+    return locations.isEmpty()
+        ? NO_EFFECT
+        : writeRows(planCompaction(locations, order), new WriteMode.ReplaceFiles(locations, false));
+  }
+
+  private JobPlan planCompaction(Set<String> locations, String order) {
+    return SqlPlanner.planCompaction(
+        getTargetName(), context.selectFiles(getTargetName(), locations), order, context);
   }
 
   static String quoteName(String name) {

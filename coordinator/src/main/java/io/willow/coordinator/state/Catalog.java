@@ -206,17 +206,16 @@ public final class Catalog {
       CatalogChange change,
       List<WrittenBlock> lastFiles,
       long timeMillis) {
-    if (change instanceof CatalogChange.None) {
+    TableVersion previous = findTable(name);
+    VersionBuilder builder = new VersionBuilder(jobId, timeMillis, this::getVersion);
+    if (!builder.hasEffect(previous, change)) {
       return;
     }
-    TableVersion previous = findTable(name);
     currentVersionIds.remove(name);
     if (!(change instanceof CatalogChange.Drop)) {
       stageFiles(jobId, lastFiles);
       List<Segment> written = requireNonNull(stagedFiles.remove(jobId));
-      TableVersion version =
-          new VersionBuilder(jobId, timeMillis, this::getVersion)
-              .buildVersion(name, previous, change, written);
+      TableVersion version = builder.buildVersion(name, previous, change, written);
       addVersion(version);
       retainVersion(jobId);
       version.history().forEach(this::retainVersion);

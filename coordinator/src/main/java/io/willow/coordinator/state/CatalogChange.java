@@ -23,6 +23,12 @@ public sealed interface CatalogChange {
   /** Replaces the files whose position in the current version is a bit of {@code fileOrdinals}. */
   record ReplaceFiles(long[] fileOrdinals) implements CatalogChange {}
 
+  /**
+   * Replaces files by others with the same rows. {@code fileOrdinals} are their positions in the
+   * version that the job read. It has no effect if another job has removed one of them since.
+   */
+  record MergeFiles(long versionId, long[] fileOrdinals) implements CatalogChange {}
+
   /** Replaces the definition and keeps the files. */
   record Alter(TableDefinition definition) implements CatalogChange {}
 

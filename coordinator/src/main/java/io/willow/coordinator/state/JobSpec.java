@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param target the lower-case name of the table that the job writes, if any
  * @param inputs the lower-case names of the tables that the job reads
  * @param downstreamBytes the estimated work on the longest chain of jobs that wait for this one
- * @param origin null unless the job is from a script, and before format version 7
+ * @param origin null unless the job is from a script or is a compaction, and before format version
+ *     7
  */
 public record JobSpec(
     String name,
@@ -131,6 +132,16 @@ public record JobSpec(
 
   /** A statement that failed before submission. It is recorded so that dependents are skipped. */
   public record Invalid(String text, String error) implements Statement {}
+
+  public static JobSpec createCompaction(String table) {
+    return new JobSpec("compact " + table, new Compact(), table, List.of(), 0)
+        .withOrigin(new Origin("", 0, 0));
+  }
+
+  /** A compaction of an earlier release locked the whole table, and so must its replay. */
+  boolean isConcurrentCompaction() {
+    return statement instanceof Compact && origin != null;
+  }
 
   /** A full queue must admit the query for which one of its jobs waits. */
   public boolean isExemptFromJobLimit() {

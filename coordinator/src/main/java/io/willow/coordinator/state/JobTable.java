@@ -172,6 +172,10 @@ public final class JobTable {
     return locks.getWriters(table).stream().map(this::getJob).toList();
   }
 
+  public boolean hasUnfinishedCompaction(String table) {
+    return locks.hasCompaction(table);
+  }
+
   public boolean isReady(Job job) {
     return job.getState() == JobState.QUEUED && findBlocker(job) == null;
   }

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * snapshot.
  *
  * <p>Jobs that reach the same files under different names conflict as if they used all rows.
+ *
+ * <p>A compaction changes no row, so only writers of the whole table wait for it: they may name
+ * files by position. They also wait for every job that the compaction waits for, so it never makes
+ * one job depend on another.
  */
 final class TableLocks {
   /** A job overtakes at most this many jobs in one queue, which bounds the cost of a check. */
@@ -32,6 +36,7 @@ final class TableLocks {
   private final Map<String, NavigableMap<Long, RowScope>> readers = new HashMap<>();
   private final Map<String, NavigableMap<Long, RowScope>> writers = new HashMap<>();
 
+  private final Map<String, NavigableMap<Long, RowScope>> compactions = new HashMap<>();
   private final LocationIndex<NavigableSet<Long>> locationReaders = new LocationIndex<>();
   private final LocationIndex<NavigableSet<Long>> locationWriters = new LocationIndex<>();
 
@@ -49,7 +54,7 @@ final class TableLocks {
       readers.computeIfAbsent(input, _ -> new TreeMap<>()).put(job.id(), getReadScope(job, input));
     }
     for (String target : job.spec().listTargets()) {
-      writers
+      getWriteQueues(job)
           .computeIfAbsent(target, _ -> new TreeMap<>())
           .put(job.id(), job.spec().locks().writeScope());
     }
@@ -57,6 +62,14 @@ final class TableLocks {
         .locks()
         .locations()
         .forEach(lock -> getIndex(lock).computeIfAbsent(lock, TreeSet::new).add(job.id()));
+  }
+
+  private Map<String, NavigableMap<Long, RowScope>> getWriteQueues(Job job) {
+    return job.spec().isConcurrentCompaction() ? compactions : writers;
+  }
+
+  boolean hasCompaction(String table) {
+    return compactions.containsKey(table);
   }
 
   private LocationIndex<NavigableSet<Long>> getIndex(LocationLock lock) {
@@ -92,6 +105,10 @@ final class TableLocks {
             instanceof Long blocker) {
           return blocker;
         }
+      }
+      if (job.spec().locks().writeScope().equals(RowScope.ALL)
+          && getQueue(compactions, target).lowerKey(job.id()) instanceof Long compaction) {
+        return compaction;
       }
     }
     return job.spec().locks().locations().stream()
@@ -171,7 +188,7 @@ final class TableLocks {
   /** Releases every lock and returns the jobs that may have become ready. */
   List<Long> releaseAllLocks(Job job) {
     nextStatementIds.remove(job.getPredecessorId());
-    job.spec().listTargets().forEach(target -> dequeue(writers, target, job.id()));
+    job.spec().listTargets().forEach(target -> dequeue(getWriteQueues(job), target, job.id()));
     releaseLocations(job, true);
     return releaseReadLocks(job);
   }

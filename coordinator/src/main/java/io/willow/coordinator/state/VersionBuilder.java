@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -24,7 +26,18 @@ record VersionBuilder(long jobId, long timeMillis, LongFunction<TableVersion> ve
         };
     List<Segment> segments =
         new ArrayList<>(previous == null ? List.of() : listKeptSegments(previous, change, written));
-    segments.addAll(written);
+    if (change instanceof CatalogChange.MergeFiles merge) {
+      // The rows that other jobs have appended meanwhile stay last.
+      Set<Segment> merged = findMergedSegments(merge);
+      int index = segments.size();
+      while (!merged.contains(segments.get(index - 1))) {
+        index--;
+      }
+      segments.addAll(index, written);
+      segments.removeAll(merged);
+    } else {
+      segments.addAll(written);
+    }
     return new TableVersion(
         jobId,
         change instanceof CatalogChange.Rename rename ? rename.name() : name,
@@ -32,6 +45,30 @@ record VersionBuilder(long jobId, long timeMillis, LongFunction<TableVersion> ve
         Collections.unmodifiableList(segments),
         timeMillis,
         previous == null ? List.of() : listHistory(previous, definition, change));
+  }
+
+  boolean hasEffect(@Nullable TableVersion previous, CatalogChange change) {
+    return switch (change) {
+      case CatalogChange.None _ -> false;
+      case CatalogChange.MergeFiles merge ->
+          previous != null
+              && new HashSet<>(previous.segments()).containsAll(findMergedSegments(merge));
+      default -> true;
+    };
+  }
+
+  /** A compaction merges whole segments. */
+  private Set<Segment> findMergedSegments(CatalogChange.MergeFiles merge) {
+    BitSet ordinals = BitSet.valueOf(merge.fileOrdinals());
+    Set<Segment> merged = new HashSet<>();
+    int first = 0;
+    for (Segment segment : versions.apply(merge.versionId()).segments()) {
+      if (ordinals.get(first)) {
+        merged.add(segment);
+      }
+      first += segment.getFileCount();
+    }
+    return merged;
   }
 
   private List<Segment> listKeptSegments(

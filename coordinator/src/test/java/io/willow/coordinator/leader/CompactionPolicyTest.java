@@ -7,10 +7,12 @@ import io.willow.columnar.Schema;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.RunSpec;
+import io.willow.coordinator.state.Segment;
 import io.willow.coordinator.state.StateListener;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.rpc.BlockId;
@@ -22,9 +24,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionPolicyTest {
+  private static final CatalogChange MERGE_OF_32_APPENDS =
+      new CatalogChange.MergeFiles(32, new long[] {0xffff_ffffL});
+
   private final ClusterState state = new ClusterState(new StateListener() {});
   private long sequence;
 
@@ -55,20 +59,69 @@ class CompactionPolicyTest {
         .anyMatch(Optional::isPresent);
   }
 
-  /** The compaction locks the whole table, so appends to other days would wait for the backfill. */
   @Test
-  void compactionIsNotQueuedBehindAWriterOfOnePartition() {
-    commitAppend(queueAppend(), 1);
-    long backfillId = queueAppend(createDayScope("1"));
-    for (int index = 0; index < 40; index++) {
-      assertThat(commitAppend(queueAppend(createDayScope("2")), 1)).isEmpty();
-    }
+  void onlyWritersOfTheWholeTableWaitForACompaction() {
+    long compactionId = queueCompaction();
+    long appendId = queueAppend(createDayScope("2"));
+    assertThat(findBlocker(appendId)).isNull();
+    commitAppend(appendId, 1);
+    long readerId = queueReader();
+    assertThat(findBlocker(readerId)).isNull();
+    applyCommand(new Command.AssignDriver(readerId, 1, 1));
 
-    assertThat(commitAppend(backfillId, 1)).isPresent();
+    assertThat(findBlocker(queueAppend())).extracting(Job::id).isEqualTo(compactionId);
   }
 
   @Test
-  @ExpectedToFail("A compaction locks the whole table, so it is not queued behind such a writer")
+  void compactionOfAnEarlierReleaseLocksTheWholeTable() {
+    long compactionId =
+        queueJob(new JobSpec("compact t", new JobSpec.Compact(), "t", List.of(), 0));
+
+    assertThat(findBlocker(queueAppend(createDayScope("2"))))
+        .extracting(Job::id)
+        .isEqualTo(compactionId);
+  }
+
+  @Test
+  void readerBehindACompactionIsSkippedIfAnEarlierWriterFails() {
+    commitAppends(31);
+    long appendId = queueAppend();
+    long writerId = queueAppend();
+    applyCommand(commitAppend(appendId, 1).orElseThrow());
+    long readerId = queueReader();
+
+    applyCommand(new Command.CancelJob(writerId, "Cancelled"));
+
+    assertThat(state.getJobs().getJob(readerId).getState()).isEqualTo(JobState.SKIPPED);
+  }
+
+  @Test
+  void appendDuringACompactionStaysLast() {
+    long compactionId = queueCompaction();
+    applyCommand(new Command.AssignDriver(compactionId, 1, 1));
+    long appendId = queueAppend(createDayScope("0"));
+    assertThat(commitAppend(appendId, 1)).as("a second compaction").isEmpty();
+    state.restoreSnapshot(state.createSnapshot());
+
+    commitJob(compactionId, MERGE_OF_32_APPENDS, 1);
+
+    assertThat(listWriterIds()).containsExactly(compactionId, appendId);
+  }
+
+  @Test
+  void compactionDoesNotRestoreAPartitionThatWasOverwrittenMeanwhile() {
+    long compactionId = queueCompaction();
+    applyCommand(new Command.AssignDriver(compactionId, 1, 1));
+    long overwriteId = queueAppend(createDayScope("0"));
+    commitJob(overwriteId, new CatalogChange.OverwriteWrittenPartitions(), 1);
+
+    commitJob(compactionId, MERGE_OF_32_APPENDS, 1);
+
+    assertThat(listWriterIds()).containsExactly(overwriteId);
+    assertThat(state.getCatalog().getBlocks().getFileCount()).isOne();
+  }
+
+  @Test
   void tableThatAlwaysHasAQueuedWriterOfOnePartitionIsCompacted() {
     queueAppend();
 
@@ -87,23 +140,56 @@ class CompactionPolicyTest {
   }
 
   private long queueAppend(RowScope scope) {
+    return queueJob(
+        new JobSpec(
+            "t",
+            new JobSpec.Sql(""),
+            "t",
+            List.of(),
+            0,
+            new JobSpec.Locks(Map.of(), scope, null, List.of())));
+  }
+
+  private long queueReader() {
+    return queueJob(new JobSpec("copy", new JobSpec.Sql(""), "copy", List.of("t"), 0));
+  }
+
+  private long queueCompaction() {
+    commitAppends(31);
+    applyCommand(commitAppend(queueAppend(), 1).orElseThrow());
+    return state.getJobs().getNextJobId() - 1;
+  }
+
+  private long queueJob(JobSpec spec) {
     long jobId = state.getJobs().getNextJobId();
-    applyCommand(
-        new Command.SubmitRun(
-            RunSpec.createDefault("run-" + jobId),
-            List.of(
-                new JobSpec(
-                    "t",
-                    new JobSpec.Sql(""),
-                    "t",
-                    List.of(),
-                    0,
-                    new JobSpec.Locks(Map.of(), scope, null, List.of())))));
+    applyCommand(new Command.SubmitRun(RunSpec.createDefault("run-" + jobId), List.of(spec)));
     return jobId;
   }
 
-  /** Returns the run id of the compaction that is then due. */
-  private Optional<String> commitAppend(long jobId, int partitionCount) {
+  private Job findBlocker(long jobId) {
+    return state.getJobs().findBlocker(state.getJobs().getJob(jobId));
+  }
+
+  private List<Long> listWriterIds() {
+    return state.getCatalog().findTable("t").segments().stream().map(Segment::getJobId).toList();
+  }
+
+  private void commitAppends(int count) {
+    IntStream.range(0, count).forEach(_ -> commitAppend(queueAppend(), 1));
+  }
+
+  /** Returns the compaction that is then due. */
+  private Optional<Command.SubmitRun> commitAppend(long jobId, int partitionCount) {
+    commitJob(
+        jobId,
+        jobId == 1
+            ? new CatalogChange.Put(new TableDefinition.Managed(Schema.of(), List.of("day")))
+            : new CatalogChange.Append(),
+        partitionCount);
+    return CompactionPolicy.findDueCompaction(state, state.getJobs().getJob(jobId));
+  }
+
+  private void commitJob(long jobId, CatalogChange change, int partitionCount) {
     List<WrittenBlock> blocks =
         IntStream.range(0, partitionCount)
             .mapToObj(
@@ -115,10 +201,6 @@ class CompactionPolicyTest {
                         Map.of("day", "day-" + index),
                         List.of("w1")))
             .toList();
-    CatalogChange change =
-        jobId == 1
-            ? new CatalogChange.Put(new TableDefinition.Managed(Schema.of(), List.of("day")))
-            : new CatalogChange.Append();
     applyCommand(new Command.AssignDriver(jobId, 1, 1));
     applyCommand(
         new Command.EndJob(
@@ -127,8 +209,6 @@ class CompactionPolicyTest {
             new JobOutcome(JobState.COMMITTED, null, null, JobOutcome.Counters.ZERO),
             change,
             blocks));
-    return CompactionPolicy.findDueCompaction(state, state.getJobs().getJob(jobId))
-        .map(submission -> submission.run().id());
   }
 
   private void applyCommand(Command command) {

@@ -6,6 +6,7 @@ import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import java.lang.foreign.Arena;
 import java.math.BigDecimal;
+import java.nio.charset.Charset;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -122,6 +123,11 @@ public final class Values {
 
   /** Reads the non-null value at {@code address}. */
   public static Object read(DataType type, long address) {
+    return read(type, address, UTF_8);
+  }
+
+  /** Like {@link #read(DataType, long)}, but decodes each VARCHAR with {@code charset}. */
+  public static Object read(DataType type, long address, Charset charset) {
     return switch (type.kind()) {
       case BOOLEAN -> NativeMemory.getByte(address) != 0;
       case TINYINT, SMALLINT, INTEGER, INTERVAL_YEAR_MONTH -> NativeMemory.getInt(address);
@@ -129,13 +135,13 @@ public final class Values {
       case FLOAT -> NativeMemory.getFloat(address);
       case DOUBLE -> NativeMemory.getDouble(address);
       case DECIMAL -> Decimals.read(type, address);
-      case VARCHAR -> StringView.toString(address);
+      case VARCHAR -> new String(StringView.toBytes(address), charset);
       case BINARY, UNREADABLE -> StringView.toBytes(address);
       case DATE -> LocalDate.ofEpochDay(NativeMemory.getInt(address));
       case TIMESTAMP, TIMESTAMP_NTZ -> toLocalDateTime(NativeMemory.getLong(address));
-      case ARRAY, STRUCT -> readElements(type, address);
+      case ARRAY, STRUCT -> readElements(type, address, charset);
       case MAP -> {
-        List<@Nullable Object> elements = readElements(type, address);
+        List<@Nullable Object> elements = readElements(type, address, charset);
         Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
         for (int index = 0; index < elements.size(); index += 2) {
           map.put(elements.get(index), elements.get(index + 1));
@@ -145,7 +151,7 @@ public final class Values {
     };
   }
 
-  private static List<@Nullable Object> readElements(DataType type, long view) {
+  private static List<@Nullable Object> readElements(DataType type, long view, Charset charset) {
     List<@Nullable Object> elements = new ArrayList<>();
     long position = StringView.dataAddress(view);
     long end = position + StringView.length(view);
@@ -162,7 +168,7 @@ public final class Values {
         } else {
           DataType elementType = NestedEncoding.getElementType(type, elements.size());
           position = NestedEncoding.readElement(elementType, position, value, writer);
-          elements.add(read(elementType, value));
+          elements.add(read(elementType, value, charset));
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.willow.filesystem;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The local files beneath a set of allowed paths. Symbolic links cannot lead out of them. */
 final class LocalFileStore implements FileStore {
   private static final int MAX_CREATE_ATTEMPTS = 5;
+  private static final int MAX_NAME_BYTES = 255;
 
   private final List<Path> allowedPaths;
 
@@ -71,7 +73,16 @@ final class LocalFileStore implements FileStore {
   @Override
   public @Nullable FileEntry findEntry(String location) throws IOException {
     checkAllowed(location);
-    return readEntry(Path.of(normalizeLocation(location)));
+    try {
+      return readEntry(Path.of(normalizeLocation(location)));
+    } catch (FileSystemException e) {
+      // A path pattern may be longer than any name.
+      if (Stream.of(location.split("/", -1))
+          .anyMatch(name -> name.getBytes(UTF_8).length > MAX_NAME_BYTES)) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   /** An unreadable entry with such a name does not fail a listing. */

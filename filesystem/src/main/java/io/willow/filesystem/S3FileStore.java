@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** An S3-compatible object store. A directory is a prefix of keys that ends with a slash. */
 final class S3FileStore implements FileStore {
   private static final int MAX_PAGE_KEYS = 1000;
+  private static final int MAX_KEY_BYTES = 1024;
 
   private final S3Client client;
   private final List<String> allowedLocations;
@@ -70,6 +71,9 @@ final class S3FileStore implements FileStore {
     String path = normalizeUri(location);
     if (path.equals(getBucketLocation(path))) {
       return FileEntry.ofDirectory(path);
+    }
+    if (path.getBytes(UTF_8).length - getBucketLocation(path).length() - 1 > MAX_KEY_BYTES) {
+      return null; // A path pattern may be longer than any key or prefix.
     }
     // A key sorts before all other keys that start with it.
     Optional<FileEntry> first = listEntries(path, 1).findFirst();

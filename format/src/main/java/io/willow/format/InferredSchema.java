@@ -1,6 +1,9 @@
 package io.willow.format;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
 import java.util.List;
 
 /**
@@ -11,4 +14,23 @@ import java.util.List;
  * @param warnings describe the columns that may be meant as another type
  */
 public record InferredSchema(
-    Schema schema, FileOptions options, long rowCount, List<String> warnings) {}
+    Schema schema, FileOptions options, long rowCount, List<String> warnings) {
+  /** The approximate heap of a field without its name. */
+  private static final int FIELD_BYTES = 96;
+
+  /** Counts nested fields too. */
+  public static long estimateHeapBytes(List<Field> fields) {
+    return fields.stream()
+        .mapToLong(
+            field ->
+                estimateHeapBytes(field.type().children()) + FIELD_BYTES + field.name().length())
+        .sum();
+  }
+
+  public static WillowException newSizeError(String subject, long maxBytes) {
+    return new WillowException(
+        ErrorCode.LIMIT_EXCEEDED,
+        "Inferring %s takes more than %,d bytes. Declare the columns with CREATE TABLE, or raise --coordinator-heap"
+            .formatted(subject, maxBytes));
+  }
+}

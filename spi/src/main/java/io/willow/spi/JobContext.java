@@ -3,6 +3,7 @@ package io.willow.spi;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -10,9 +11,14 @@ import java.util.function.Supplier;
  *
  * @param id unique among the jobs of all clusters, and usable in a file name
  * @param timeZone finds the session time zone of the job's statement, which takes a parse
+ * @param readsHiveSubdirectories finds whether its settings ask for a Hive table's subdirectories
  */
-public record JobContext(String id, Instant startTime, Supplier<ZoneId> timeZone) {
+public record JobContext(
+    String id,
+    Instant startTime,
+    Supplier<ZoneId> timeZone,
+    BooleanSupplier readsHiveSubdirectories) {
   public JobContext(String id, Instant startTime) {
-    this(id, startTime, () -> ZoneOffset.UTC);
+    this(id, startTime, () -> ZoneOffset.UTC, () -> false);
   }
 }

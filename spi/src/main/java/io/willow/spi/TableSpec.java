@@ -23,6 +23,9 @@ public record TableSpec(
     boolean hasQuery) {
   public static final String COLUMN_PROPERTY_PREFIX = "willow.column.";
 
+  /** The rule with a column's value in files that lack it, if that differs from its default. */
+  public static final String INITIAL_DEFAULT = "initial-default";
+
   /** Returns the name of the table property that holds the rule {@code key} of a column. */
   public static String formatColumnProperty(String column, String key) {
     return (COLUMN_PROPERTY_PREFIX + column + "." + key).toLowerCase(Locale.ROOT);

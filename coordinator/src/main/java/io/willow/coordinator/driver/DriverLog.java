@@ -134,14 +134,14 @@ public final class DriverLog {
     return propose(
             new Command.Barrier(),
             () -> {
-              // A job with a pending commit reads no more files, unless it may run again.
+              // After a failover, a job whose pending commit has not taken effect runs again.
               pollReaders(
                   this::usesTarget,
                   reader ->
                       findCancellation() != null
                           || (state.getCatalog().findPendingCommit(reader.id())
                                   instanceof PendingCommit commit
-                              && !commit.isUnfenced()),
+                              && commit.isApplied()),
                   () -> result.complete(true));
               return true;
             })

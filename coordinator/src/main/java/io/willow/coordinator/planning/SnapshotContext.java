@@ -29,6 +29,7 @@ import io.willow.spi.TableSpec;
 import io.willow.sql.BroadcastPolicy;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
+import io.willow.sql.parser.StatementParser;
 import io.willow.sql.statement.SqlPlanner;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -83,7 +84,9 @@ final class SnapshotContext implements PlanningContext {
     this.connectors = connectors;
     this.settings = settings;
     JobContext identity = Connectors.createContext(request.job());
-    job = new JobContext(identity.id(), identity.startTime(), this::findTimeZone);
+    job =
+        new JobContext(
+            identity.id(), identity.startTime(), this::findTimeZone, this::readsHiveSubdirectories);
     if (request.job().execution() instanceof Job.Execution execution) {
       outsideVersions.putAll(execution.externalUse().tableVersions());
     }
@@ -141,6 +144,14 @@ final class SnapshotContext implements PlanningContext {
     String sql =
         request.job().spec().statement() instanceof JobSpec.Sql text ? text.text() : "SELECT 1";
     return SparkValues.parseZone(SqlPlanner.findTimeZone(sql, getParameters()));
+  }
+
+  private boolean readsHiveSubdirectories() {
+    return request.job().spec().statement() instanceof JobSpec.Sql sql
+        && StatementParser.parseStatement(sql.text(), getParameters())
+            .session()
+            .getSettings()
+            .readsHiveSubdirectories();
   }
 
   long getSizeFactor() {

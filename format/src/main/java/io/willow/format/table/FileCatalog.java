@@ -90,7 +90,11 @@ public final class FileCatalog {
           .maximumWeight(Runtime.getRuntime().maxMemory() / 32 / SCHEMA_ENTRY_BYTES)
           .weigher(
               (SampleKey key, InferredSchema inferred) ->
-                  key.files.size() + inferred.schema().size())
+                  key.files.size()
+                      + inferred.schema().size()
+                      + (int)
+                          (InferredSchema.estimateHeapBytes(inferred.schema().fields())
+                              / SCHEMA_ENTRY_BYTES))
           .build();
 
   /** Creates a catalog that reads footers through {@code opener} and caches them by version. */

@@ -79,6 +79,7 @@ final class ColumnProfile {
   private final Notation european;
   private final List<Hypothesis> hypotheses;
   private final ColumnAmbiguity ambiguity;
+  private final DecimalPadding padding = new DecimalPadding();
   private long valueCount;
   private boolean hasCodes;
   private @Nullable Example lastValue;
@@ -144,6 +145,9 @@ final class ColumnProfile {
         hypothesis.europeanFailures++;
       }
     }
+    if (isParsed) {
+      padding.addValue(value.text);
+    }
     boolean hasPoint = isParsed && value.text.contains(".");
     boolean hasComma = isParsed && value.text.contains(",");
     valueWithPoint = hasPoint && valueWithPoint == null ? value : valueWithPoint;
@@ -207,7 +211,7 @@ final class ColumnProfile {
     if (declaredType != null) {
       return hypotheses.getFirst();
     }
-    if (hasCodes || hasOnlyAddresses) {
+    if (hasCodes || hasOnlyAddresses || padding.hasCodes()) {
       return null;
     }
     long minFailures = hypotheses.stream().mapToLong(Hypothesis::countFailures).min().orElseThrow();

@@ -135,7 +135,7 @@ final class CsvSniffer {
   }
 
   CsvHeader getHeader() {
-    return CsvHeader.of(table.isEmpty() ? null : table.getFirst(), hasHeader);
+    return CsvHeader.of(table, hasHeader, options);
   }
 
   private void checkHeader() {

@@ -130,9 +130,15 @@ final class DeclaredValues {
     if (legacyFormats.get(type.kind()) instanceof SimpleDateFormat format) {
       return tryParseLegacy(type, text, format);
     }
-    DateTimeFormatter formatter = formatters.get(type.kind());
-    if (formatter == null) {
-      return SparkValues.tryParse(type, type.isDecimal() ? text.replace(",", "") : text, zone);
+    return hasPattern(type)
+        ? tryParsePattern(type, text)
+        : SparkValues.tryParse(type, type.isDecimal() ? text.replace(",", "") : text, zone);
+  }
+
+  /** Returns null unless {@code type} has a pattern, and all of {@code text} matches it. */
+  @Nullable Object tryParsePattern(DataType type, String text) {
+    if (!(formatters.get(type.kind()) instanceof DateTimeFormatter formatter)) {
+      return null;
     }
     try {
       return convertFields(type, formatter.parse(text));

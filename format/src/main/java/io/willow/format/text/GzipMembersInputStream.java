@@ -34,11 +34,15 @@ final class GzipMembersInputStream extends InputStream {
     return count;
   }
 
+  static boolean isPadding(int value) {
+    return value == 0 || value == '\n' || value == '\r';
+  }
+
   private boolean hasNextMember() throws IOException {
     input.mark(1);
     boolean isPadded = false;
     for (int next; (next = input.read()) >= 0; isPadded = true) {
-      if (next != 0 && next != '\n' && next != '\r') {
+      if (!isPadding(next)) {
         if (isPadded) {
           throw new IOException("Data follows the padding of a member");
         }

@@ -1,6 +1,10 @@
 package io.willow.format.text;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.willow.format.FileOptions;
+import java.nio.charset.Charset;
 import java.util.List;
 
 /**
@@ -25,6 +29,22 @@ record HiveDialect(String separators, int escape, String nullText) {
         separators.toString(),
         options.get("escape.delim").map(text -> (int) parseSeparator(text)).orElse(-1),
         options.get("serialization.null.format").orElse("\\N"));
+  }
+
+  /**
+   * Returns whether text is handled as one character per byte, which keeps the bytes that are not
+   * UTF-8, as Hive does.
+   */
+  static boolean keepsBytes(FileOptions options) {
+    HiveDialect dialect = ofOptions(options);
+    return options.get("encoding").map(Charset::forName).orElse(UTF_8).equals(UTF_8)
+        && dialect.escape <= Byte.MAX_VALUE
+        && dialect.separators.chars().allMatch(separator -> separator <= Byte.MAX_VALUE);
+  }
+
+  /** Returns this dialect for text that has one character per byte. */
+  HiveDialect toByteDialect() {
+    return new HiveDialect(separators, escape, new String(nullText.getBytes(UTF_8), ISO_8859_1));
   }
 
   /** Hive takes a number as a byte value, and otherwise the first character. */

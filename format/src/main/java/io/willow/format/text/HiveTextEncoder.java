@@ -1,8 +1,12 @@
 package io.willow.format.text;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.willow.columnar.Batch;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Values;
+import io.willow.columnar.Vector;
 import io.willow.columnar.WillowException;
 import io.willow.format.FileOptions;
 import java.io.IOException;
@@ -18,12 +22,21 @@ import org.jspecify.annotations.Nullable;
 final class HiveTextEncoder implements RecordEncoder {
   private final HiveDialect dialect;
   private final Charset charset;
+  private final Charset valueCharset;
+  private final boolean escapesLineBreaks;
   private final String lineEnd;
   private final StringBuilder line = new StringBuilder();
 
   HiveTextEncoder(FileOptions options, Charset charset, String lineEnd) {
-    dialect = HiveDialect.ofOptions(options);
-    this.charset = charset;
+    boolean keepsBytes = HiveDialect.keepsBytes(options);
+    HiveDialect declared = HiveDialect.ofOptions(options);
+    dialect = keepsBytes ? declared.toByteDialect() : declared;
+    this.charset = keepsBytes ? ISO_8859_1 : charset;
+    valueCharset = keepsBytes ? ISO_8859_1 : UTF_8;
+    escapesLineBreaks = options.getFlag("serialization.escape.crlf", false);
+    if (escapesLineBreaks && dialect.escape() < 0) {
+      throw FileOptions.newOptionError("serialization.escape.crlf", "true", "it needs ESCAPED BY");
+    }
     this.lineEnd = lineEnd;
   }
 
@@ -32,7 +45,11 @@ final class HiveTextEncoder implements RecordEncoder {
     RecordEncoder.checkRecordSize(batch, row);
     List<@Nullable Object> fields = new ArrayList<>();
     for (int column = 0; column < batch.columnCount(); column++) {
-      fields.add(Values.read(batch.column(column), row));
+      Vector vector = batch.column(column);
+      fields.add(
+          vector.isNull(row)
+              ? null
+              : Values.read(vector.type(), vector.valueAddress(row), valueCharset));
     }
     line.setLength(0);
     appendValue(fields, 0);
@@ -80,7 +97,10 @@ final class HiveTextEncoder implements RecordEncoder {
     }
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
-      if (character == dialect.escape() || dialect.separators().indexOf(character) >= 0) {
+      if (escapesLineBreaks && (character == '\n' || character == '\r')) {
+        line.append((char) dialect.escape());
+        character = character == '\n' ? 'n' : 'r';
+      } else if (character == dialect.escape() || dialect.separators().indexOf(character) >= 0) {
         line.append((char) dialect.escape());
       }
       line.append(character);

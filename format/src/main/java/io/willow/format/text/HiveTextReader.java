@@ -1,5 +1,6 @@
 package io.willow.format.text;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.willow.columnar.DataType;
@@ -7,11 +8,14 @@ import io.willow.columnar.TypeKind;
 import io.willow.format.FileOptions;
 import io.willow.format.MalformedDataException;
 import io.willow.format.SparkValues;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,7 @@ final class HiveTextReader implements RecordReader {
   private final TextScan scan;
   private final int[] fieldIndexes;
   private final HiveDialect dialect;
+  private final boolean hasCharacterPerByte;
   private final RecordHeap heap;
 
   HiveTextReader(TextInput input, TextScan scan, boolean isFileStart, RecordHeap heap) {
@@ -35,7 +40,10 @@ final class HiveTextReader implements RecordReader {
     lines = new LineReader(input);
     fieldIndexes = scan.getFieldIndexes();
     FileOptions options = scan.options();
-    dialect = HiveDialect.ofOptions(options);
+    // A byte order mark selects another charset.
+    hasCharacterPerByte = HiveDialect.keepsBytes(options) && input.getCharset().equals(ISO_8859_1);
+    HiveDialect declared = HiveDialect.ofOptions(options);
+    dialect = hasCharacterPerByte ? declared.toByteDialect() : declared;
     skipHeader(lines, options, isFileStart);
   }
 
@@ -113,11 +121,16 @@ final class HiveTextReader implements RecordReader {
 
   private Map<Object, @Nullable Object> parseMap(DataType type, List<String> entries, int level) {
     Map<Object, @Nullable Object> map = new LinkedHashMap<>();
+    // Byte arrays compare by identity.
+    Set<ByteBuffer> byteKeys = new HashSet<>();
     for (String entry : entries) {
       heap.addBytes(RecordHeap.OBJECT_BYTES);
       List<String> pair = splitText(entry, level, 2);
       Object key = parseField(type.keyType(), pair, 0, level + 1);
-      if (key != null && !map.containsKey(key)) {
+      if (key != null
+          && (key instanceof byte[] bytes
+              ? byteKeys.add(ByteBuffer.wrap(bytes))
+              : !map.containsKey(key))) {
         map.put(key, parseField(type.valueType(), pair, 1, level + 1));
       }
     }
@@ -129,8 +142,13 @@ final class HiveTextReader implements RecordReader {
       try {
         return Base64.getDecoder().decode(text);
       } catch (IllegalArgumentException _) {
-        return text.getBytes(UTF_8);
+        return text.getBytes(hasCharacterPerByte ? ISO_8859_1 : UTF_8);
       }
+    }
+    if (type.kind() == TypeKind.VARCHAR && hasCharacterPerByte) {
+      byte[] bytes = text.getBytes(ISO_8859_1);
+      String decoded = new String(bytes, UTF_8);
+      return decoded.contains("\uFFFD") ? bytes : decoded;
     }
     if (type.isTimestamp() && !TIMESTAMP_TEXT.matcher(text).matches()) {
       return null;

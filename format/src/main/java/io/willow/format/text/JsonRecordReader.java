@@ -2,8 +2,12 @@ package io.willow.format.text;
 
 import com.fasterxml.jackson.core.JsonToken;
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
+import io.willow.columnar.IntervalField;
+import io.willow.columnar.IntervalText;
 import io.willow.columnar.TypeKind;
+import io.willow.columnar.WillowException;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.format.MalformedDataException;
@@ -220,8 +224,26 @@ final class JsonRecordReader implements RecordReader {
     return isValid ? map : new Mismatch();
   }
 
-  /** Like Spark, the writer gives a date key as its epoch day, and a timestamp as microseconds. */
+  /**
+   * Like Spark, the writer gives a key as its epoch day, months or microseconds, whatever the
+   * pattern.
+   */
   private @Nullable Object parseKey(DataType type, String text) {
+    if (type.isNested()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "Column %s has keys of type %s, which cannot be read from JSON; declare them as STRING"
+              .formatted(column.name(), type));
+    }
+    if (values.tryParsePattern(type, text) instanceof Object key) {
+      return key;
+    }
+    if (type.isInterval()
+        && text.matches("-?\\d{1,18}")
+        && (type.endField() == IntervalField.SECOND
+            || Long.parseLong(text) % type.endField().getLength() == 0)) {
+      return values.tryParse(type, IntervalText.formatInterval(type, Long.parseLong(text)));
+    }
     if (type.kind() == TypeKind.DATE && text.matches("-?\\d{1,9}")) {
       return LocalDate.ofEpochDay(Long.parseLong(text));
     }

@@ -8,6 +8,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
+import io.willow.format.InferredSchema;
 import io.willow.format.MalformedDataException;
 import io.willow.format.TypeMerger;
 import io.willow.plan.DataFile;
@@ -33,8 +34,16 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
   /** The precision of the decimal that Spark widens BIGINT to. */
   private static final int BIGINT_DIGITS = 20;
 
+  /** The approximate heap of a {@link Shape} without its name. */
+  private static final int SHAPE_BYTES = 320;
+
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  /** No longer value has a second plausible type. */
+  private static final int MAX_EXAMPLE_CHARS = 64;
+
   private final FileOptions options;
-  private final Shape row = new Shape("");
+  private final Shape row = new Shape("", null);
   private boolean hasMalformedLine;
   private boolean hasMultiLineFile;
 
@@ -63,7 +72,7 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
 
   /** A line that turns out to be malformed must leave no trace, so each has a shape of its own. */
   private void addRecord(JsonRecords parser) throws IOException {
-    Shape record = new Shape("");
+    Shape record = new Shape("", null);
     record.addValue(parser);
     row.merge(record);
     if (row.kinds.contains(TypeKind.VARCHAR)) {
@@ -117,8 +126,20 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
     /** The members of objects by lower-case key, or the elements of arrays under an empty key. */
     private final Map<String, Shape> fields = new LinkedHashMap<>();
 
-    Shape(String name) {
+    private final Shape root;
+    private final boolean isColumn;
+
+    /** In a root, the heap of all shapes beneath it. */
+    private long heapBytes;
+
+    Shape(String name, @Nullable Shape parent) {
       this.name = name;
+      root = parent == null ? this : parent.root;
+      isColumn = root.equals(parent);
+      root.heapBytes += SHAPE_BYTES + (long) name.length();
+      if (root.heapBytes > MAX_HEAP_BYTES) {
+        throw InferredSchema.newSizeError("the nested JSON keys", MAX_HEAP_BYTES);
+      }
     }
 
     void addValue(JsonRecords parser) throws IOException {
@@ -126,9 +147,13 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
       if (token == JsonToken.START_OBJECT) {
         kinds.add(TypeKind.STRUCT);
         while (parser.nextToken() == JsonToken.FIELD_NAME) {
-          Shape field = getOrAddField(parser.currentName());
+          String key = parser.currentName();
           parser.nextToken();
-          field.addValue(parser);
+          if (fields.size() > MAX_FIELDS) {
+            parser.skipChildren();
+          } else {
+            getOrAddField(key).addValue(parser);
+          }
         }
       } else if (token == JsonToken.START_ARRAY) {
         kinds.add(TypeKind.ARRAY);
@@ -138,8 +163,11 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
         }
       } else if (token != JsonToken.VALUE_NULL && parser.getTextLength() > 0) {
         kinds.add(classifyScalar(parser));
-        if (examples.isEmpty()) {
-          examples.add(parser.getText());
+        if (isColumn && examples.isEmpty()) {
+          examples.add(
+              parser
+                  .getText()
+                  .substring(0, Math.min(parser.getTextLength(), MAX_EXAMPLE_CHARS + 1)));
         }
       }
     }
@@ -164,7 +192,7 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
       maxDigitCount = Math.max(maxDigitCount, other.maxDigitCount);
       if (examples.size() < MAX_EXAMPLES) {
         other.examples.stream()
-            .filter(text -> text.length() < 64 || examples.isEmpty())
+            .filter(text -> text.length() < MAX_EXAMPLE_CHARS || examples.isEmpty())
             .forEach(examples::add);
       }
       if (!kinds.contains(TypeKind.VARCHAR)) {
@@ -177,7 +205,7 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
 
     private Shape getOrAddField(String fieldName) {
       Shape field =
-          fields.computeIfAbsent(HivePartitions.toKey(fieldName), _ -> new Shape(fieldName));
+          fields.computeIfAbsent(HivePartitions.toKey(fieldName), _ -> new Shape(fieldName, this));
       // A scan that matches keys with their case would find only one of the spellings.
       if (!field.name.equals(fieldName) && !JsonRecordReader.ignoresKeyCase(options)) {
         throw newKeyCaseError(field.name, fieldName);

@@ -4,7 +4,6 @@ import io.airlift.compress.v3.lz4.Lz4Decompressor;
 import io.airlift.compress.v3.lz4.Lz4HadoopStreams;
 import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.airlift.compress.v3.snappy.SnappyHadoopStreams;
-import io.airlift.compress.v3.zstd.ZstdInputStream;
 import io.airlift.compress.v3.zstd.ZstdOutputStream;
 import io.willow.format.FileOptions;
 import java.io.IOException;
@@ -120,7 +119,7 @@ public enum TextCodec {
       case NONE -> bytes;
       case GZIP -> new GzipMembersInputStream(bytes);
       case DEFLATE -> new ConcatenatedInflaterInputStream(bytes);
-      case ZSTD -> new ZstdInputStream(bytes);
+      case ZSTD -> new ZstdFramesInputStream(bytes);
       case BZIP2 -> new BZip2CompressorInputStream(bytes, /* decompressConcatenated= */ true);
       case SNAPPY -> new HadoopBlockInputStream(bytes, SnappyDecompressor.create());
       case LZ4 -> new HadoopBlockInputStream(bytes, Lz4Decompressor.create());

@@ -3,6 +3,7 @@ package io.willow.format.text;
 import io.willow.filesystem.InputFile;
 import io.willow.filesystem.RangeInputStream;
 import io.willow.format.FileOptions;
+import io.willow.format.MalformedDataException;
 import io.willow.plan.DataFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,7 +33,14 @@ final class TextFile {
       throw new UncheckedIOException(e);
     }
     codec = TextCodec.detect(file.location(), magic.array());
-    keepsBytes = options.getFormat().equals("text");
+    boolean isHiveText = options.getFormat().equals("textfile");
+    if (isHiveText
+        && file.location().endsWith(".parquet")
+        && new String(magic.array(), StandardCharsets.ISO_8859_1).startsWith("PAR1")) {
+      throw new MalformedDataException("it is not text; declare the table STORED AS PARQUET");
+    }
+    keepsBytes =
+        options.getFormat().equals("text") || (isHiveText && HiveDialect.keepsBytes(options));
     // Spark reads the format text without regard to option encoding.
     charset =
         keepsBytes

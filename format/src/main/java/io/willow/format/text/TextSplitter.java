@@ -6,13 +6,17 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.format.FileOptions;
+import io.willow.format.HivePartitions;
 import io.willow.plan.DataFile;
 import io.willow.plan.FileFormat;
 import io.willow.plan.ScanSplit;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Divides the text files of one scan into splits, without reading them. */
 public final class TextSplitter {
@@ -26,21 +30,27 @@ public final class TextSplitter {
 
   private final FileOptions options;
   private final List<Integer> fieldIndexes;
-  private final boolean readsAllFields;
+  private final Set<String> unreadKeys;
   private final double rowsPerByte;
 
   /** {@code dataColumns} are the table's columns without those of its partitions. */
   public TextSplitter(FileOptions options, Schema dataColumns, Schema scanned, double rowsPerByte) {
     this.options = options;
     this.rowsPerByte = rowsPerByte;
-    String corruptColumn = BadRecords.getTextColumnName(options);
-    Schema fields =
-        new Schema(
-            dataColumns.fields().stream()
-                .filter(field -> !field.name().equalsIgnoreCase(corruptColumn))
-                .toList());
+    Schema fields = removeCorruptColumn(options, dataColumns);
     fieldIndexes = scanned.names().stream().map(fields::indexOf).toList();
-    readsAllFields = fieldIndexes.stream().filter(index -> index >= 0).count() == fields.size();
+    unreadKeys =
+        fields.names().stream()
+            .map(HivePartitions::toKey)
+            .collect(Collectors.toCollection(HashSet::new));
+    scanned.names().forEach(name -> unreadKeys.remove(HivePartitions.toKey(name)));
+  }
+
+  /** Returns {@code columns} without the one that receives the text of a malformed record. */
+  public static Schema removeCorruptColumn(FileOptions options, Schema columns) {
+    String name = BadRecords.getTextColumnName(options);
+    return new Schema(
+        columns.fields().stream().filter(field -> !field.name().equalsIgnoreCase(name)).toList());
   }
 
   /** Throws if a scan could not apply {@code options} to {@code dataColumns}. */
@@ -63,6 +73,7 @@ public final class TextSplitter {
 
   public List<ScanSplit> splitFile(DataFile file, Map<String, String> partitionValues) {
     TextCodec codec = TextCodec.ofName(file.location());
+    boolean readsAllFields = partitionValues.keySet().containsAll(unreadKeys);
     FileFormat format =
         new FileFormat.Text(options.values(), fieldIndexes, readsAllFields, codec.getHeapBytes());
     long length = file.length();

@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -38,7 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TextFilesTest {
   private static final String CSV =
@@ -354,10 +355,25 @@ class TextFilesTest {
   }
 
   @Test
-  @ExpectedToFail("The codes become one DOUBLE")
   void keepsZeroPaddedCodesWithAPointDistinct() throws IOException {
-    assertThat(openTable(writeFile("a.csv", "code,n\n010.10,1\n10.1,1\n")).readRows())
-        .doesNotHaveDuplicates();
+    Path file = writeFile("a.csv", "code,rate,day\n010.10,0.50,01.13.2026\n10.1,1,02.01.2026\n");
+    assertThat(openTable(file).readRows())
+        .hasToString("[[010.10, 0.5, 2026-01-13], [10.1, 1.0, 2026-02-01]]");
+    assertThat(openTable(file, Map.of("types", "code:double")).readRows())
+        .hasToString("[[10.1, 0.5, 2026-01-13], [10.1, 1.0, 2026-02-01]]");
+  }
+
+  @Test
+  void repeatedHeaderOfOneTextColumnIsAmbiguous() throws IOException {
+    Path file = writeFile("a.csv", "word\na\nword\nb\n");
+    assertThatThrownBy(() -> openTable(file))
+        .hasMessageContainingAll("line 3", "repeated-header=skip");
+    assertThat(openTable(file, Map.of("repeated-header", "skip")).readRows())
+        .hasToString("[[a], [b]]");
+    assertThat(openTable(file, Map.of("repeated-header", "keep")).readRows())
+        .hasToString("[[a], [word], [b]]");
+    assertThat(openTable(writeFile("b.csv", "word\na\n\uFEFFword\nb\n")).readRows())
+        .hasToString("[[a], [b]]");
   }
 
   @Test
@@ -367,15 +383,19 @@ class TextFilesTest {
         .isInstanceOf(WillowException.class);
   }
 
-  @Test
-  @ExpectedToFail("Fewer than four remaining bytes count as the end")
-  void refusesZstdThatEndsInsideAMagicNumber() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void refusesZstdThatEndsInsideAMagicNumber(int byteCount) throws IOException {
     Path file = directory.resolve("a.csv.zst");
     try (OutputStream output = TextCodec.ZSTD.createContent(Files.newOutputStream(file))) {
       output.write(CSV.getBytes(UTF_8));
     }
-    Files.write(file, new byte[] {0x28, (byte) 0xB5}, StandardOpenOption.APPEND);
-    assertThatThrownBy(() -> readContent(file)).isInstanceOf(WillowException.class);
+    byte[] frame = Files.readAllBytes(file);
+    Path padded =
+        Files.write(directory.resolve("b.csv.zst"), Arrays.copyOf(frame, frame.length + byteCount));
+    assertThat(readContent(padded)).isEqualTo(CSV_CONTENT);
+    Files.write(file, Arrays.copyOf(frame, byteCount), StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> readContent(file)).hasMessageContaining("corrupt or truncated");
   }
 
   @Test

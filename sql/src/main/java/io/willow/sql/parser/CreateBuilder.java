@@ -79,14 +79,16 @@ record CreateBuilder(ParseContext context, Session session) {
       throw context.createUnsupported(header, "CREATE TEMPORARY TABLE");
     }
     QueryContext query = tree.getRuleContext(QueryContext.class, 0);
-    TableSpec spec = TableClauses.readSpec(context, tree, query != null);
+    String target =
+        resolveName(context.readParts(header.getRuleContext(IdentifierReferenceContext.class, 0)));
+    TableSpec spec = TableClauses.readSpec(context, tree, query != null, target);
     if (query != null
         ? spec.schema().size() > 0
         : spec.schema().size() == 0 && spec.location() == null) {
       throw context.createInvalid(tree, "CREATE TABLE needs either column definitions or a query");
     }
     return new Statement.CreateTable(
-        resolveName(context.readParts(header.getRuleContext(IdentifierReferenceContext.class, 0))),
+        target,
         readIfExists(header),
         spec,
         query == null

@@ -175,6 +175,8 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
           "spark.sql.files.ignoreInvalidPartitionPaths",
           "spark.sql.parquet.fieldId.read.enabled",
           "spark.sql.parquet.ignoreVariantAnnotation",
+          "parquet.column.index.access",
+          "hive.lazysimple.extended_boolean_literal",
           "spark.sql.function.concatBinaryAsString" ->
           "false";
       case RAW_STRINGS,
@@ -191,7 +193,11 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
       case "spark.sql.parquet.datetimeRebaseModeInWrite",
           "spark.sql.parquet.int96RebaseModeInWrite" ->
           "corrected|exception|legacy";
-      case "spark.wap.branch", "spark.wap.id", "spark.sql.binaryOutputStyle" -> "";
+      case "spark.wap.branch",
+          "spark.wap.id",
+          "spark.sql.binaryOutputStyle",
+          "textinputformat.record.delimiter" ->
+          "";
       case "spark.sql.defaultCatalog" -> "spark_catalog";
       case "spark.sql.sources.default" -> "parquet";
       case MAP_KEY_POLICY -> "exception|last_win";
@@ -307,6 +313,13 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
 
   boolean hasRegexColumnNames() {
     return hasValue(REGEX_COLUMNS, "true");
+  }
+
+  /** Returns whether Spark would read the subdirectories of a Hive table of Parquet files. */
+  public boolean readsHiveSubdirectories() {
+    return hasValue("spark.sql.hive.convertMetastoreParquet", "false")
+        && (hasValue("mapreduce.input.fileinputformat.input.dir.recursive", "true")
+            || hasValue("mapred.input.dir.recursive", "true"));
   }
 
   boolean createsHiveTablesByDefault() {

@@ -58,6 +58,20 @@ final class TableClauses {
           ".SequenceFileInputFormat",
           "sequencefile");
 
+  /** The serializer's properties by the lower-case options of {@code USING hive}. */
+  private static final Map<String, String> HIVE_DELIMITERS =
+      Map.of(
+          "fielddelim",
+          "field.delim",
+          "escapedelim",
+          "escape.delim",
+          "collectiondelim",
+          "collection.delim",
+          "mapkeydelim",
+          "mapkey.delim",
+          "linedelim",
+          "line.delim");
+
   private final ParseContext context;
   private final ConstantBuilder constants;
   private final ColumnDefinitions definitions;
@@ -76,6 +90,12 @@ final class TableClauses {
 
   /** Reads the clauses among the children of {@code statement}, in any order. */
   static TableSpec readSpec(ParseContext context, ParserRuleContext statement, boolean hasQuery) {
+    return readSpec(context, statement, hasQuery, "");
+  }
+
+  /** Reads the clauses of a statement that creates the table {@code target}. */
+  static TableSpec readSpec(
+      ParseContext context, ParserRuleContext statement, boolean hasQuery, String target) {
     TableClauses clauses = new TableClauses(context);
     clauses.readChildren(statement);
     for (String key : List.copyOf(clauses.properties.keySet())) {
@@ -90,9 +110,19 @@ final class TableClauses {
     if (clauses.location != null && !hasQuery && clauses.columns.isEmpty()) {
       clauses.properties.putAll(context.settings.listFileOptions());
     }
+    boolean isHiveTable =
+        !TableScope.hasCatalog(target)
+            && (clauses.isHiveTable
+                || (clauses.format.isEmpty() && context.settings.createsHiveTablesByDefault()));
+    if (isHiveTable && clauses.format.isEmpty() && clauses.location != null) {
+      clauses.readHiveOptions(statement);
+      if (clauses.format.isEmpty() && (hasQuery || !clauses.columns.isEmpty())) {
+        clauses.setStoredFormat(
+            context.settings.findValue("hive.default.fileformat").orElse("textfile"));
+      }
+    }
     // Spark's Hive tables keep the partitions that receive no rows, whatever the session's mode.
-    if ((clauses.isHiveTable
-            || (clauses.format.isEmpty() && context.settings.createsHiveTablesByDefault()))
+    if (isHiveTable
         && (!clauses.partitionFields.isEmpty()
             || (clauses.isHiveTable && statement instanceof CreateTableLikeContext))
         && !clauses.format.equals("iceberg")) {
@@ -172,6 +202,25 @@ final class TableClauses {
     }
   }
 
+  private void readHiveOptions(ParserRuleContext statement) {
+    new TreeMap<>(properties)
+        .forEach(
+            (name, value) -> {
+              String key = name.toLowerCase(Locale.ROOT);
+              switch (key) {
+                case "fileformat" -> setStoredFormat(value);
+                case "inputformat" -> setStoredFormat(findHiveFormat(value, statement));
+                case "serde" -> format = findHiveFormat(value, statement);
+                default -> {
+                  if (HIVE_DELIMITERS.get(key) instanceof String property) {
+                    properties.remove(name);
+                    properties.put(property, value);
+                  }
+                }
+              }
+            });
+  }
+
   /** A serializer such as JsonSerDe says more about a text file than STORED AS does. */
   private void setStoredFormat(String name) {
     String stored =
@@ -180,13 +229,16 @@ final class TableClauses {
   }
 
   private String findHiveFormat(StringLitContext className) {
-    String name = constants.readString(className);
+    return findHiveFormat(constants.readString(className), className);
+  }
+
+  private String findHiveFormat(String name, ParserRuleContext tree) {
     return HIVE_CLASS_FORMATS.entrySet().stream()
         .filter(entry -> name.contains(entry.getKey()))
         .map(Map.Entry::getValue)
         .sorted()
         .findFirst()
-        .orElseThrow(() -> context.createUnsupported(className, "The Hive class " + name));
+        .orElseThrow(() -> context.createUnsupported(tree, "The Hive class " + name));
   }
 
   private void readDelimiters(RowFormatDelimitedContext tree) {

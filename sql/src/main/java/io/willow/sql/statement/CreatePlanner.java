@@ -8,6 +8,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.plan.Expression.Literal;
 import io.willow.plan.TableOptions;
 import io.willow.plan.TypeCoercion;
 import io.willow.spi.PartitionField;
@@ -39,7 +40,8 @@ import java.util.stream.IntStream;
 /** Plans the statements that define a table, a view or the files of a directory. */
 record CreatePlanner(PlanningContext context, ParsedQuery session) {
   private static final Set<String> UNINHERITED_PROPERTIES =
-      Set.of(TableRecord.LOCATION, "provider", TABLE_COMMENT);
+      Set.of(
+          TableRecord.LOCATION, "provider", TABLE_COMMENT, SessionSettings.OVERWRITE_MODE_PROPERTY);
 
   PlannedStatement planTable(Statement.CreateTable create) {
     JobPlanner planner = new JobPlanner(context);
@@ -57,6 +59,9 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     InsertPlanner.checkProperties(schema, properties, context, session);
     boolean isIceberg =
         declared.format().equals("iceberg") || TableScope.hasCatalog(create.target());
+    if (!isIceberg && declared.location() != null) {
+      markNullDefaults(schema, properties);
+    }
     List<PartitionField> partitionFields =
         schema.size() == 0
             ? declared.partitionFields()
@@ -100,6 +105,19 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             : null,
         spec,
         create.ifExists());
+  }
+
+  /** A connector cannot evaluate a default such as {@code CAST(NULL AS INT)}. */
+  private void markNullDefaults(Schema schema, Map<String, String> properties) {
+    for (Field column : schema.fields()) {
+      if (ColumnRules.readProperties(properties, column.name()).defaultValue() != null
+          && InsertPlanner.bindDefault(column, properties, context, session)
+              instanceof Literal literal
+          && literal.value() == null) {
+        properties.put(
+            TableSpec.formatColumnProperty(column.name(), TableSpec.INITIAL_DEFAULT), "NULL");
+      }
+    }
   }
 
   /** Gives the field its column's spelling. Iceberg validates its own fields further. */
@@ -156,7 +174,16 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             clauses.location(),
             properties,
             false);
-    return planTable(new Statement.CreateTable(like.target(), like.ifExists(), spec, null));
+    var create =
+        (PlannedStatement.CreateTable)
+            planTable(new Statement.CreateTable(like.target(), like.ifExists(), spec, null));
+    if (!create.spec().schema().names().equals(source.schema().names())) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "LIKE %s would reorder the columns to %s, because partition columns come last outside Iceberg. Add USING iceberg, or list the columns"
+              .formatted(like.source(), create.spec().schema().names()));
+    }
+    return create;
   }
 
   PlannedStatement planDirectory(Statement.WriteDirectory write) {

@@ -175,7 +175,7 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
     }
   }
 
-  private static Expression bindDefault(
+  static Expression bindDefault(
       Field column, Map<String, String> properties, PlanningContext context, ParsedQuery session) {
     return QueryBinder.bindConstant(createDefault(column, properties), session, context);
   }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which files the statements on a directory table read, write and delete. */
 class DirectoryTableTest {
@@ -279,6 +279,52 @@ class DirectoryTableTest {
         .isEqualTo("[[{2020-01-01 03:04:05.6 -> 1}]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CORRECTED", "LEGACY"})
+  void jsonMapKeysFollowANumericPattern(String policy) throws IOException {
+    writeFile("a.json", "{\"d\": {\"20240131\": 1}, \"t\": {\"2024013112\": 1}}");
+    assertThat(
+            queryText(
+                """
+        SET spark.sql.legacy.timeParserPolicy=%s;
+        CREATE TABLE $table (d MAP<DATE, INT>, t MAP<TIMESTAMP, INT>) USING json
+          OPTIONS (dateFormat 'yyyyMMdd', timestampFormat 'yyyyMMddHH') LOCATION '$root';
+        INSERT INTO $table TABLE $table;
+        SELECT string(d), string(t), count(*) FROM $table GROUP BY ALL
+        """
+                    .formatted(policy)))
+        .isEqualTo("[[{2024-01-31 -> 1}, {2024-01-31 12:00:00 -> 1}, 2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'2' DAY", "'-2' YEAR", "'1-2' YEAR TO MONTH", "'1.5' SECOND"})
+  void intervalKeysOfAMapSurviveJson(String interval) {
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table USING json OPTIONS (mode 'DROPMALFORMED') LOCATION '$root' AS SELECT map(INTERVAL %1$s, 1) AS m;
+        SELECT m[INTERVAL %1$s] FROM $table
+        """
+                    .formatted(interval)))
+        .isEqualTo("[[1]]");
+  }
+
+  @Test
+  void nestedKeysOfAJsonMapFailTheQuery() {
+    queryText(
+        "CREATE TABLE $table USING json LOCATION '$root' AS SELECT 1 AS id, map(array(1), 1) AS m");
+    assertRefused("TABLE $table", "keys of type");
+    assertThat(queryText("SELECT id FROM $table")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void addingAnExistingPartitionAtItsParentDirectoryIsRefused() {
+    createDays("csv");
+    assertRefused(
+        "ALTER TABLE $table ADD IF NOT EXISTS PARTITION (day = 'monday') LOCATION '$root/days'",
+        "already exists");
+  }
+
   @Test
   void addingAnExistingPartitionIsRefused() {
     createDays("parquet");
@@ -343,7 +389,6 @@ class DirectoryTableTest {
   }
 
   @Test
-  @ExpectedToFail("The repeated header is a row")
   void concatenatedCsvFilesOfOneColumnHaveOneHeader() throws IOException {
     writeFile("a.csv", "q1\n9\nq1\n10\n");
     cluster.attachTable(table, root);
@@ -474,5 +519,196 @@ class DirectoryTableTest {
         CREATE TABLE $table (id INT, s STRUCT<a: INT> DEFAULT named_struct('a', 5)) USING parquet LOCATION '$root'
         """);
     assertRefused("SELECT s.a FROM $table", "DEFAULT of column s");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "json", "parquet"})
+  void setDefaultAffectsOnlyLaterInserts(String format) {
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table USING %s LOCATION '$root' AS SELECT 1 AS id;
+        ALTER TABLE $table ADD COLUMN s STRING;
+        ALTER TABLE $table ALTER COLUMN s SET DEFAULT 'x';
+        ALTER TABLE $table ALTER COLUMN s SET DEFAULT 'y';
+        INSERT INTO $table (id) VALUES (2);
+        TABLE $table ORDER BY id
+        """
+                    .formatted(format)))
+        .isEqualTo("[[1, null], [2, y]]");
+  }
+
+  @Test
+  void declaredDefaultAppliesToShortRecordsUntilItIsDropped() throws IOException {
+    writeFile("a.csv", "1\n");
+    queryText(
+        """
+        CREATE TABLE $table (id INT, s STRING DEFAULT 'x', n STRING DEFAULT CAST(NULL AS STRING)) USING csv LOCATION '$root';
+        ALTER TABLE $table ALTER COLUMN s SET DEFAULT NULL
+        """);
+    assertRefused("TABLE $table", "DEFAULT of column s");
+    assertThat(queryText("ALTER TABLE $table ALTER COLUMN s DROP DEFAULT; TABLE $table"))
+        .isEqualTo("[[1, null, null]]");
+  }
+
+  @Test
+  void fieldCountOfALaterCsvPartitionIsChecked() throws IOException {
+    queryText(
+        """
+        CREATE TABLE $table (id INT, day INT) USING csv OPTIONS (mode 'DROPMALFORMED') LOCATION '$root';
+        CREATE TABLE $table_permissive (id INT, day INT, _corrupt_record STRING) USING csv LOCATION '$root'
+        """);
+    writeFile("day=7/a.csv", "1\n2,3,4\n");
+    assertThat(queryText("SELECT id FROM $table")).isEqualTo("[[1]]");
+    assertThat(queryText("TABLE $table_permissive ORDER BY id"))
+        .isEqualTo("[[1, 7, null], [2, 7, 2,3,4]]");
+  }
+
+  @Test
+  void patternSegmentMayExceedTheLengthOfAFileName() throws IOException {
+    writeFile("a.csv", "1\n");
+    assertThat(queryText("SELECT * FROM csv.`$root/{" + "2026-01-01,".repeat(30) + "a}.csv`"))
+        .isEqualTo("[[1]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      false | USING hive OPTIONS (fileFormat 'textfile', fieldDelim ',')
+      false | USING hive TBLPROPERTIES ('field.delim' = ',')
+      false | USING hive OPTIONS (serde 'org.apache.hadoop.hive.serde2.OpenCSVSerde')
+      true  | TBLPROPERTIES ('field.delim' = ',')
+      """)
+  void hiveTableWithoutStoredAsIsText(boolean isHiveByDefault, String clauses) throws IOException {
+    writeFile("000000_0", "a,b\n");
+    assertThat(
+            queryText(
+                """
+        SET spark.sql.legacy.createHiveTableByDefault=%s;
+        CREATE TABLE $table (a STRING, b STRING) %s LOCATION '$root';
+        TABLE $table
+        """
+                    .formatted(isHiveByDefault, clauses)))
+        .isEqualTo("[[a, b]]");
+  }
+
+  @Test
+  void hiveTableTakesItsFormatFromAnOptionOrASetting() {
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table USING hive OPTIONS (fileFormat 'PARQUET') LOCATION '$root/a' AS SELECT 1 AS id;
+        SET hive.default.fileformat=Parquet;
+        CREATE TABLE $table_other USING hive LOCATION '$root/b' AS SELECT 2 AS id;
+        SELECT sum(id) FROM parquet.`$root/*`
+        """))
+        .isEqualTo("[[3]]");
+    assertRefused(
+        "CREATE TABLE $table_text (id INT) USING hive LOCATION '$root/a'; TABLE $table_text",
+        "STORED AS PARQUET");
+  }
+
+  @Test
+  void hiveTextKeepsBytesThatAreNotUtf8() throws IOException {
+    Files.write(
+        Files.createDirectories(root.resolve("input")).resolve("000000_0"),
+        HexFormat.of().parseHex("4dfc01f602c3bc01fe01e288850a"));
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table (s STRING, a ARRAY<STRING>, b BINARY, n STRING)
+          ROW FORMAT DELIMITED NULL DEFINED AS '∅' LOCATION '$root/input';
+        CREATE TABLE $table_copy LIKE $table LOCATION '$root/copy';
+        INSERT INTO $table_copy TABLE $table;
+        SELECT hex(s), hex(a[0]), a[1], hex(b), n IS NULL FROM $table_copy
+        """))
+        .isEqualTo("[[4DFC, F6, ü, FE, true]]");
+  }
+
+  @Test
+  void hiveTextEscapesLineBreaksOnRequest() {
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table ROW FORMAT DELIMITED FIELDS TERMINATED BY ',' ESCAPED BY '!' LOCATION '$root'
+          TBLPROPERTIES ('serialization.escape.crlf' = 'true') AS SELECT concat('a', char(13), char(10), 'b') AS s;
+        SELECT hex(s) FROM $table
+        """))
+        .isEqualTo("[[610D0A62]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "textinputformat.record.delimiter",
+        "parquet.column.index.access",
+        "hive.lazysimple.extended_boolean_literal"
+      })
+  void unimplementedHivePropertyIsRefused(String name) {
+    assertRefused(
+        "CREATE TABLE $table (id INT) STORED AS TEXTFILE LOCATION '$root' TBLPROPERTIES ('"
+            + name
+            + "' = 'true')",
+        name);
+    assertRefused("SET " + name + "=true; SELECT 1", name);
+  }
+
+  @Test
+  void delimiterOfExistingHivePartitionsCannotChange() {
+    queryText(
+        """
+        CREATE TABLE $table (a INT, b INT) PARTITIONED BY (p INT) ROW FORMAT DELIMITED FIELDS TERMINATED BY ':' LOCATION '$root';
+        ALTER TABLE $table SET SERDEPROPERTIES ('field.delim' = ',');
+        INSERT INTO $table VALUES (1, 2, 3);
+        ALTER TABLE $table SET SERDEPROPERTIES ('field.delim' = ',', 'serialization.null.format' = '')
+        """);
+    assertRefused(
+        "ALTER TABLE $table SET SERDEPROPERTIES ('field.delim' = '|')", "existing partitions");
+    assertThat(queryText("TABLE $table")).isEqualTo("[[1, 2, 3]]");
+  }
+
+  @Test
+  void subdirectoryThatHiveSettingsWouldReadIsRefused() {
+    String settings =
+        "SET spark.sql.hive.convertMetastoreParquet=false; SET mapreduce.input.fileinputformat.input.dir.recursive=true;";
+    createDays("parquet");
+    assertThat(queryText(settings + "TABLE $table")).isEqualTo("[[1, monday]]");
+    queryText(
+        "INSERT OVERWRITE DIRECTORY '$root/days/day=friday/HIVE_UNION_SUBDIR_1' USING parquet SELECT 2 AS id");
+    assertRefused(settings + "TABLE $table", "HIVE_UNION_SUBDIR_1");
+    assertThat(queryText("TABLE $table")).isEqualTo("[[1, monday]]");
+  }
+
+  @Test
+  void createLikeWithAFormatDoesNotInheritTheOverwriteMode() {
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table (id INT) PARTITIONED BY (p INT) STORED AS PARQUET LOCATION '$root/a';
+        CREATE TABLE $table_copy LIKE $table USING parquet LOCATION '$root/b';
+        SET spark.sql.sources.partitionOverwriteMode=static;
+        INSERT INTO $table_copy VALUES (1, 1);
+        INSERT OVERWRITE $table_copy VALUES (2, 2);
+        TABLE $table_copy
+        """))
+        .isEqualTo("[[2, 2]]");
+  }
+
+  @Test
+  void createLikeDoesNotReorderColumns() {
+    queryText(
+        "CREATE TABLE $table USING iceberg PARTITIONED BY (p) LOCATION '$root/a' AS SELECT 1 AS p, 2 AS id");
+    assertRefused("CREATE TABLE $table_copy LIKE $table", "USING iceberg");
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table_copy LIKE $table USING iceberg LOCATION '$root/b';
+        INSERT INTO $table_copy TABLE $table;
+        SELECT p, id FROM $table_copy
+        """))
+        .isEqualTo("[[1, 2]]");
   }
 }

@@ -582,4 +582,30 @@ class IcebergCommitTest extends IcebergFixture {
     TestCluster.waitUntil(
         "the job's files are deleted", () -> directory.toFile().list().length == 0);
   }
+
+  @Test
+  void expiryKeepsTheInputOfAJobWhoseCommitIsPending() {
+    for (String name : List.of("staging", "unread")) {
+      execute(
+          "CREATE TABLE %s USING iceberg LOCATION '%s' AS SELECT 1 AS id"
+              .formatted(name, cluster.getFilesDirectory().resolve(name)));
+    }
+    execute("CREATE TABLE lake.db.archive (id INT)");
+    String cleanup = "TRUNCATE TABLE %1$s; CALL system.expire_snapshots('%1$s', now(), 1)";
+    runWithFailover(
+        "archive",
+        "INSERT INTO lake.db.archive TABLE staging",
+        () -> {
+          cluster.submitJobs(List.of(cleanup.formatted("staging")));
+          TestCluster.waitUntil(
+              "the input snapshot has expired",
+              () ->
+                  cluster
+                      .queryRows("SELECT 1 FROM staging.snapshots WHERE operation = 'append'")
+                      .isEmpty());
+          // An expiry that waits for no reader ends before this later one does.
+          execute(cleanup.formatted("unread"));
+        });
+    assertRows("TABLE lake.db.archive", "1");
+  }
 }

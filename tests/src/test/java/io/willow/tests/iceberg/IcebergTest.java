@@ -314,6 +314,21 @@ class IcebergTest extends IcebergFixture {
     table.refresh();
     assertThat(table.currentSnapshot().allManifests(table.io())).hasSize(2);
     assertThat(table.properties().keySet()).noneMatch(key -> key.contains("manifest"));
+    execute("CALL lake.system.expire_snapshots('db.manifests', now(), 2)");
+    assertRows("SELECT count(*) FROM lake.db.manifests.snapshots WHERE operation = 'append'", "2");
+  }
+
+  @Test
+  void hiveTablesByDefaultDoNotMakeAnOverwriteDynamic() {
+    assertRows(
+        """
+        SET spark.sql.legacy.createHiveTableByDefault=true;
+        SET spark.sql.sources.partitionOverwriteMode=static;
+        CREATE TABLE lake.db.by_default PARTITIONED BY (p) AS SELECT 1 AS id, 1 AS p;
+        INSERT OVERWRITE lake.db.by_default VALUES (2, 2);
+        TABLE lake.db.by_default
+        """,
+        "2|2");
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableChange.ExistingPartition;
+import io.willow.spi.TableSpec;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,12 +27,16 @@ final class DefinitionChanges {
 
   private static final Pattern RELATIVE_PATH = Pattern.compile("(?!/|\\p{Alpha}[\\w+.-]*:/).+");
 
+  private static final Pattern SERIALIZER_OPTION =
+      Pattern.compile(".*\\.delim|serialization\\..*|(separator|quote|escape)char|encoding");
+
   private DefinitionChanges() {}
 
   static HiveDefinition applyChange(
       FileStore store, HiveDefinition table, TableChange change, ZoneId zone) {
     return switch (change) {
-      case TableChange.AlterProperties alter -> changeProperties(table, alter);
+      case TableChange.AlterProperties alter ->
+          checkSerializer(store, table, changeProperties(table, alter));
       case TableChange.AlterColumns alter ->
           changeProperties(addColumns(table, alter.changes()), alter.properties());
       case TableChange.AddPartitions add -> addPartitions(store, table, add, zone);
@@ -59,6 +64,15 @@ final class DefinitionChanges {
     Map<String, String> properties = new TreeMap<>(table.properties());
     properties.keySet().removeAll(change.removals());
     properties.putAll(change.updates());
+    for (String column : table.schema().names()) {
+      String key = TableSpec.formatColumnProperty(column, "default");
+      String initialKey = TableSpec.formatColumnProperty(column, TableSpec.INITIAL_DEFAULT);
+      if (change.updates().containsKey(key)) {
+        properties.put(initialKey, table.getInitialDefault(column));
+      } else if (change.removals().contains(key)) {
+        properties.remove(initialKey);
+      }
+    }
     FileOptions options = table.options();
     if (options.isSparkDialect()) {
       Map<String, String> kept = new HashMap<>(options.values());
@@ -78,6 +92,29 @@ final class DefinitionChanges {
         options,
         properties,
         table.partitionLocations());
+  }
+
+  /**
+   * Hive copies the serializer's properties into each new partition, but Willow has only one set.
+   */
+  private static HiveDefinition checkSerializer(
+      FileStore store, HiveDefinition table, HiveDefinition changed) {
+    if (table.partitionColumns().isEmpty()
+        || !table.options().getFormat().matches("textfile|opencsv")) {
+      return changed;
+    }
+    for (String key : table.options().values().keySet()) {
+      if (SERIALIZER_OPTION.matcher(key).matches()
+          && !table.options().get(key).equals(changed.options().get(key))
+          && (!table.partitionLocations().isEmpty()
+              || DirectoryWalker.listAllFiles(store, table.location()).findAny().isPresent())) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "Changing %s would apply to the existing partitions too, unlike in Spark. Create the table again if all files have the new value"
+                .formatted(key));
+      }
+    }
+    return changed;
   }
 
   private static HiveDefinition addPartitions(
@@ -129,14 +166,20 @@ final class DefinitionChanges {
         locations);
   }
 
-  /** Returns whether the partition in {@code directory} has data outside {@code newLocation}. */
+  /**
+   * Returns whether the partition in {@code directory} has data, unless {@code newLocation} is a
+   * subdirectory with all of it.
+   */
   private static boolean hasOtherFiles(
       FileStore store, HiveDefinition table, String directory, String newLocation) {
     // A declared partition has only the files directly in its directory.
     boolean isDeclared = table.options().has(HiveDefinition.DECLARED_PARTITIONS);
     return DirectoryWalker.listAllFiles(store, directory)
         .filter(file -> !isDeclared || file.location().equals(directory + "/" + file.getName()))
-        .anyMatch(file -> !file.location().startsWith(newLocation + "/"));
+        .anyMatch(
+            file ->
+                !newLocation.startsWith(directory + "/")
+                    || !file.location().startsWith(newLocation + "/"));
   }
 
   /**

@@ -388,8 +388,7 @@ final class DirectoryWrite implements ExternalTransaction {
         definitions.writeDefinition(definitionLocation, definition);
       }
       if (!removed.isEmpty()) {
-        // Running jobs may have listed these files. The attempt keeps other writers from waiting
-        // here for this one.
+        // Running jobs may have listed these files.
         commitLog.awaitReaders();
         if (commitLog.isCancelled()) {
           throw new InterruptedIOException("The job was cancelled before its commit");

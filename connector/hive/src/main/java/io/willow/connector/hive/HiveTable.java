@@ -1,5 +1,6 @@
 package io.willow.connector.hive;
 
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
@@ -29,7 +30,6 @@ import io.willow.spi.WriteMode;
 import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -156,7 +156,8 @@ final class HiveTable implements TableSnapshot {
             (key, type) -> {
               if (key.startsWith(FileOptions.STRING_TYPE_PREFIX)) {
                 properties.putIfAbsent(
-                    formatRuleKey(key.substring(FileOptions.STRING_TYPE_PREFIX.length()), "type"),
+                    TableSpec.formatColumnProperty(
+                        key.substring(FileOptions.STRING_TYPE_PREFIX.length()), "type"),
                     type);
               }
             });
@@ -173,22 +174,10 @@ final class HiveTable implements TableSnapshot {
         !definition.options().isSparkDialect());
   }
 
-  /** Returns the property in which the SQL layer keeps a part of a column's declaration. */
-  private static String formatRuleKey(String column, String rule) {
-    return TableSpec.COLUMN_PROPERTY_PREFIX + column.toLowerCase(Locale.ROOT) + "." + rule;
-  }
-
-  /** Spark reads a column's DEFAULT where a file or a record lacks the column. */
   private List<String> listColumnsWithDefault(Schema columns) {
     return columns.names().stream()
         .map(path -> path.split(FieldMapping.PATH_SEPARATOR, -1)[0])
-        .filter(
-            name ->
-                !definition
-                    .properties()
-                    .getOrDefault(formatRuleKey(name, "default"), "NULL")
-                    .strip()
-                    .equalsIgnoreCase("NULL"))
+        .filter(name -> !definition.getInitialDefault(name).strip().equalsIgnoreCase("NULL"))
         .filter(name -> !definition.partitionColumns().contains(name))
         .toList();
   }
@@ -229,9 +218,20 @@ final class HiveTable implements TableSnapshot {
                     ConcurrentIo.callUnchecked(
                         () -> {
                           directory.checkUnchanged(isRead);
+                          rejectSkippedSubdirectory(selector);
                           return Stream.of();
                         }));
     return Stream.concat(planSplits(files, request), check);
+  }
+
+  private void rejectSkippedSubdirectory(PartitionSelector selector) {
+    if (selector.findSkippedSubdirectory() instanceof String path
+        && job.readsHiveSubdirectories().getAsBoolean()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "Reading the subdirectory %s through Hive's setting input.dir.recursive is not supported. Move its files up, or define the table without PARTITIONED BY and with the option recursiveFileLookup"
+              .formatted(path));
+    }
   }
 
   private Stream<ScanSplit> planSplits(Stream<TableFile> files, ScanRequest request) {

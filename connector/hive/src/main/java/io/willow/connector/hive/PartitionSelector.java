@@ -11,6 +11,7 @@ import io.willow.connector.hive.PartitionNames.Segment;
 import io.willow.filesystem.FileEntry;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
+import io.willow.format.text.TextSplitter;
 import io.willow.plan.ScanSplit;
 import java.time.ZoneId;
 import java.util.LinkedHashMap;
@@ -38,6 +39,7 @@ final class PartitionSelector {
   private List<Segment> lastSegments = List.of();
 
   private Map<String, String> lastValues = Map.of();
+  private volatile @Nullable String skippedSubdirectory;
 
   PartitionSelector(HiveDefinition table, ZoneId zone) {
     this.zone = zone;
@@ -49,7 +51,7 @@ final class PartitionSelector {
         isHiveText || table.options().get(FileOptions.FORMAT).orElse("").equals("csv");
     unpartitionedColumns =
         columns.isEmpty() && table.options().has(HiveDefinition.DECLARED_COLUMNS)
-            ? table.schema()
+            ? TextSplitter.removeCorruptColumn(table.options(), table.schema())
             : Schema.of();
     partitionLocations = table.partitionLocations();
   }
@@ -104,10 +106,19 @@ final class PartitionSelector {
         .getWalker()
         .listFiles(
             roots.filter(root -> mayMatch.test(root.segments())),
-            node ->
-                isTableData(node)
-                    && (!node.isDirectory()
-                        || (!isReplaced(node) && mayMatch.test(node.segments()))));
+            node -> {
+              boolean isData = isTableData(node);
+              if (!isData && node.isDirectory() && node.segments().size() == columns.size()) {
+                skippedSubdirectory = node.entry().location();
+              }
+              return isData
+                  && (!node.isDirectory() || (!isReplaced(node) && mayMatch.test(node.segments())));
+            });
+  }
+
+  /** Returns a subdirectory of a partition that {@link #listFiles} has skipped, or null. */
+  @Nullable String findSkippedSubdirectory() {
+    return skippedSubdirectory;
   }
 
   /**

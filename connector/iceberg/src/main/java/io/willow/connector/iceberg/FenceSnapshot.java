@@ -46,14 +46,18 @@ final class FenceSnapshot {
     BranchRequirement.runCommit(base, () -> operations.commit(base, fenced.build()));
   }
 
-  /** Returns how many of the latest snapshots include {@code count} that are not fences. */
+  /**
+   * Returns how many of the latest snapshots include {@code count} that are neither fences nor
+   * automatic merges of manifests.
+   */
   static int addFenceCount(Table table, int count) {
     long total = count;
     int index = 0;
     for (Snapshot snapshot : SnapshotUtil.currentAncestors(table)) {
       if (index++ < total
           && snapshot.summary() != null
-          && snapshot.summary().containsKey(JOB_PROPERTY)) {
+          && (snapshot.summary().containsKey(JOB_PROPERTY)
+              || snapshot.summary().containsKey(SnapshotWriter.MERGING_JOB_PROPERTY))) {
         total++;
       }
     }

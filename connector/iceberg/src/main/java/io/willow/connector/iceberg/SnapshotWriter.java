@@ -44,6 +44,9 @@ record SnapshotWriter(
 
   private static final long SMALL_MANIFEST_BYTES = 64 << 10;
 
+  /** Marks the snapshot that merges manifests before the snapshot with a job's rows. */
+  static final String MERGING_JOB_PROPERTY = "willow.merging-job";
+
   /**
    * These apply to a commit unless the table sets them. The library's merging rewrites large
    * manifests again and again; see journal/iceberg.md.
@@ -119,7 +122,12 @@ record SnapshotWriter(
         () -> {
           if (source.listDataManifests().stream().filter(this::isMergeable).count()
               >= MAX_SMALL_MANIFESTS) {
-            transaction.rewriteManifests().rewriteIf(this::isMergeable).clusterBy(_ -> "").commit();
+            transaction
+                .rewriteManifests()
+                .rewriteIf(this::isMergeable)
+                .clusterBy(_ -> "")
+                .set(MERGING_JOB_PROPERTY, handle.getJob().id())
+                .commit();
           }
           addSnapshot(transaction.table(), mode, written, source, readFilter);
         });

@@ -9,6 +9,7 @@ One entry per decision: the problem, each option with its numbers, and what fail
 - [Baseline](baseline.md)
 - [Tuning the peers under a memory cap](peers.md)
 - [Design review](design-review.md)
+- [What the fixes cost](cost-of-fixes.md)
 
 ## Memory
 

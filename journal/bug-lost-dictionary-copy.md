@@ -11,4 +11,6 @@ readers reported that id. The driver did not know it, and replaced nothing. The 
 
 **Test.** `OutputCopiesTest.lostDictionaryCopyIsReportedAsItsOutputsAndCopiedAgain`. The simulation could not find this, since its workers have no dictionaries.
 
+Seed 8314 then passed, which alone proves little.
+
 **Cost.** None without a fault.

@@ -187,6 +187,46 @@ class DirectoryTableTest {
     assertThat(queryText("SELECT sum(id) FROM $table WHERE day > 1")).isEqualTo("[[8.5]]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"struct(1 AS a) AS s, 7 AS extra|extra", "struct(1 AS a, 7 AS extra) AS s|s.extra"})
+  void columnOfAnUnsampledFileIsReadOrFailsTheQuery(String columns, String extraColumn)
+      throws IOException {
+    Path data = Files.createDirectories(root.resolve("data"));
+    Path commonFile = writeParquetFile("common", "struct(1 AS a) AS s");
+    Path rareFile = writeParquetFile("rare", columns);
+    Files.setLastModifiedTime(rareFile, FileTime.fromMillis(0));
+    for (int index = 0; index < 2100; index++) {
+      Files.createLink(data.resolve("%04d.parquet".formatted(index)), commonFile);
+    }
+    // No sample has the second file, in the order of names.
+    Files.move(rareFile, data.resolve("0001.parquet"), StandardCopyOption.REPLACE_EXISTING);
+    cluster.runCommand("table", "attach", table, data);
+    cluster.runCommand("table", "attach", table + "_all", data, "--option=sample=all");
+    cluster.runCommand("table", "attach", table + "_known", data, "--option=unknown-keys=ignore");
+
+    assertRefused("SELECT * FROM $table", "has the column " + extraColumn);
+    assertThat(queryText("SELECT sum(id) FROM $table")).isEqualTo("[[2100]]");
+    assertThat(cluster.queryRows("SELECT DISTINCT * FROM " + table + "_known")).hasSize(1);
+    for (String source : List.of("$table_all", "parquet.`$root/data`")) {
+      assertThat(
+              queryText(
+                  "SET spark.sql.parquet.mergeSchema=true; SELECT sum(%s) FROM (SELECT DISTINCT * FROM %s)"
+                      .formatted(extraColumn, source)))
+          .isEqualTo("[[7]]");
+    }
+  }
+
+  private Path writeParquetFile(String name, String columns) throws IOException {
+    queryText(
+        "INSERT OVERWRITE DIRECTORY '$root/%s' USING parquet SELECT 1 AS id, %s"
+            .formatted(name, columns));
+    try (Stream<Path> files = Files.list(root.resolve(name))) {
+      return files.filter(file -> file.toString().endsWith(".parquet")).findAny().orElseThrow();
+    }
+  }
+
   @Test
   void renamedCsvHeaderAddsNoColumn() throws IOException {
     writeFile("a.csv", "id,name\n1,a\n");

@@ -165,4 +165,8 @@ record HiveDefinition(
     return new Schema(
         schema.fields().stream().filter(field -> !partitionFields.contains(field)).toList());
   }
+
+  boolean hasFixedColumns() {
+    return options.has(DECLARED_COLUMNS) || !options.getFlag("mergeschema", true);
+  }
 }

@@ -81,11 +81,8 @@ final class HiveTable implements TableSnapshot {
             selector::isTableData,
             TableSample.Budget.REFRESH);
     inspectFiles(fixed, sample);
-    boolean isFixed =
-        fixed.options().has(HiveDefinition.DECLARED_COLUMNS)
-            || !fixed.options().getFlag("mergeschema", true);
     definition =
-        isFixed
+        fixed.hasFixedColumns()
             ? fixed
             : fixed.withSchema(
                 TableInference.evolveSchema(
@@ -241,7 +238,11 @@ final class HiveTable implements TableSnapshot {
     }
     if (definition.options().isParquet()) {
       return splitPlanner.planSplits(
-          rejectMissingColumns(files, columnsWithDefault),
+          UnsampledColumns.checkFiles(
+              rejectMissingColumns(files, columnsWithDefault),
+              definition,
+              request.columns(),
+              catalog),
           request.columns(),
           request.filters(),
           request.targetSplitBytes());

@@ -7,6 +7,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.connector.hive.DirectoryWalker.Node;
 import io.willow.connector.hive.PartitionNames.Segment;
+import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -106,12 +108,42 @@ final class TableInference {
     sample.getFiles().forEach(file -> DirectoryLog.rejectMarker(file.entry()));
     InferredSchema inferred =
         catalog.inferSchema(sample.getDataFiles(), sample.hasAllFiles(), layout.options());
+    if (inferred.options().isParquet()
+        && !sample.hasAllFiles()
+        && options.getFlag("mergeschema", options.has("sample"))) {
+      inferred = mergeFooters(inferred, directory.getWalker().listFiles(roots.stream(), isData));
+    }
     long sampledBytes = sample.getDataFiles().stream().mapToLong(DataFile::length).sum();
     return new Result(
         addColumns(layout, inferred, sample),
         directory,
         sample,
         Math.round((double) inferred.rowCount() * sample.getSizeBytes() / sampledBytes));
+  }
+
+  /** Merges in the order of the files' names, as Spark does. A listing may have another order. */
+  private InferredSchema mergeFooters(InferredSchema sampled, Stream<Node> files) {
+    Map<Schema, String> firstLocations =
+        ConcurrentIo.map(
+                files,
+                file -> {
+                  DirectoryLog.rejectMarker(file.entry());
+                  return Map.entry(
+                      catalog.inspectFile(file.entry().toDataFile(), sampled.options()).schema(),
+                      file.entry().location());
+                })
+            .collect(
+                Collectors.toMap(
+                    Map.Entry::getKey,
+                    Map.Entry::getValue,
+                    BinaryOperator.minBy(String::compareTo)));
+    SchemaMerger merger = new SchemaMerger();
+    firstLocations.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .forEachOrdered(merger::addSchema);
+    return new InferredSchema(
+        merger.getSchema(), sampled.options(), sampled.rowCount(), sampled.warnings());
   }
 
   /** Decides the partition columns, and which plain subdirectories have table data. */

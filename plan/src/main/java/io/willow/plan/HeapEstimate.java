@@ -29,7 +29,7 @@ public final class HeapEstimate {
   /** A compiled pattern with the DFA states of ordinary text. */
   private static final int REGEX_BYTES = 32 << 10;
 
-  public static final int REGEX_BYTES_PER_CHARACTER = 160;
+  private static final int REGEX_BYTES_PER_CHARACTER = 160;
 
   /** About the ratio of a small worker's largest minimum to the heap that a lone task may take. */
   private static final int POOL_BYTES_PER_HEAP_BYTE = 5;

@@ -23,7 +23,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P4 on one 256 MB worker with a small spill disk: a job commits, or is refused unstarted. */
 class MemoryLimitsTest {
@@ -262,7 +261,30 @@ class MemoryLimitsTest {
             "greatest(" + joinColumns("regexp_instr(url, '(?i)a%d[a-z]*.(com|org)')", 4000) + ")",
             3000,
             "minimum reservation"),
-        Arguments.of("url RLIKE '(?U)" + "\\\\w{900}".repeat(8) + "'", 200, "the limit"),
+        Arguments.of("url RLIKE '(?U)" + "\\\\w{900}".repeat(8) + "'", 200, null),
+        Arguments.of("url RLIKE id || '.*f' || repeat('(a|b)?', 13)", 30_000, null),
+        Arguments.of("url RLIKE repeat('a?', 100000 + id)", 3, "the limit"),
+        Arguments.of(
+            "url RLIKE '"
+                + IntStream.range(0, 20)
+                    .mapToObj(index -> "%c.*_%d".formatted('a' + index, index))
+                    .collect(joining("|"))
+                + "|[!#%]'",
+            20_000,
+            null),
+        Arguments.of(
+            "regexp_replace(lower(url), '" + createKeywordPattern(0, 3000) + "', '', 2)",
+            1000,
+            null),
+        Arguments.of("regexp_instr(url, '(?x)(?:" + "a".repeat(200) + ") {1000}|b')", 200, null),
+        Arguments.of(
+            "greatest(" + joinColumns("url RLIKE r'^[\\p{L}\\p{N}]{1,25%d}$'", 9) + ")", 200, null),
+        Arguments.of(
+            "repeat('keyword ', 2000 + id) RLIKE '^(?:(?:keyword|"
+                + createKeywordPattern(0, 150)
+                + "|[0-9]{16}) )*$'",
+            3,
+            null),
         Arguments.of(
             "get_json_object(concat('{\"', repeat(md5(url), 1200), '\":1,\"a\":[2]}'), '$.a[0]')",
             5000,
@@ -282,7 +304,6 @@ class MemoryLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("A pattern whose state cache may exceed the heap budget backtracks")
   void longKeywordListSearchesALargeText() {
     checkOutcome(
         "SELECT repeat('abcdefg hij ', 100000 + id) RLIKE '%s' FROM range(1)"

@@ -2,9 +2,9 @@ package io.willow.exec.function;
 
 import io.willow.columnar.Vector;
 import java.lang.ref.SoftReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +15,11 @@ final class ParsedArgument<T> {
   private static final int MAX_RETAINED_BYTES = 32 << 10;
   private static final int BYTES_PER_CHARACTER = 16;
 
-  private record Parsed<T>(String text, T value, long heapBytes) {}
+  record Parsed<T>(String text, T value, long heapBytes) {}
 
   private final int index;
   private final String defaultText;
-  private final Function<String, T> parser;
-  private final ToLongFunction<String> heapEstimator;
+  private final BiFunction<Invocation, String, Parsed<T>> parser;
   private @Nullable Vector lastConstant;
   private Supplier<@Nullable Parsed<T>> last = () -> null;
 
@@ -30,18 +29,21 @@ final class ParsedArgument<T> {
 
   /** Describes an optional argument, for which {@code defaultText} stands if it is absent. */
   ParsedArgument(int index, String defaultText, Function<String, T> parser) {
-    this(index, defaultText, parser, text -> (long) BYTES_PER_CHARACTER * text.length());
+    this(
+        index,
+        defaultText,
+        (call, text) -> {
+          long heapBytes = (long) BYTES_PER_CHARACTER * text.length();
+          call.reserveHeap(heapBytes);
+          return new Parsed<>(text, parser.apply(text), heapBytes);
+        });
   }
 
-  ParsedArgument(
-      int index,
-      String defaultText,
-      Function<String, T> parser,
-      ToLongFunction<String> heapEstimator) {
+  /** {@code parser} reserves the heap that it uses. */
+  ParsedArgument(int index, String defaultText, BiFunction<Invocation, String, Parsed<T>> parser) {
     this.index = index;
     this.defaultText = defaultText;
     this.parser = parser;
-    this.heapEstimator = heapEstimator;
   }
 
   T get(Invocation call) {
@@ -59,10 +61,9 @@ final class ParsedArgument<T> {
   }
 
   private Parsed<T> parseText(Invocation call, String text) {
-    long heapBytes = heapEstimator.applyAsLong(text);
-    call.reserveHeap(heapBytes);
-    Parsed<T> parsed = new Parsed<>(text, parser.apply(text), heapBytes);
-    last = heapBytes <= MAX_RETAINED_BYTES ? () -> parsed : new SoftReference<>(parsed)::get;
+    Parsed<T> parsed = parser.apply(call, text);
+    last =
+        parsed.heapBytes() <= MAX_RETAINED_BYTES ? () -> parsed : new SoftReference<>(parsed)::get;
     return parsed;
   }
 }

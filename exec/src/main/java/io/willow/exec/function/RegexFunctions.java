@@ -1,67 +1,27 @@
 package io.willow.exec.function;
 
 import io.willow.columnar.DataType;
-import io.willow.columnar.ErrorCode;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.StringView;
-import io.willow.memory.HeapLease;
 import io.willow.memory.NativeMemory;
 import java.nio.charset.StandardCharsets;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
-import org.safere.Pattern;
-import org.safere.Utf8Input;
-import org.safere.Utf8Matcher;
 
 /**
  * Regular expressions. SafeRE matches in linear time on UTF-8, and the JDK matches what it cannot.
  */
 final class RegexFunctions {
-  @FunctionalInterface
-  private interface Regex {
-    /** Matches in bytes {@code start} to {@code end} of argument 0, whose copy is {@code text}. */
-    RegexMatcher createMatcher(Invocation call, byte[] text, int start, int end);
-
-    default RegexMatcher createMatcher(Invocation call, byte[] text) {
-      return createMatcher(call, text, 0, text.length);
-    }
-  }
-
-  private record LinearMatcher(Utf8Matcher matcher, Map<String, Integer> namedGroups)
-      implements RegexMatcher {
-    @Override
-    public boolean find() {
-      return matcher.find();
-    }
-
-    @Override
-    public int groupCount() {
-      return matcher.groupCount();
-    }
-
-    @Override
-    public int start(int group) {
-      return matcher.start(group);
-    }
-
-    @Override
-    public int end(int group) {
-      return matcher.end(group);
-    }
-  }
-
   private RegexFunctions() {}
 
   static @Nullable RowFunction create(BoundCall bound) {
     return switch (bound.function()) {
       case REGEXP_LIKE -> {
         // Without positions to report, the linear-time matcher runs as a DFA.
-        ParsedArgument<Regex> regex = parseRegex(1, "");
-        yield call -> call.setBoolean(regex.get(call).createMatcher(call, call.getBytes(0)).find());
+        ParsedArgument<Regex> regex = RegexCompiler.createArgument(1, "");
+        yield call -> call.setBoolean(regex.get(call).occursIn(call, call.getBytes(0)));
       }
       case REGEXP_EXTRACT -> withMatcher(RegexFunctions::extractFirst);
       case REGEXP_EXTRACT_ALL -> withMatcher(RegexFunctions::extractAll);
@@ -80,99 +40,28 @@ final class RegexFunctions {
               : createReplaceFromPosition();
       case SPLIT -> createSplit();
       case STR_TO_MAP -> {
-        ParsedArgument<Regex> entryDelimiter = parseRegex(1, ",");
-        ParsedArgument<Regex> keyDelimiter = parseRegex(2, ":");
+        ParsedArgument<Regex> entryDelimiter = RegexCompiler.createArgument(1, ",");
+        ParsedArgument<Regex> keyDelimiter = RegexCompiler.createArgument(2, ":");
         yield call -> splitToMap(call, entryDelimiter.get(call), keyDelimiter.get(call));
       }
       default -> null;
     };
   }
 
-  private static ParsedArgument<Regex> parseRegex(int index, String defaultText) {
-    return new ParsedArgument<>(
-        index,
-        defaultText,
-        pattern ->
-            RegexBudget.estimateHeap(pattern).matchBytes() > HeapLease.CAPACITY_BYTES
-                ? compileBacktracking(pattern)
-                : compile(pattern),
-        pattern -> RegexBudget.estimateHeap(pattern).programBytes());
-  }
-
   private static RowFunction withMatcher(BiConsumer<Invocation, RegexMatcher> body) {
-    ParsedArgument<Regex> regex = parseRegex(1, "");
-    ParsedArgument<Optional<ShortTextMatcher>> shortText =
-        new ParsedArgument<>(1, ShortTextMatcher::tryCompile);
+    ParsedArgument<Regex> regex = RegexCompiler.createArgument(1, "");
+    ParsedArgument<Optional<ShortTextRegex>> shortText =
+        new ParsedArgument<>(1, ShortTextRegex::tryCompile);
     return call -> {
       Regex general = regex.get(call);
       Supplier<RegexMatcher> factory = () -> general.createMatcher(call, call.getBytes(0));
-      ShortTextMatcher fast = shortText.get(call).orElse(null);
+      ShortTextRegex fast = shortText.get(call).orElse(null);
       body.accept(
           call,
-          fast != null && fast.tryReset(call.getData(0), call.getLength(0), factory)
-              ? fast
-              : factory.get());
+          fast == null
+              ? factory.get()
+              : fast.createMatcher(call.getData(0), call.getLength(0), factory));
     };
-  }
-
-  private static Regex compile(String pattern) {
-    int heapBytes = RegexBudget.checkPattern(pattern);
-    try {
-      Pattern linear = Pattern.compile(pattern);
-      Map<String, Integer> namedGroups = linear.namedGroups();
-      return correctBoundaries(
-          pattern,
-          (call, text, start, end) -> {
-            call.reserveHeap(heapBytes);
-            return new LinearMatcher(
-                linear.matcher(Utf8Input.trusted(text, start, end - start)), namedGroups);
-          });
-    } catch (PatternSyntaxException unsupported) {
-      return compileBacktracking(pattern);
-    }
-  }
-
-  private static Regex correctBoundaries(String pattern, Regex linear) {
-    BoundaryMatcher.Trigger trigger = BoundaryMatcher.Trigger.create(pattern);
-    if (!trigger.isPossible()) {
-      return linear;
-    }
-    java.util.regex.Pattern compiled = java.util.regex.Pattern.compile(pattern);
-    return (call, text, start, end) -> {
-      long data = call.getData(0) + start;
-      if (!trigger.appliesTo(data, end - start)) {
-        return linear.createMatcher(call, text, start, end);
-      }
-      call.reserveHeap((1L + BacktrackingMatcher.HEAP_FACTOR) * text.length);
-      return new BoundaryMatcher(
-          compiled, data, end - start, () -> linear.createMatcher(call, text, start, end));
-    };
-  }
-
-  private static Regex compileBacktracking(String pattern) {
-    try {
-      java.util.regex.Pattern compiled = java.util.regex.Pattern.compile(pattern);
-      return (call, text, start, end) -> {
-        if (text.length > Invocation.MAX_STRING_BYTES) {
-          throw new RowException(
-              ErrorCode.LIMIT_EXCEEDED,
-              call.getRow(),
-              "A pattern with lookarounds or backreferences, or with too many alternatives for this --worker-memory, searches at most "
-                  + Invocation.MAX_STRING_BYTES
-                  + " bytes");
-        }
-        call.reserveHeap((1L + BacktrackingMatcher.HEAP_FACTOR) * text.length);
-        return new BacktrackingMatcher(
-            compiled,
-            call.getData(0) + start,
-            end - start,
-            call.getRow(),
-            BacktrackingMatcher.MAX_READ_COUNT);
-      };
-    } catch (PatternSyntaxException e) {
-      throw new IllegalArgumentException(
-          "Invalid regular expression (" + e.getDescription() + ")", e);
-    }
   }
 
   private static int checkGroup(int group, RegexMatcher matcher) {
@@ -217,7 +106,7 @@ final class RegexFunctions {
 
   /** As in Spark, the position counts UTF-16 units. */
   private static RowFunction createReplaceFromPosition() {
-    ParsedArgument<Regex> regex = new ParsedArgument<>(1, RegexFunctions::compile);
+    ParsedArgument<Regex> regex = RegexCompiler.createArgument(1, "");
     return call -> {
       if (call.getInt(3) < 1) {
         throw new IllegalArgumentException("The position must be at least 1");

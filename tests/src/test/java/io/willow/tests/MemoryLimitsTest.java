@@ -323,6 +323,8 @@ class MemoryLimitsTest {
     String multiLine = json + " OPTIONS (multiLine 'true')";
     String hive =
         "(id INT, items ARRAY<STRING>) ROW FORMAT DELIMITED FIELDS TERMINATED BY ',' COLLECTION ITEMS TERMINATED BY '|' STORED AS TEXTFILE";
+    String openCsv =
+        "(id STRING, items STRING) ROW FORMAT SERDE 'org.apache.hadoop.hive.serde2.OpenCSVSerde'";
     IntFunction<String> strings =
         count -> "{\"id\":1,\"items\":[" + "\"a\",".repeat(count) + "\"a\"]}\n";
     String limit = "the limit for this --worker-memory";
@@ -339,11 +341,20 @@ class MemoryLimitsTest {
             "{\"items\":[" + "{\"f1\":1},".repeat(80_000) + "{}]}",
             limit),
         Arguments.of(hive, ("1," + "a|".repeat(150_000) + "\n").repeat(5), null),
-        Arguments.of(hive, ("1," + "a|".repeat(500_000) + "\n").repeat(5), limit),
         Arguments.of(
-            "(id STRING, items STRING) ROW FORMAT SERDE 'org.apache.hadoop.hive.serde2.OpenCSVSerde'",
-            ("1," + "a,".repeat(500_000) + "\n").repeat(5),
-            limit));
+            hive.replace("STRING", "INT"), ("1," + "7|".repeat(350_000) + "\n").repeat(5), null),
+        Arguments.of(hive, ("1," + "a,".repeat(500_000) + "\n").repeat(5), null),
+        Arguments.of(
+            json.replace("STRING", "BOOLEAN"),
+            strings.apply(200_000).replace("\"a\"", "true").repeat(5),
+            null),
+        Arguments.of(
+            "(id INT, items MAP<INT, INT>) USING json",
+            ("{\"id\":1,\"items\":{" + joinColumns("\"%d\":777", 75_000) + "}}\n").repeat(5),
+            null),
+        Arguments.of(openCsv, ("1,\"\\\"" + "7,".repeat(200_000) + "\"\"\"\n").repeat(5), null),
+        Arguments.of(hive, ("1," + "a|".repeat(500_000) + "\n").repeat(5), limit),
+        Arguments.of(openCsv, ("1," + "a,".repeat(500_000) + "\n").repeat(5), limit));
   }
 
   @ParameterizedTest(name = "{index}")

@@ -10,12 +10,14 @@ import io.willow.format.MalformedDataException;
 import io.willow.format.SparkValues;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class HiveTextReader implements RecordReader {
   private final LineReader lines;
   private final TextScan scan;
   private final int[] fieldIndexes;
+  private final int fieldCount;
   private final HiveDialect dialect;
   private final boolean hasCharacterPerByte;
   private final RecordHeap heap;
@@ -39,6 +42,7 @@ final class HiveTextReader implements RecordReader {
     this.scan = scan;
     lines = new LineReader(input);
     fieldIndexes = scan.getFieldIndexes();
+    fieldCount = Arrays.stream(fieldIndexes).max().orElse(0) + 1;
     FileOptions options = scan.options();
     // A byte order mark selects another charset.
     hasCharacterPerByte = HiveDialect.keepsBytes(options) && input.getCharset().equals(ISO_8859_1);
@@ -60,7 +64,7 @@ final class HiveTextReader implements RecordReader {
     if (line == null) {
       return Outcome.END;
     }
-    List<String> fields = splitText(line, 0, Integer.MAX_VALUE);
+    List<String> fields = splitText(line, 0, fieldCount + 1);
     for (int column = 0; column < fieldIndexes.length; column++) {
       row[column] =
           parseField(scan.columns().field(column).type(), fields, fieldIndexes[column], 1);
@@ -69,71 +73,82 @@ final class HiveTextReader implements RecordReader {
   }
 
   private List<String> splitText(String text, int level, int maxCount) {
+    List<String> result = new ArrayList<>();
+    forEachPart(text, level, maxCount, result::add);
+    return result;
+  }
+
+  /** The last of {@code maxCount} parts is the rest of {@code text}. */
+  private void forEachPart(String text, int level, int maxCount, Consumer<String> action) {
     if (level >= dialect.separators().length()) {
       throw new MalformedDataException(
           "a delimited value has more than " + dialect.separators().length() + " levels");
     }
-    List<String> parts = new ArrayList<>();
+    int count = 1;
     int start = 0;
-    for (int index = 0; index < text.length() && parts.size() + 1 < maxCount; index++) {
+    for (int index = 0; index < text.length() && count < maxCount; index++) {
       if (text.charAt(index) == dialect.escape()) {
         index++;
       } else if (text.charAt(index) == dialect.separators().charAt(level)) {
-        heap.addBytes(RecordHeap.OBJECT_BYTES);
-        parts.add(text.substring(start, index));
+        count++;
+        action.accept(text.substring(start, index));
         start = index + 1;
       }
     }
-    parts.add(text.substring(start));
-    return parts;
+    action.accept(text.substring(start));
   }
 
   private @Nullable Object parseField(DataType type, List<String> fields, int index, int level) {
-    if (index < 0 || index >= fields.size() || fields.get(index).equals(dialect.nullText())) {
+    return parseValue(type, index < 0 || index >= fields.size() ? null : fields.get(index), level);
+  }
+
+  private @Nullable Object parseValue(DataType type, @Nullable String text, int level) {
+    if (text == null || text.equals(dialect.nullText())) {
+      heap.addBytes(RecordHeap.REFERENCE_BYTES);
       return null;
     }
-    String text = fields.get(index);
+    heap.addValue(type);
     if (!type.isNested()) {
       return parseScalar(type, dialect.escape() < 0 ? text : removeEscapes(text));
     }
-    List<String> parts =
-        text.isEmpty() && type.kind() != TypeKind.STRUCT
-            ? List.of()
-            : splitText(text, level, Integer.MAX_VALUE);
     if (type.kind() == TypeKind.MAP) {
-      return parseMap(type, parts, level + 1);
+      return text.isEmpty() ? Map.of() : parseMap(type, text, level);
     }
-    boolean isArray = type.kind() == TypeKind.ARRAY;
-    heap.addBytes(
-        RecordHeap.OBJECT_BYTES
-            + (isArray
-                ? (type.elementType().kind() == TypeKind.VARCHAR
-                        ? RecordHeap.REFERENCE_BYTES
-                        : RecordHeap.NUMBER_BYTES)
-                    * (long) parts.size()
-                : (long) RecordHeap.REFERENCE_BYTES * type.children().size()));
     List<@Nullable Object> elements = new ArrayList<>();
-    for (int part = 0; part < (isArray ? parts.size() : type.children().size()); part++) {
-      elements.add(parseField(type.childType(isArray ? 0 : part), parts, part, level + 1));
+    if (type.kind() == TypeKind.STRUCT) {
+      List<String> parts = splitText(text, level, type.children().size() + 1);
+      for (int index = 0; index < type.children().size(); index++) {
+        elements.add(parseField(type.childType(index), parts, index, level + 1));
+      }
+    } else if (!text.isEmpty()) {
+      forEachPart(
+          text,
+          level,
+          Integer.MAX_VALUE,
+          part -> elements.add(parseValue(type.elementType(), part, level + 1)));
     }
     return elements;
   }
 
-  private Map<Object, @Nullable Object> parseMap(DataType type, List<String> entries, int level) {
+  private Map<Object, @Nullable Object> parseMap(DataType type, String text, int level) {
     Map<Object, @Nullable Object> map = new LinkedHashMap<>();
     // Byte arrays compare by identity.
     Set<ByteBuffer> byteKeys = new HashSet<>();
-    for (String entry : entries) {
-      heap.addBytes(RecordHeap.OBJECT_BYTES);
-      List<String> pair = splitText(entry, level, 2);
-      Object key = parseField(type.keyType(), pair, 0, level + 1);
-      if (key != null
-          && (key instanceof byte[] bytes
-              ? byteKeys.add(ByteBuffer.wrap(bytes))
-              : !map.containsKey(key))) {
-        map.put(key, parseField(type.valueType(), pair, 1, level + 1));
-      }
-    }
+    forEachPart(
+        text,
+        level,
+        Integer.MAX_VALUE,
+        entry -> {
+          List<String> pair = splitText(entry, level + 1, 2);
+          Object key = parseField(type.keyType(), pair, 0, level + 2);
+          if (key != null
+              && (key instanceof byte[] bytes
+                  ? byteKeys.add(ByteBuffer.wrap(bytes))
+                  : !map.containsKey(key))) {
+            heap.addBytes((key instanceof byte[] ? 3L : 1L) * RecordHeap.OBJECT_BYTES);
+            map.put(key, parseField(type.valueType(), pair, 1, level + 2));
+          }
+        });
     return map;
   }
 

@@ -147,15 +147,18 @@ final class JsonRecordReader implements RecordReader {
   }
 
   /** A value that does not have its type. It makes the enclosing field NULL. */
-  private record Mismatch() {}
+  private enum Mismatch {
+    INSTANCE
+  }
 
   private @Nullable Object readValue(Field field) throws IOException {
     JsonToken token = parser.currentToken();
     DataType type = field.type();
-    heap.addBytes(estimateValueBytes(token, type));
     if (token == JsonToken.VALUE_NULL) {
+      heap.addBytes(RecordHeap.REFERENCE_BYTES);
       return null;
     }
+    heap.addValue(type);
     if (token == JsonToken.START_OBJECT && type.kind() == TypeKind.STRUCT) {
       @Nullable Object[] fields = new Object[type.children().size()];
       readFields(type, fields, /* isRow= */ false);
@@ -170,7 +173,7 @@ final class JsonRecordReader implements RecordReader {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         elements.add(readValue(element));
       }
-      return elements.contains(new Mismatch()) ? new Mismatch() : elements;
+      return elements.contains(Mismatch.INSTANCE) ? Mismatch.INSTANCE : elements;
     }
     String text = parser.readValueText();
     Object value =
@@ -191,16 +194,7 @@ final class JsonRecordReader implements RecordReader {
       return value;
     }
     badRecords.reportValue(parser.getLine(), field, text);
-    return new Mismatch();
-  }
-
-  private static long estimateValueBytes(@Nullable JsonToken token, DataType type) {
-    if (token == JsonToken.VALUE_NULL) {
-      return RecordHeap.REFERENCE_BYTES;
-    }
-    return type.isInteger() || type.isFloatingPoint()
-        ? RecordHeap.NUMBER_BYTES
-        : RecordHeap.OBJECT_BYTES + (long) RecordHeap.REFERENCE_BYTES * type.children().size();
+    return Mismatch.INSTANCE;
   }
 
   private Object readMap(Field field) throws IOException {
@@ -213,7 +207,8 @@ final class JsonRecordReader implements RecordReader {
         badRecords.reportValue(parser.getLine(), field, parser.currentName());
       }
       parser.nextToken();
-      heap.addBytes(2 * RecordHeap.OBJECT_BYTES);
+      heap.addBytes(RecordHeap.OBJECT_BYTES);
+      heap.addValue(field.type().keyType());
       Object value = readValue(valueField);
       isValid &= key != null && !(value instanceof Mismatch);
       // A lookup in Spark finds the first of equal keys.
@@ -221,7 +216,7 @@ final class JsonRecordReader implements RecordReader {
         map.put(key, value);
       }
     }
-    return isValid ? map : new Mismatch();
+    return isValid ? map : Mismatch.INSTANCE;
   }
 
   /**

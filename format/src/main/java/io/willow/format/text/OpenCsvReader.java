@@ -11,15 +11,17 @@ import org.jspecify.annotations.Nullable;
  * NULL.
  */
 final class OpenCsvReader implements RecordReader {
+  private record Syntax(char separator, char quote, char escape) {}
+
   private final LineReader lines;
   private final int[] fieldIndexes;
   private final CSVParser parser;
   private final RecordHeap heap;
-  private final char separator;
+  private final Syntax syntax;
 
   OpenCsvReader(TextInput input, TextScan scan, boolean isFileStart, RecordHeap heap) {
     this.heap = heap;
-    separator = scan.options().get("separatorchar").orElse(",").charAt(0);
+    syntax = parseSyntax(scan.options());
     lines = new LineReader(input);
     fieldIndexes = scan.getFieldIndexes();
     parser = createParser(scan.options());
@@ -27,6 +29,11 @@ final class OpenCsvReader implements RecordReader {
   }
 
   static CSVParser createParser(FileOptions options) {
+    Syntax syntax = parseSyntax(options);
+    return new CSVParser(syntax.separator(), syntax.quote(), syntax.escape());
+  }
+
+  private static Syntax parseSyntax(FileOptions options) {
     char separator = options.get("separatorchar").orElse(",").charAt(0);
     char quote = options.get("quotechar").orElse("\"").charAt(0);
     // Hive takes a double quote, its default, for the library's default escape character.
@@ -37,7 +44,29 @@ final class OpenCsvReader implements RecordReader {
           String.valueOf(separator),
           "the separator, quote and escape characters must differ");
     }
-    return new CSVParser(separator, quote, escape);
+    return new Syntax(separator, quote, escape);
+  }
+
+  /** Follows the parser's states, because the parser allocates all fields at once. */
+  private long countFields(String line) {
+    long count = 1;
+    boolean isQuoted = false;
+    boolean isInField = false;
+    for (int index = 0; index < line.length(); index++) {
+      char current = line.charAt(index);
+      int next = (isQuoted || isInField) && index + 1 < line.length() ? line.charAt(index + 1) : -1;
+      if (current == syntax.escape()) {
+        index += next == syntax.quote() || next == syntax.escape() ? 1 : 0;
+      } else if (current == syntax.quote()) {
+        index += next == syntax.quote() ? 1 : 0;
+        isQuoted ^= next != syntax.quote();
+        isInField = !isInField;
+      } else {
+        isInField = isQuoted || current != syntax.separator();
+        count += isInField ? 0 : 1;
+      }
+    }
+    return count;
   }
 
   @Override
@@ -46,7 +75,7 @@ final class OpenCsvReader implements RecordReader {
     if (line == null) {
       return Outcome.END;
     }
-    heap.addBytes(RecordHeap.OBJECT_BYTES * line.chars().filter(next -> next == separator).count());
+    heap.addBytes(RecordHeap.OBJECT_BYTES * countFields(line));
     try {
       String[] fields = line.isEmpty() ? new String[0] : parser.parseLine(line);
       for (int column = 0; column < fieldIndexes.length; column++) {

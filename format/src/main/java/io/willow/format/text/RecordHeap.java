@@ -1,5 +1,6 @@
 package io.willow.format.text;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.memory.HeapLease;
@@ -11,7 +12,7 @@ import io.willow.memory.HeapLease;
  */
 final class RecordHeap implements AutoCloseable {
   static final int REFERENCE_BYTES = 4;
-  static final int NUMBER_BYTES = 24;
+  private static final int NUMBER_BYTES = 24;
 
   /** A short string, a datetime or a decimal, a map's entry, or an empty container. */
   static final int OBJECT_BYTES = 56;
@@ -30,6 +31,17 @@ final class RecordHeap implements AutoCloseable {
 
   void startRecord() {
     recordBytes = 0;
+  }
+
+  /** Call before allocating a value of {@code type}, whose elements count separately. */
+  void addValue(DataType type) {
+    if (type.equals(DataType.BOOLEAN)) {
+      addBytes(REFERENCE_BYTES);
+    } else if (type.isInteger() || type.isFloatingPoint()) {
+      addBytes(NUMBER_BYTES);
+    } else {
+      addBytes(OBJECT_BYTES + (long) REFERENCE_BYTES * type.children().size());
+    }
   }
 
   /** Call before allocating {@code bytes} for the current record. */

@@ -178,8 +178,10 @@ final class MomentsAccumulator implements Accumulator {
     if (degreesOfFreedom <= 0) {
       return null;
     }
+    boolean needsSquares =
+        function != AggregateFunction.COVAR_POP && function != AggregateFunction.COVAR_SAMP;
     for (int offset = X; offset < getStateBytes(); offset += SUM_BYTES) {
-      if (!BinnedSum.isFinite(state + offset)) {
+      if (!BinnedSum.isFinite(state + offset) && (needsSquares || (offset != XX && offset != YY))) {
         return Double.NaN;
       }
     }

@@ -10,6 +10,7 @@ One entry per decision: the problem, each option with its numbers, and what fail
 - [Tuning the peers under a memory cap](peers.md)
 - [Design review](design-review.md)
 - [What the fixes cost](cost-of-fixes.md)
+- [Outcomes of the recorded bugs and gaps](known-bug-outcomes.md)
 
 ## Memory
 

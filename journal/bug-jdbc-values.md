@@ -11,3 +11,6 @@ Found by a model that did not write the code (clients-1, 6, 12, ulake-2, ulake-3
 - Test: `JdbcTest`.
 
 A later test (ysql-6) found that a parameter inside a struct, or assigned to a string, counted as no use, so one `DATE` use shifted it. Both now count; `JdbcTest.dateUseOfATimestampParameterShiftsNoOtherStoredValue` shows it.
+
+`PARTITION (time = ?)` refused a `Timestamp` or an `Instant` (vlake-14), because a cast of a text with an offset is not folded. `InsertMapping` now parses
+both; `JdbcTest.timestampParameterNamesAPartition` shows it.

@@ -42,6 +42,7 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import sqlline.SqlLine;
 
@@ -470,6 +471,32 @@ class JdbcTest {
       assertThat(prepareWithTimestamps(connection, query + "?").executeQuery().next()).isTrue();
       assertThatThrownBy(prepareWithTimestamps(connection, query + "time")::executeQuery)
           .hasMessageContaining("is ambiguous");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TIMESTAMP, UTC", "TIMESTAMP, Japan", "TIMESTAMP_NTZ, Japan"})
+  void timestampParameterNamesAPartition(String type, String zone) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      connection.setSchema("jdbc_partition_" + type + zone);
+      for (String sql :
+          List.of(
+              "SET TIME ZONE '" + zone + "'",
+              "CREATE TABLE hourly (id INT, time " + type + ") PARTITIONED BY (time)",
+              "INSERT INTO hourly VALUES (1, ?)",
+              "INSERT OVERWRITE hourly PARTITION (time = ?) VALUES (2)")) {
+        prepareWithTimestamps(connection, sql).execute();
+      }
+      PreparedStatement insert =
+          connection.prepareStatement("INSERT INTO hourly PARTITION (time = ?) VALUES (4)");
+      insert.setObject(
+          1, type.equals("TIMESTAMP") ? BERLIN_NOON : LocalDateTime.parse("2026-03-01T12:00"));
+      insert.execute();
+      ResultSet result =
+          prepareWithTimestamps(connection, "SELECT sum(id) = 6 AND every(time = ?) FROM hourly")
+              .executeQuery();
+      result.next();
+      assertThat(result.getBoolean(1)).isTrue();
     }
   }
 

@@ -84,23 +84,13 @@ public final class TimestampParameters {
 
   /** Returns {@code cast}, the cast of {@code source}, unless that is a parameter. */
   public static Expression bindLiteral(int offset, Expression source, Expression cast) {
-    if (!(source instanceof Literal(String text, _)) || !cast.type().equals(DataType.TIMESTAMP)) {
-      return cast;
-    }
-    Matcher matcher = DRIVER_FORMAT.matcher(text);
-    if (!matcher.matches()) {
+    if (!(source instanceof Literal(String text, _))
+        || !cast.type().equals(DataType.TIMESTAMP)
+        || !(parseParameter(source, /* isLocal= */ true) instanceof Literal local)
+        || !(parseParameter(source, /* isLocal= */ false) instanceof Literal instant)) {
       return cast;
     }
     Parameter parameter = new Parameter(offset, text);
-    OffsetDateTime time;
-    try {
-      time = OffsetDateTime.parse(matcher.group(1) + "T" + matcher.group(2) + matcher.group(3));
-    } catch (DateTimeParseException _) {
-      return cast;
-    }
-    Expression local = new Literal(time.toLocalDateTime(), DataType.TIMESTAMP_NTZ);
-    Expression instant =
-        new Literal(LocalDateTime.ofInstant(time.toInstant(), ZoneOffset.UTC), DataType.TIMESTAMP);
     if (getCurrent().localParameters.contains(parameter)) {
       return local;
     }
@@ -109,6 +99,29 @@ public final class TimestampParameters {
       recordFlow(flow -> flow.addParameter(instant, parameter));
     }
     return instant;
+  }
+
+  /**
+   * Returns the local time or the instant of {@code source}, or null if it is no parameter's text.
+   */
+  public static @Nullable Literal parseParameter(Expression source, boolean isLocal) {
+    if (!(source instanceof Literal(String text, _))) {
+      return null;
+    }
+    Matcher matcher = DRIVER_FORMAT.matcher(text);
+    if (!matcher.matches()) {
+      return null;
+    }
+    try {
+      OffsetDateTime time =
+          OffsetDateTime.parse(matcher.group(1) + "T" + matcher.group(2) + matcher.group(3));
+      return isLocal
+          ? new Literal(time.toLocalDateTime(), DataType.TIMESTAMP_NTZ)
+          : new Literal(
+              LocalDateTime.ofInstant(time.toInstant(), ZoneOffset.UTC), DataType.TIMESTAMP);
+    } catch (DateTimeParseException _) {
+      return null;
+    }
   }
 
   public static boolean isLocal(DataType type) {

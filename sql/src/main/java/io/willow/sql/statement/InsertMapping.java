@@ -19,6 +19,7 @@ import io.willow.sql.binder.NestedReordering;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ExpressionNode;
@@ -29,13 +30,17 @@ import io.willow.sql.syntax.Operator;
 import io.willow.sql.syntax.Span;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -153,6 +158,12 @@ final class InsertMapping {
 
   /** The rows and the partition that they replace must get exactly the same value. */
   private static Expression convertPartitionValue(Expression written, Field column) {
+    if (written instanceof Call cast
+        && TimestampParameters.parseParameter(
+                cast.arguments().getFirst(), TimestampParameters.isLocal(column.type()))
+            instanceof Literal parameter) {
+      return convertPartitionValue(parameter, column);
+    }
     Expression constant = written instanceof Call cast ? cast.arguments().getFirst() : written;
     String text = formatConstant(constant);
     Expression source =
@@ -167,6 +178,7 @@ final class InsertMapping {
                   text.matches("-?\\d{1,19}\\.\\d{1,19}")
                       ? new Literal(new BigDecimal(text).setScale(19), DataType.decimal(38, 19))
                       : constant;
+              case TIMESTAMP -> parseInstant(text).orElse(constant);
               case VARCHAR -> castToString(createCast(constant, written.type()));
               default -> constant;
             };
@@ -176,6 +188,19 @@ final class InsertMapping {
     throw new WillowException(
         ErrorCode.INVALID_QUERY,
         "'" + text + "' is not an exact value of the partition column " + column);
+  }
+
+  /** A cast of a text with an offset is not folded. */
+  private static Optional<Expression> parseInstant(String text) {
+    try {
+      OffsetDateTime time =
+          OffsetDateTime.parse(text.replaceFirst(" ", "T")).truncatedTo(ChronoUnit.MICROS);
+      return Optional.of(
+          new Literal(
+              LocalDateTime.ofInstant(time.toInstant(), ZoneOffset.UTC), DataType.TIMESTAMP));
+    } catch (DateTimeParseException _) {
+      return Optional.empty();
+    }
   }
 
   /** Also folds the casts that {@link Expressions#createCast} leaves to the workers. */

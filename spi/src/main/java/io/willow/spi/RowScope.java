@@ -24,13 +24,15 @@ public record RowScope(Map<String, Range> ranges) {
   /** Words that no cast turns into a number, a boolean or a date. */
   private static final Pattern WORD =
       Pattern.compile(
-          "(?!(t|f|y|n|true|false|yes|no|nan|inf|infinity|epoch|now|today|tomorrow|yesterday)$)[a-su-z][a-z0-9_]*|t[a-z_][a-z0-9_]+");
+          "(?!(t|f|y|n|true|false|yes|no|nan|inf|infinity|epoch|now|today|tomorrow|yesterday)$)[a-su-z][a-z0-9_]*|t[a-z_][a-z0-9_]*");
 
   /** How values compare. Values of different kinds may be equal after a cast. */
   public enum Kind {
     DATE,
     INTEGER,
-    WORD
+    WORD,
+    /** Integers that a condition compares as numbers, whatever the column's type. */
+    NUMBER
   }
 
   /** Inclusive bounds; null means unbounded. */
@@ -46,9 +48,13 @@ public record RowScope(Map<String, Range> ranges) {
     }
 
     /**
-     * Returns null unless the values are of one kind and length, which orders them under any type.
+     * Returns null unless the values are words, or of one kind and length, which orders them under
+     * any type.
      */
     public static @Nullable Range enclose(List<String> values) {
+      if (values.stream().allMatch(value -> classifyValue(value) == Kind.WORD)) {
+        return new Range(Kind.WORD, Collections.min(values), Collections.max(values));
+      }
       String first = values.getFirst();
       return values.stream()
               .allMatch(
@@ -64,6 +70,11 @@ public record RowScope(Map<String, Range> ranges) {
     }
 
     private boolean isDisjoint(Range other) {
+      if (kind == Kind.NUMBER || other.kind == Kind.NUMBER) {
+        return isNumeric()
+            && other.isNumeric()
+            && (isLessNumber(max, other.min) || isLessNumber(other.max, min));
+      }
       if (kind != other.kind) {
         return false;
       }
@@ -71,6 +82,14 @@ public record RowScope(Map<String, Range> ranges) {
         return Long.parseLong(requireNonNull(min)) != Long.parseLong(requireNonNull(other.min));
       }
       return isLess(max, other.min) || isLess(other.max, min);
+    }
+
+    private boolean isNumeric() {
+      return kind == Kind.NUMBER || (kind == Kind.INTEGER && isPoint());
+    }
+
+    private static boolean isLessNumber(@Nullable String left, @Nullable String right) {
+      return left != null && right != null && Long.parseLong(left) < Long.parseLong(right);
     }
 
     /** Digits are in the same order as text and as numbers only at equal length. */

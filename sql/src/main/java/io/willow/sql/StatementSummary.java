@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     included only if the query reads it
  * @param newName the name that a renamed table gets
  * @param readScopes by input; the others are read whole
+ * @param keepsRows whether rows that the target had in {@code writeScope} may remain
  * @param impliedInputs by a name like {@code table.history}: the input that the statement reads
  *     only if no table has that name
  */
@@ -27,6 +28,7 @@ public record StatementSummary(
     @Nullable String newName,
     Map<String, RowScope> readScopes,
     RowScope writeScope,
+    boolean keepsRows,
     TargetFiles targetFiles,
     Map<String, String> impliedInputs) {
   /**
@@ -35,7 +37,7 @@ public record StatementSummary(
   public static StatementSummary ofTables(
       @Nullable String target, List<String> inputs, TargetFiles targetFiles) {
     return new StatementSummary(
-        target, inputs, false, false, null, Map.of(), RowScope.ALL, targetFiles, Map.of());
+        target, inputs, false, false, null, Map.of(), RowScope.ALL, false, targetFiles, Map.of());
   }
 
   /** Returns the summary without the inputs that are implied only by names that {@code isTable}. */
@@ -55,6 +57,7 @@ public record StatementSummary(
         newName,
         readScopes,
         writeScope,
+        keepsRows,
         targetFiles,
         Map.of());
   }

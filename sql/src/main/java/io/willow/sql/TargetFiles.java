@@ -12,4 +12,6 @@ import java.util.List;
  */
 public record TargetFiles(List<String> locations, boolean keepsLocations, boolean isWrite) {
   public static final TargetFiles NONE = new TargetFiles(List.of(), false, false);
+
+  public static final TargetFiles OF_INSERT = new TargetFiles(List.of(), true, true);
 }

@@ -3,13 +3,16 @@ package io.willow.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
+import io.willow.api.ApiException;
 import io.willow.api.JobState;
 import io.willow.api.JobStatus;
 import io.willow.api.Json;
+import io.willow.api.QueryRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -33,6 +36,9 @@ class ReleaseCompatibilityTest {
         assertThat(report).as("report of the repeated run").exists();
       }
 
+      repeatWrites(cluster, "snapshot_events");
+      repeatWrites(cluster, "log_events");
+
       assertRecordedFields(cluster.getClient().listJobs(100), root.resolve("jobs.json"));
       assertRecordedFields(cluster.getClient().listTables(), root.resolve("tables.json"));
       for (Path expected : listFiles(root.resolve("expected"))) {
@@ -51,6 +57,27 @@ class ReleaseCompatibilityTest {
       for (String runId : List.of("snapshot", "log")) {
         assertRetryRunsOnlyUncommittedJobs(cluster, root.resolve("runs").resolve(runId));
       }
+    }
+  }
+
+  /** Sends the table's append and its last overwrite again, under the ids that they had. */
+  private static void repeatWrites(TestCluster cluster, String table) throws IOException {
+    List<String> ids =
+        cluster.getClient().listJobs(100).reversed().stream()
+            .filter(job -> job.name().equals(table))
+            .map(JobStatus::runId)
+            .toList();
+    String append = "INSERT INTO " + table + " VALUES (-1, 'appended', 3), (-2, NULL, NULL)";
+    String overwrite =
+        "SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE "
+            + table
+            + " VALUES (-4, 'dynamic', 2)";
+    cluster.getClient().executeQuery(new QueryRequest(ids.get(1), append, Map.of())).close();
+    try {
+      cluster.getClient().executeQuery(new QueryRequest(ids.get(3), overwrite, Map.of())).close();
+    } catch (ApiException refusal) {
+      // Version 0.1 logged another text for a statement that follows a setting.
+      assertThat(refusal).hasMessageContaining("already used");
     }
   }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Idempotency keys, retries, cancellation and time limits. */
 class RunControlTest {
@@ -212,5 +213,37 @@ class RunControlTest {
         .isLessThan(last.jobs().getLast().submittedAtMillis());
     assertThat(last.summary().seconds()).isGreaterThan(first.summary().seconds());
     assertThat(last.criticalPath()).containsExactly(first.jobs().getFirst(), last.jobs().getLast());
+  }
+
+  @Test
+  void retryOrdersJobsByTheViewThatItsRunHasRenamed(@TempDir Path directory) throws IOException {
+    cluster.queryRows(
+        "USE renamed; CREATE TABLE sales AS SELECT 1 AS v; CREATE VIEW next AS TABLE sales");
+    Files.writeString(
+        directory.resolve("1.sql"),
+        "USE renamed; ALTER VIEW next RENAME TO live; CREATE TABLE report AS TABLE live");
+    Files.writeString(
+        directory.resolve("2.sql"), "USE renamed; INSERT OVERWRITE sales TABLE input");
+    Object[] command = {"run", directory, "--id", "renamed-view", "--retry-failed"};
+    cluster.tryCommand(command);
+    cluster.queryRows("CREATE TABLE renamed.input AS SELECT 2 AS v");
+    cluster.runCommand(command);
+    assertThat(cluster.queryRows("TABLE renamed.report")).containsExactly(List.of("2"));
+  }
+
+  @Test
+  @ExpectedToFail("A job locks its location, but not the targets of the links beneath it")
+  void readerOfALinkedPartitionDependsOnTheWriterOfItsTarget() throws IOException {
+    Path root = Files.createTempDirectory(cluster.getFilesDirectory(), "linked");
+    cluster.queryRows(
+        "CREATE TABLE linked_day USING parquet LOCATION '" + root + "/day' AS SELECT 1 AS v");
+    Path published = Files.createDirectory(root.resolve("published"));
+    Files.createSymbolicLink(published.resolve("day=1"), root.resolve("day"));
+    String runId =
+        cluster.submitJobs(
+            List.of(
+                "INSERT OVERWRITE linked_day TABLE absent_input",
+                "CREATE TABLE linked_report AS TABLE parquet.`" + published + "`"));
+    assertThat(cluster.awaitRun(runId).jobs().getLast().state()).isEqualTo(JobState.SKIPPED);
   }
 }

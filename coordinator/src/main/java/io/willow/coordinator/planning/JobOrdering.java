@@ -18,6 +18,7 @@ import io.willow.sql.parser.ScriptTargets;
 import io.willow.sql.parser.StatementTokens;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -74,6 +75,15 @@ public final class JobOrdering {
     /** The inputs that each of the job's targets has as a view afterwards. */
     Map<String, List<String>> viewInputs = Map.of();
 
+    /** An earlier attempt has committed the job, so the loaded definitions include its changes. */
+    boolean isCommitted;
+
+    /** The inputs whose files have a writer, under any name, before the job or in its file. */
+    final Set<String> writtenInputs = new HashSet<>();
+
+    /** The inputs whose first writer is in a later file and is no INSERT, so it may create them. */
+    final Set<String> redefinedInputs = new HashSet<>();
+
     Node(SourceFile file, String queryName, JobSpec.Statement statement, StatementSummary summary) {
       this.file = file;
       this.statement = statement;
@@ -97,11 +107,15 @@ public final class JobOrdering {
     }
 
     JobSpec createSpec() {
+      return createSpec(statement instanceof JobSpec.Invalid ? List.of() : summary.inputs());
+    }
+
+    JobSpec createSpec(List<String> inputs) {
       return new JobSpec(
           name,
           statement,
           summary.target(),
-          statement instanceof JobSpec.Invalid ? List.of() : summary.inputs(),
+          inputs,
           downstreamBytes,
           new JobSpec.Locks(
               summary.readScopes(), summary.writeScope(), summary.newName(), locationLocks),
@@ -119,9 +133,14 @@ public final class JobOrdering {
 
   private final Map<String, List<String>> earlierViewInputs;
 
-  /** {@code definitionLoader} returns what earlier runs have put behind the given names. */
-  public JobOrdering(SplitRun run, Function<List<String>, NameDefinitions> definitionLoader) {
-
+  /**
+   * {@code definitionLoader} returns what earlier runs have put behind the given names. {@code
+   * committedFinder} returns the indexes of the jobs that earlier attempts have committed.
+   */
+  public JobOrdering(
+      SplitRun run,
+      Function<List<String>, NameDefinitions> definitionLoader,
+      Function<List<JobSpec>, BitSet> committedFinder) {
     List<ParsedFile> files =
         listFiles(run).parallelStream()
             .map(
@@ -152,24 +171,60 @@ public final class JobOrdering {
     for (ParsedFile file : files) {
       addHiddenWriters(file, reachedNames, definitions);
       for (Node node : file.nodes()) {
-        if (node != file.nodes().getFirst()) {
-          nodes.getLast().addSuccessor(node);
-        }
         node.index = nodes.size();
         nodes.add(node);
       }
     }
-    addEdges(nodes, earlierViewInputs);
-    List<Node> orderedByName = sortTopologically(nodes);
-    // Any order that keeps the edges so far gives each job the same definitions.
-    for (Node node : orderedByName) {
-      node.locationLocks =
-          definitions.addLocks(node.createSpec(), node.summary.targetFiles()).locks().locations();
-      node.viewInputs.forEach(definitions::defineView);
-      node.successors.forEach(successor -> successor.predecessors.add(node));
+    List<JobSpec> listedJobs = nodes.stream().map(Node::createSpec).toList();
+    committedFinder.apply(listedJobs).stream()
+        .forEach(index -> nodes.get(index).isCommitted = true);
+    orderByName(nodes, definitions.copyDefinitions());
+    // Only an order gives the jobs their locations, and those can revoke a reader's move.
+    if (markWrittenInputs(nodes)) {
+      nodes.forEach(node -> node.statement = listedJobs.get(node.index).statement());
+      orderByName(nodes, definitions);
     }
     addLocationEdges(nodes);
     orderedNodes = sortTopologically(nodes);
+  }
+
+  /** Replaces the edges by those of files and table names, and derives the location locks. */
+  private void orderByName(List<Node> nodes, NameDefinitions definitions) {
+    for (Node node : nodes) {
+      node.predecessors.clear();
+      node.successors.clear();
+      if (node.index > 0 && nodes.get(node.index - 1).file.key().equals(node.file.key())) {
+        nodes.get(node.index - 1).addSuccessor(node);
+      }
+    }
+    addEdges(nodes, earlierViewInputs);
+    // Any order that keeps the edges so far gives each job the same definitions.
+    for (Node node : sortTopologically(nodes)) {
+      // A job on a cycle keeps its read locks, because they may show that the cycle is false.
+      JobSpec job = node.createSpec(node.summary.inputs());
+      TargetFiles files = node.summary.targetFiles();
+      JobSpec locked =
+          node.isCommitted ? definitions.deriveLocks(job, files) : definitions.addLocks(job, files);
+      node.locationLocks = locked.locks().locations();
+      node.viewInputs.forEach(definitions::defineView);
+      node.successors.forEach(successor -> successor.predecessors.add(node));
+    }
+  }
+
+  /** Fills {@link Node#writtenInputs}, and returns whether any job has one. */
+  private static boolean markWrittenInputs(List<Node> nodes) {
+    LocationIndex<NavigableMap<Integer, Node>> writers = indexLocationWriters(nodes);
+    for (Node node : nodes) {
+      for (LocationLock lock : node.locationLocks) {
+        if (!lock.isWrite()
+            && !node.redefinedInputs.contains(lock.name())
+            && writers.findOverlapping(lock, _ -> true).stream()
+                .anyMatch(queue -> keepsPosition(node, queue))) {
+          node.writtenInputs.add(lock.name());
+        }
+      }
+    }
+    return nodes.stream().anyMatch(node -> !node.writtenInputs.isEmpty());
   }
 
   /** A reader of the table {@code sales.history} does not depend on a table {@code sales}. */
@@ -207,20 +262,25 @@ public final class JobOrdering {
     return files;
   }
 
-  private static void addLocationEdges(List<Node> nodes) {
+  private static LocationIndex<NavigableMap<Integer, Node>> indexLocationWriters(List<Node> nodes) {
     LocationIndex<NavigableMap<Integer, Node>> writers = new LocationIndex<>();
     for (Node node : nodes) {
       node.locationLocks.stream()
           .filter(LocationLock::isWrite)
           .forEach(lock -> writers.computeIfAbsent(lock, TreeMap::new).put(node.index, node));
     }
+    return writers;
+  }
+
+  private static void addLocationEdges(List<Node> nodes) {
+    LocationIndex<NavigableMap<Integer, Node>> writers = indexLocationWriters(nodes);
     for (Node node : nodes) {
       for (LocationLock lock : node.locationLocks) {
         for (NavigableMap<Integer, Node> alias : writers.findAliases(lock)) {
           if (lock.isWrite() || alias.containsKey(node.index)) {
             insertAmongWriters(node, node.index, alias);
           } else {
-            addReader(node, alias);
+            addReader(node, lock.name(), alias);
           }
         }
       }
@@ -313,7 +373,13 @@ public final class JobOrdering {
         }
         writers.put(node.index, node);
       }
-      node.viewInputs = deriveViewInputs(node.summary, latestViewInputs);
+      node.viewInputs =
+          node.isCommitted
+              ? node.listTargets().stream()
+                  .collect(
+                      Collectors.toMap(
+                          name -> name, name -> earlierViewInputs.getOrDefault(name, List.of())))
+              : deriveViewInputs(node.summary, latestViewInputs);
       latestViewInputs.putAll(node.viewInputs);
     }
     for (Node reader : nodes) {
@@ -326,7 +392,7 @@ public final class JobOrdering {
                               && writers.floorEntry(
                                       writers.containsKey(reader.index)
                                           ? reader.index - 1
-                                          : findPosition(reader, writers))
+                                          : findPosition(reader, name, writers))
                                   instanceof Map.Entry<Integer, Node> writer
                           ? writer.getValue().viewInputs.getOrDefault(name, List.of())
                           : earlierViewInputs.getOrDefault(name, List.of()));
@@ -337,7 +403,13 @@ public final class JobOrdering {
             && mayWriteRows(
                 writers.values(),
                 expanded.locks().readScopes().getOrDefault(input, RowScope.ALL))) {
-          addReader(reader, writers);
+          addReader(reader, input, writers);
+          TargetFiles firstWrite = writers.firstEntry().getValue().summary.targetFiles();
+          if (!keepsPosition(reader, writers)
+              && !firstWrite.equals(TargetFiles.OF_INSERT)
+              && !input.contains("/")) {
+            reader.redefinedInputs.add(input);
+          }
         }
       }
     }
@@ -363,14 +435,13 @@ public final class JobOrdering {
         : Map.of(target, List.copyOf(inputs));
   }
 
-  private static void addReader(Node reader, NavigableMap<Integer, Node> writers) {
-    insertAmongWriters(reader, findPosition(reader, writers), writers);
+  private static void addReader(Node reader, String input, NavigableMap<Integer, Node> writers) {
+    insertAmongWriters(reader, findPosition(reader, input, writers), writers);
   }
 
   /** Returns the index up to which {@code writers} precede {@code reader}. */
-  private static int findPosition(Node reader, NavigableMap<Integer, Node> writers) {
-    Node firstWriter = writers.firstEntry().getValue();
-    if (reader.index >= firstWriter.index || firstWriter.file.key().equals(reader.file.key())) {
+  private static int findPosition(Node reader, String input, NavigableMap<Integer, Node> writers) {
+    if (reader.writtenInputs.contains(input) || keepsPosition(reader, writers)) {
       return reader.index;
     }
     return writers.descendingMap().values().stream()
@@ -378,6 +449,11 @@ public final class JobOrdering {
         .mapToInt(writer -> writer.index)
         .findFirst()
         .orElse(reader.index);
+  }
+
+  private static boolean keepsPosition(Node reader, NavigableMap<Integer, Node> writers) {
+    Node firstWriter = writers.firstEntry().getValue();
+    return reader.index >= firstWriter.index || firstWriter.file.key().equals(reader.file.key());
   }
 
   private static void insertAmongWriters(

@@ -3,7 +3,6 @@ package io.willow.coordinator.planning;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationLock;
 import io.willow.sql.TargetFiles;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +30,10 @@ public final class NameDefinitions {
     this.locationResolver = locationResolver;
   }
 
+  NameDefinitions copyDefinitions() {
+    return new NameDefinitions(viewInputs, locations, storedNames, this::resolveLocation);
+  }
+
   Map<String, List<String>> copyViewInputs() {
     return new HashMap<>(viewInputs);
   }
@@ -49,6 +52,14 @@ public final class NameDefinitions {
 
   /** Returns the next job in the order with its indirect locks, and applies its definitions. */
   public JobSpec addLocks(JobSpec job, TargetFiles files) {
+    JobSpec locked = deriveLocks(job, files);
+    List<String> targetLocations = listTargetLocations(job, files);
+    job.listTargets().forEach(target -> locations.put(target, targetLocations));
+    return locked;
+  }
+
+  /** Like {@link #addLocks}, but changes no definition. */
+  JobSpec deriveLocks(JobSpec job, TargetFiles files) {
     JobSpec expanded = job.expandViews(name -> viewInputs.getOrDefault(name, List.of()));
     Set<LocationLock> locks = new LinkedHashSet<>();
     for (String input : expanded.inputs()) {
@@ -56,19 +67,26 @@ public final class NameDefinitions {
       (input.contains("/") ? List.of(input) : locations.getOrDefault(input, List.of()))
           .forEach(location -> locks.add(createLock(input, location, false)));
     }
-    List<String> targetLocations = new ArrayList<>(files.locations());
-    if (files.keepsLocations()) {
-      targetLocations.addAll(locations.getOrDefault(job.target(), List.of()));
-    }
+    List<String> targetLocations = listTargetLocations(job, files);
     for (String target : job.listTargets()) {
       targetLocations.forEach(location -> locks.add(createLock(target, location, files.isWrite())));
-      locations.put(target, targetLocations.stream().distinct().toList());
     }
     return expanded.withLocationLocks(List.copyOf(locks));
   }
 
+  private List<String> listTargetLocations(JobSpec job, TargetFiles files) {
+    Set<String> targetLocations = new LinkedHashSet<>(files.locations());
+    if (files.keepsLocations()) {
+      targetLocations.addAll(locations.getOrDefault(job.target(), List.of()));
+    }
+    return List.copyOf(targetLocations);
+  }
+
+  private String resolveLocation(String location) {
+    return resolvedLocations.computeIfAbsent(location, locationResolver);
+  }
+
   private LocationLock createLock(String name, String location, boolean isWrite) {
-    return new LocationLock(
-        name, resolvedLocations.computeIfAbsent(location, locationResolver), isWrite);
+    return new LocationLock(name, resolveLocation(location), isWrite);
   }
 }

@@ -29,11 +29,13 @@ import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.BranchMarkers;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -129,7 +131,11 @@ public final class JobSubmitter {
   }
 
   private List<JobSpec> orderJobs(SplitRun run) {
-    JobOrdering ordering = new JobOrdering(run, definitions::loadDefinitions);
+    return orderJobs(run, _ -> new BitSet());
+  }
+
+  private List<JobSpec> orderJobs(SplitRun run, Function<List<JobSpec>, BitSet> committedFinder) {
+    JobOrdering ordering = new JobOrdering(run, definitions::loadDefinitions, committedFinder);
     return access.callOnLoop(
         () ->
             ordering.createSpecs(
@@ -201,7 +207,13 @@ public final class JobSubmitter {
     boolean isSameRequest = earlier.fingerprint() == spec.fingerprint();
     boolean hasCommitted = finished.jobs().stream().allMatch(FinishedJob::isCommitted);
     List<JobSpec> jobs =
-        RetrySelection.selectJobs(finished.jobs(), orderJobs(requested), isSameRequest);
+        RetrySelection.selectJobs(
+            finished.jobs(),
+            orderJobs(
+                requested,
+                listed ->
+                    RetrySelection.findCommittedIndexes(finished.jobs(), listed, isSameRequest)),
+            isSameRequest);
     return jobs.isEmpty() && hasCommitted
         ? Optional.empty()
         : Optional.of(
@@ -221,12 +233,14 @@ public final class JobSubmitter {
     RequestFence fence = RequestFence.forRun(access, state, runId);
     fence.applyOnce(
         () -> {
-          if (!isSubmitted(runId)
-              && access.callOnLoop(
-                  () ->
-                      state.getJobs().getRuns().stream()
-                          .noneMatch(run -> run.spec().isPartOfRequest(runId)))) {
-            throw new ApiException(ApiException.Kind.NOT_FOUND, "Run " + runId + " does not exist");
+          if (!hasRunOfRequest(runId)) {
+            // A submission that got status 503 may still be pending on its coordinator.
+            // Only a chosen id must stay usable.
+            fence.invalidateSubmissions(/* isFinal= */ RunIds.isGenerated(runId));
+            if (!hasRunOfRequest(runId)) {
+              throw new ApiException(
+                  ApiException.Kind.NOT_FOUND, "Run " + runId + " does not exist");
+            }
           }
           return List.of(
               fence.createCancellation(), new Command.CancelRequest(runId, CANCELLATION_REASON));
@@ -319,6 +333,12 @@ public final class JobSubmitter {
       throw toException(outcome);
     }
     return job.startedAtMillis();
+  }
+
+  private boolean hasRunOfRequest(String requestId) {
+    return isSubmitted(requestId)
+        || access.callOnLoop(state.getJobs()::getRuns).stream()
+            .anyMatch(run -> run.spec().isPartOfRequest(requestId));
   }
 
   private boolean isSubmitted(String runId) {

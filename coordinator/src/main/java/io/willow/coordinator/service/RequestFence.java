@@ -118,6 +118,15 @@ final class RequestFence {
     return new Command.CompareAndSet(Map.of(), Map.of(cancellationKey, createVersion()), List.of());
   }
 
+  /** Stops the guarded submissions that have read their versions, unless this call has ended. */
+  void invalidateSubmissions(boolean isFinal) {
+    access.commit(
+        new Command.CompareAndSet(
+            Map.of(callKey, 0L),
+            Map.of(isFinal ? cancellationKey : subjectKey, createVersion()),
+            List.of()));
+  }
+
   /** Afterwards no copy of the request submits anything. One may have done so just before. */
   void recordFailure() {
     access.commit(

@@ -271,7 +271,8 @@ public final class Catalog {
               version.definition(),
               restoreSegments.apply(version.segments()),
               version.committedAtMillis(),
-              version.history()));
+              version.history(),
+              version.isCompaction()));
     }
     snapshot
         .stagedFiles()

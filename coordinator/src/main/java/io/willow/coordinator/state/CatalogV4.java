@@ -43,7 +43,8 @@ record CatalogV4(
               version.definition(),
               listSegments(version, blocks),
               0,
-              List.of()));
+              List.of(),
+              false));
     }
     return new Catalog.Snapshot(
         migrated, referenceCounts, currentVersionIds, blocks.createSnapshot(), Map.of(), Map.of());

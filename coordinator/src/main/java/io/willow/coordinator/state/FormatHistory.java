@@ -51,6 +51,8 @@ final class FormatHistory {
           List.of(
               new RecordMigration<>(Members.Snapshot.class, MembersV6.class, MembersV6::migrate),
               new RecordMigration<>(WorkerInfo.class, WorkerInfoV6.class, WorkerInfoV6::migrate),
+              new RecordMigration<>(
+                  TableVersion.Snapshot.class, VersionV6.class, VersionV6::migrate),
               new RecordMigration<>(Run.class, RunV6.class, RunV6::migrate),
               new RecordMigration<>(JobSpec.class, JobSpecV6.class, JobSpecV6::migrate),
               new RecordMigration<>(Job.Execution.class, ExecutionV6.class, ExecutionV6::migrate),
@@ -291,6 +293,19 @@ final class FormatHistory {
           earlierJobIds,
           statementHashes,
           List.of());
+    }
+  }
+
+  private record VersionV6(
+      long id,
+      String name,
+      TableDefinition definition,
+      List<Segment.Snapshot> segments,
+      long committedAtMillis,
+      List<Long> history) {
+    TableVersion.Snapshot migrate() {
+      return new TableVersion.Snapshot(
+          id, name, definition, segments, committedAtMillis, history, false);
     }
   }
 

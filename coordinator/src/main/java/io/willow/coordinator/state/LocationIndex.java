@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A map from locks that finds those at, above and below a location without scanning the others. */
@@ -29,6 +30,11 @@ public final class LocationIndex<V> {
 
   /** Returns the values of the locks that may reach files of {@code lock} under another name. */
   public List<V> findAliases(LocationLock lock) {
+    return findOverlapping(lock, name -> !name.equals(lock.name()));
+  }
+
+  /** As above, under the names that {@code nameFilter} accepts. */
+  public List<V> findOverlapping(LocationLock lock, Predicate<String> nameFilter) {
     String prefix = LocationLock.getLiteralPrefix(lock.location());
     List<Map<LocationLock, V>> candidates =
         new ArrayList<>(valuesByPrefix.subMap(prefix, prefix + Character.MAX_VALUE).values());
@@ -39,7 +45,7 @@ public final class LocationIndex<V> {
     }
     return candidates.stream()
         .flatMap(values -> values.entrySet().stream())
-        .filter(entry -> !entry.getKey().name().equals(lock.name()))
+        .filter(entry -> nameFilter.test(entry.getKey().name()))
         .filter(entry -> LocationLock.mayOverlap(entry.getKey().location(), lock.location()))
         .map(Map.Entry::getValue)
         .toList();

@@ -51,10 +51,7 @@ public final class RetrySelection {
    */
   public static List<JobSpec> selectJobs(
       List<FinishedJob> finishedJobs, List<JobSpec> jobs, boolean isSameRequest) {
-    finishedJobs.forEach(RetrySelection::checkOutcomeKnown);
-    RetrySelection selection = new RetrySelection(jobs);
-    selection.addEarlierJobs(finishedJobs, isSameRequest);
-    selection.matchFiles();
+    RetrySelection selection = matchJobs(finishedJobs, jobs, isSameRequest);
     List<JobSpec> selected =
         IntStream.range(0, jobs.size())
             .filter(index -> !selection.committedIndexes.get(index))
@@ -63,6 +60,23 @@ public final class RetrySelection {
     selected.forEach(selection::checkNotEdited);
     selection.checkWriterOrder();
     return linkPredecessors(selected);
+  }
+
+  /**
+   * Returns the indexes that {@link #selectJobs} omits. Only the order within each file matters.
+   */
+  public static BitSet findCommittedIndexes(
+      List<FinishedJob> finishedJobs, List<JobSpec> jobs, boolean isSameRequest) {
+    return matchJobs(finishedJobs, jobs, isSameRequest).committedIndexes;
+  }
+
+  private static RetrySelection matchJobs(
+      List<FinishedJob> finishedJobs, List<JobSpec> jobs, boolean isSameRequest) {
+    finishedJobs.forEach(RetrySelection::checkOutcomeKnown);
+    RetrySelection selection = new RetrySelection(jobs);
+    selection.addEarlierJobs(finishedJobs, isSameRequest);
+    selection.matchFiles();
+    return selection;
   }
 
   /** Makes each job of an attempt depend on the preceding one of its file. */

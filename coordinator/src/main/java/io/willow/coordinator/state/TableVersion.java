@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param id the id of the job that committed this version
  * @param segments a managed table's files in row order; empty for other tables
  * @param history the ids of the earlier versions that the table keeps, oldest first
+ * @param isCompaction an automatic compaction made the version; false before format version 7
  */
 public record TableVersion(
     long id,
@@ -27,6 +28,7 @@ public record TableVersion(
     List<Segment> segments,
     long committedAtMillis,
     List<Long> history,
+    boolean isCompaction,
     Totals totals) {
   /** One file of a managed table. */
   public record Block(
@@ -40,7 +42,8 @@ public record TableVersion(
       TableDefinition definition,
       List<Segment.Snapshot> segments,
       long committedAtMillis,
-      List<Long> history) {}
+      List<Long> history,
+      boolean isCompaction) {}
 
   TableVersion(
       long id,
@@ -48,7 +51,8 @@ public record TableVersion(
       TableDefinition definition,
       List<Segment> segments,
       long committedAtMillis,
-      List<Long> history) {
+      List<Long> history,
+      boolean isCompaction) {
     this(
         id,
         name,
@@ -56,6 +60,7 @@ public record TableVersion(
         segments,
         committedAtMillis,
         history,
+        isCompaction,
         computeTotals(definition, segments));
   }
 
@@ -139,6 +144,6 @@ public record TableVersion(
             return segments.size();
           }
         };
-    return new Snapshot(id, name, definition, converted, committedAtMillis, history);
+    return new Snapshot(id, name, definition, converted, committedAtMillis, history, isCompaction);
   }
 }

@@ -44,7 +44,8 @@ record VersionBuilder(long jobId, long timeMillis, LongFunction<TableVersion> ve
         definition,
         Collections.unmodifiableList(segments),
         timeMillis,
-        previous == null ? List.of() : listHistory(previous, definition, change));
+        previous == null ? List.of() : listHistory(previous, definition, change),
+        change instanceof CatalogChange.MergeFiles);
   }
 
   boolean hasEffect(@Nullable TableVersion previous, CatalogChange change) {
@@ -108,7 +109,7 @@ record VersionBuilder(long jobId, long timeMillis, LongFunction<TableVersion> ve
     return kept;
   }
 
-  private static List<Long> listHistory(
+  private List<Long> listHistory(
       TableVersion previous, TableDefinition definition, CatalogChange change) {
     // A replaced table has unrelated columns, so the files of its versions could not be restored.
     if (change instanceof CatalogChange.Put
@@ -120,7 +121,17 @@ record VersionBuilder(long jobId, long timeMillis, LongFunction<TableVersion> ve
     if (change instanceof CatalogChange.ExpireVersions expire) {
       history.removeAll(expire.versionIds());
     }
-    return List.copyOf(
-        history.subList(Math.max(0, history.size() - managed.getHistoryLength()), history.size()));
+    // A compaction's version has the rows of its predecessor, so the two count as one.
+    int remainingCount = managed.getHistoryLength();
+    if (remainingCount > 0 && change instanceof CatalogChange.MergeFiles) {
+      remainingCount++;
+    }
+    int firstIndex = history.size();
+    while (firstIndex > 0 && remainingCount > 0) {
+      if (!versions.apply(history.get(--firstIndex)).isCompaction()) {
+        remainingCount--;
+      }
+    }
+    return List.copyOf(history.subList(firstIndex, history.size()));
   }
 }

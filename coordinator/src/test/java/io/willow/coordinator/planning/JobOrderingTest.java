@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.RunRequest;
 import io.willow.coordinator.state.JobSpec;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -223,6 +224,33 @@ class JobOrderingTest {
         .containsSubsequence(first, second);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO attached SELECT 1 | CREATE TABLE r AS TABLE attached | INSERT OVERWRITE DIRECTORY '/d' USING parquet SELECT 2",
+        "INSERT OVERWRITE DIRECTORY '/d' USING parquet SELECT 2 | CREATE TABLE r AS TABLE attached | INSERT INTO attached SELECT 1",
+        "SELECT 1; CREATE TABLE r AS TABLE attached; INSERT OVERWRITE attached SELECT 1 | INSERT OVERWRITE DIRECTORY '/d' USING parquet SELECT 2",
+        "INSERT OVERWRITE DIRECTORY '/d' USING parquet SELECT 2 | CREATE TABLE r AS TABLE attached | INSERT INTO attached TABLE r"
+      })
+  void readerKeepsItsPositionAmongWritersWithDifferentNames(String files) {
+    List<JobSpec> jobs = orderFiles(files.split("\\|"));
+    assertThat(jobs).allMatch(job -> job.statement() instanceof JobSpec.Sql);
+    assertThat(jobs.get(1).name()).isEqualTo("r");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE r AS TABLE attached | INSERT INTO attached SELECT 1 | INSERT OVERWRITE DIRECTORY '/d' USING parquet SELECT 2",
+        "DROP TABLE attached; CREATE TABLE attached (v INT) USING parquet LOCATION '/d'; CREATE TABLE r AS TABLE attached | INSERT OVERWRITE DIRECTORY '/d' USING parquet SELECT 2",
+        "INSERT OVERWRITE DIRECTORY '/e/p=1' USING parquet SELECT 1 | CREATE TABLE r AS TABLE e | INSERT OVERWRITE DIRECTORY '/e/p=2' USING parquet SELECT 2; CREATE TABLE e USING parquet LOCATION '/e'"
+      })
+  void readerBeforeAllWritersOfItsFilesOrBeforeItsTableFollowsThem(String files) {
+    List<JobSpec> jobs = orderFiles(files.split("\\|"));
+    assertThat(jobs).allMatch(job -> job.statement() instanceof JobSpec.Sql);
+    assertThat(jobs.getLast().name()).isEqualTo("r");
+  }
+
   private static List<JobSpec> orderFiles(String... scripts) {
     return orderJobs(List.of(scripts), index -> "file" + index);
   }
@@ -240,7 +268,8 @@ class JobOrderingTest {
                     Map.of("stored_view", List.of("t")),
                     Map.of("attached", List.of("/d")),
                     Set.of(),
-                    location -> location))
+                    location -> location),
+            _ -> new BitSet())
         .createSpecs(_ -> 1_000);
   }
 }

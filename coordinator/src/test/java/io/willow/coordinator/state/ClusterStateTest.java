@@ -128,6 +128,28 @@ class ClusterStateTest {
   }
 
   @Test
+  void automaticCompactionEvictsNoVersion() {
+    CatalogChange create =
+        new CatalogChange.Put(
+            new TableDefinition.Managed(
+                Schema.of(),
+                List.of("day"),
+                List.of(),
+                Map.of(TableDefinition.Managed.HISTORY_LENGTH, "1")));
+    commit(startJob(createJob("a")), 1, create, "x");
+    commit(startJob(createJob("a")), 1, new CatalogChange.Append(), "x");
+    commit(startJob(createJob("a")), 1, new CatalogChange.MergeFiles(2, new long[] {0b11}), "x");
+    assertThat(state.getCatalog().findTable("a").history()).containsExactly(1L, 2L);
+
+    state.restoreSnapshot(
+        StateCodec.SNAPSHOT.decode(StateCodec.SNAPSHOT.encode(state.createSnapshot())));
+    commit(startJob(createJob("a")), 1, new CatalogChange.Append(), "x");
+    assertThat(state.getCatalog().findTable("a").history()).containsExactly(2L, 3L);
+    commit(startJob(createJob("a")), 1, new CatalogChange.Append(), "x");
+    assertThat(state.getCatalog().findTable("a").history()).containsExactly(4L);
+  }
+
+  @Test
   void historyIsBoundedButExpiredRunsStayIdempotent() {
     for (int index = 0; index < 60_000; index++) {
       commit(startJob(createJob("a")), 1, CREATE, "x");

@@ -21,6 +21,8 @@ import io.willow.sql.syntax.RelationNode.JoinedRelation;
 import io.willow.sql.syntax.RelationNode.TableName;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -85,7 +87,13 @@ public final class RowScopes {
         boolean preservesRight = join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL;
         List<ExpressionNode> matchConditions =
             preservesRight ? List.of() : Stream.ofNullable(join.condition()).toList();
-        visitNode(join.left(), conditions, names);
+        boolean filtersLeft =
+            Set.of(JoinKind.INNER, JoinKind.SEMI, JoinKind.RIGHT).contains(join.kind());
+        visitNode(
+            join.left(),
+            Lists.concat(
+                conditions, filtersLeft ? Stream.ofNullable(join.condition()).toList() : List.of()),
+            names);
         visitNode(
             join.right(),
             Lists.concat(hidesRight ? List.of() : conditions, matchConditions),
@@ -138,15 +146,22 @@ public final class RowScopes {
       return;
     }
     String column = parts.getLast().toLowerCase(Locale.ROOT);
+    boolean isNumeric =
+        operands.stream()
+            .skip(1)
+            .allMatch(
+                operand ->
+                    operand instanceof Constant(_, Expression.Literal literal)
+                        && literal.type().isInteger());
     RowScope.Range known = ranges.get(column);
+    String first = values.getFirst();
     RowScope.Range range =
         switch (operator) {
-          case EQUAL, BETWEEN -> RowScope.Range.create(values.getFirst(), values.getLast());
-          case LESS_THAN, LESS_THAN_OR_EQUAL ->
-              RowScope.Range.create(known == null ? null : known.min(), values.getFirst());
-          case GREATER_THAN, GREATER_THAN_OR_EQUAL ->
-              RowScope.Range.create(values.getFirst(), known == null ? null : known.max());
-          case IN -> RowScope.Range.enclose(values);
+          case EQUAL, BETWEEN ->
+              isNumeric ? encloseNumbers(values) : RowScope.Range.create(first, values.getLast());
+          case IN -> isNumeric ? encloseNumbers(values) : RowScope.Range.enclose(values);
+          case LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL ->
+              addBound(known, operator, first, isNumeric);
           default -> null;
         };
     if (range != null) {
@@ -154,26 +169,66 @@ public final class RowScopes {
     }
   }
 
+  private static RowScope.Range encloseNumbers(List<String> values) {
+    Comparator<String> order = Comparator.comparingLong(Long::parseLong);
+    return new RowScope.Range(
+        RowScope.Kind.NUMBER, Collections.min(values, order), Collections.max(values, order));
+  }
+
+  /** Returns the range of an inequality, with the opposite bound of {@code known}. */
+  private static RowScope.@Nullable Range addBound(
+      RowScope.@Nullable Range known, Operator operator, String value, boolean isNumeric) {
+    if (!(RowScope.Range.create(value, null) instanceof RowScope.Range classified)) {
+      return null;
+    }
+    RowScope.Kind kind = isNumeric ? RowScope.Kind.NUMBER : classified.kind();
+    String min = known != null && known.kind() == kind ? known.min() : null;
+    String max = known != null && known.kind() == kind ? known.max() : null;
+    switch (operator) {
+      case LESS_THAN -> max = findAdjacentValue(kind, value, -1);
+      case LESS_THAN_OR_EQUAL -> max = value;
+      case GREATER_THAN -> min = findAdjacentValue(kind, value, 1);
+      default -> min = value;
+    }
+    // As text, '050' is between '05' and '06', so that range is more than the single value 5.
+    return new RowScope.Range(
+        kind, kind == RowScope.Kind.INTEGER && Objects.equals(min, max) ? null : min, max);
+  }
+
+  /** Returns {@code value} itself if its neighbor cannot be written in the same form. */
+  private static String findAdjacentValue(RowScope.Kind kind, String value, int step) {
+    if (kind == RowScope.Kind.NUMBER) {
+      return Long.toString(Long.parseLong(value) + step);
+    }
+    String adjacent =
+        kind == RowScope.Kind.DATE
+            ? addDays(value, step)
+            : String.format(Locale.ROOT, "%0" + value.length() + "d", Long.parseLong(value) + step);
+    return adjacent != null && RowScope.Range.enclose(List.of(value, adjacent)) != null
+        ? adjacent
+        : value;
+  }
+
   private static @Nullable String formatConstant(ExpressionNode node) {
     return switch (node) {
       case Constant constant -> formatConstant(constant.literal());
-      case Cast cast when cast.type().equals(DataType.DATE) -> addDays(cast.value(), 0);
+      case Cast cast when cast.type().equals(DataType.DATE) ->
+          addDays(formatConstant(cast.value()), 0);
       case FunctionCall call
           when call.name().matches("date_add|date_sub")
               && call.arguments().size() == 2
               && call.arguments().getLast()
                   instanceof Constant(_, Expression.Literal(Integer days, _)) ->
           addDays(
-              call.arguments().getFirst(), call.name().equals("date_add") ? days : -(long) days);
+              formatConstant(call.arguments().getFirst()),
+              call.name().equals("date_add") ? days : -(long) days);
       default -> null;
     };
   }
 
-  private static @Nullable String addDays(ExpressionNode date, long days) {
+  private static @Nullable String addDays(@Nullable String date, long days) {
     try {
-      return formatConstant(date) instanceof String text
-          ? LocalDate.parse(text).plusDays(days).toString()
-          : null;
+      return date != null ? LocalDate.parse(date).plusDays(days).toString() : null;
     } catch (DateTimeException _) {
       return null;
     }

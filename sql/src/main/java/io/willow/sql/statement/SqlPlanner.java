@@ -44,6 +44,7 @@ public final class SqlPlanner {
                   : null,
               RowScopes.findReadScopes(statement),
               RowScopes.findWriteScope(statement),
+              keepsRows(statement),
               findTargetFiles(statement),
               statement.query() instanceof ParsedQuery query
                   ? query.findImpliedTables()
@@ -51,12 +52,20 @@ public final class SqlPlanner {
         });
   }
 
+  private static boolean keepsRows(Statement statement) {
+    return switch (statement) {
+      case Statement.Insert insert -> !insert.overwrite();
+      case Statement.DeletePartitions delete -> !delete.partitions().contains(Map.of());
+      default -> findTargetFiles(statement).keepsLocations();
+    };
+  }
+
   private static TargetFiles findTargetFiles(Statement statement) {
     return switch (statement) {
       case Statement.CreateTable create -> declareFiles(create.spec(), create.ifExists());
       case Statement.CreateTableLike create -> declareFiles(create.spec(), create.ifExists());
       case Statement.WriteDirectory write -> new TargetFiles(List.of(write.target()), false, true);
-      case Statement.Insert _ -> new TargetFiles(List.of(), true, true);
+      case Statement.Insert _ -> TargetFiles.OF_INSERT;
       case Statement.AddPartitions add ->
           new TargetFiles(List.copyOf(add.locations().values()), true, false);
       case Statement.ChangeTable(_, TableChange.SetLocation(String location)) ->

@@ -3,9 +3,11 @@ package io.willow.sql.parser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.spi.RowScope;
+import io.willow.sql.StatementSummary;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowScopesTest {
@@ -28,6 +30,7 @@ class RowScopesTest {
         "CREATE TABLE u AS SELECT * FROM t AS a WHERE a.DAY BETWEEN date_sub('2026-01-08', 7) AND DATE '2026-01-08'",
         "INSERT INTO u SELECT * FROM t WHERE day >= '2026-01-01' AND day < '2026-01-05'",
         "SELECT * FROM t WHERE day IN ('2026-01-02', '2026-01-01') UNION ALL SELECT * FROM t WHERE day = '2026-01-03'",
+        "SELECT * FROM t JOIN u ON u.k = t.k AND t.day = '2026-01-01'",
         "SELECT * FROM u LEFT JOIN t ON u.k = t.k AND t.day = '2026-01-01'",
         "WITH c AS (SELECT * FROM t WHERE day > '2026-01-10') SELECT * FROM c",
         "CREATE TEMPORARY VIEW v AS SELECT * FROM t WHERE day = '2026-01-01'; SELECT * FROM v"
@@ -51,6 +54,7 @@ class RowScopesTest {
         "SELECT * FROM u JOIN t ON u.k = t.k WHERE u.day = '2026-01-01'",
         "SELECT * FROM u LEFT ANTI JOIN t ON u.k = t.k WHERE day = '2026-01-01'",
         "SELECT * FROM t LEFT JOIN u ON t.day = '2026-01-01'",
+        "SELECT * FROM t ANTI JOIN u ON t.day = '2026-01-01'",
         "SELECT * FROM u FULL JOIN t ON t.day = '2026-01-01'",
         "SELECT * FROM (SELECT x AS day FROM t) WHERE day = '2026-01-01'",
         "CREATE TEMPORARY VIEW v AS SELECT * FROM t; SELECT * FROM t, v WHERE t.day = '2026-01-01'",
@@ -58,5 +62,42 @@ class RowScopesTest {
       })
   void assumesThatAnyOtherReadOverlaps(String sql) {
     assertThat(readsNinth(sql)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          '2026-01-09' | p < '2026-01-09'                       | false
+          '2026-01-08' | p < '2026-01-09'                       | true
+          '2026-01-09' | p > '2026-01-09'                       | false
+          '2026-01-10' | p > '2026-01-09' AND p < '2026-01-11'  | true
+          23           | p BETWEEN 0 AND 5                      | false
+          '05'         | p BETWEEN 0 AND 5                      | true
+          23           | p BETWEEN '0' AND '5'                  | true
+          23           | p >= '3' AND p <= 30                   | true
+          4            | p >= '30' AND p <= 30                  | true
+          6            | p < 6                                  | false
+          5            | p < 6                                  | true
+          23           | p IN (9, 10)                           | false
+          9            | p IN (10, 9)                           | true
+          '20260302'   | p >= '20260223' AND p < '20260302'     | false
+          '20260301'   | p >= '20260223' AND p < '20260302'     | true
+          '050'        | p >= '05' AND p < '06'                 | true
+          'us'         | p IN ('de', 'fr')                      | false
+          'fr'         | p IN ('fr', 'asia')                    | true
+          'us'         | p = 'tw'                               | false
+          """)
+  void conditionOverlapsOnlyThePartitionsThatItMayMatch(
+      String value, String condition, boolean expected) {
+    StatementSummary summary =
+        SqlPlanner.summarizeStatement(
+            "INSERT INTO t PARTITION (p = %s) SELECT v FROM u WHERE %s".formatted(value, condition),
+            Map.of());
+    assertThat(
+            summary.readScopes().getOrDefault("u", RowScope.ALL).mayOverlap(summary.writeScope()))
+        .isEqualTo(expected);
   }
 }

@@ -17,8 +17,11 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.rpc.data.DataClient;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** A query or export that this coordinator drives. Its snapshot and result last until it closes. */
 final class QuerySession implements AutoCloseable {
@@ -78,8 +81,29 @@ final class QuerySession implements AutoCloseable {
 
   /** Copies the rows in task order. A part that cannot be read completely is recomputed. */
   void copyRows(DataClient dataClient, OutputStream target) throws IOException {
-    QueryOutput output = awaitOutput();
-    int failureCount = 0;
+    copyParts(
+        awaitOutput(),
+        (part, buffer) -> dataClient.readResult(part.worker(), part.attemptId(), buffer),
+        part -> {
+          discardPart(part);
+          return awaitOutput();
+        },
+        target);
+  }
+
+  interface PartReader {
+    void readPart(QueryOutput.Part part, PartBuffer buffer) throws IOException;
+  }
+
+  /** {@code replacer} returns the output in which an unreadable part has been replaced. */
+  static void copyParts(
+      QueryOutput output,
+      PartReader reader,
+      Function<QueryOutput.Part, QueryOutput> replacer,
+      OutputStream target)
+      throws IOException {
+    // By part, since a failure replaces only one of a group's parts, and a disk may lose them all.
+    Map<Long, Integer> failureCounts = new HashMap<>();
     for (int index = 0; index < output.parts().size(); ) {
       QueryOutput.Part first = output.parts().get(index);
       PartBuffer buffer = new PartBuffer(target);
@@ -87,18 +111,17 @@ final class QuerySession implements AutoCloseable {
       try (buffer) {
         for (int end = output.findGroupEnd(index); index < end; index++) {
           part = output.parts().get(index);
-          dataClient.readResult(part.worker(), part.attemptId(), buffer);
+          reader.readPart(part, buffer);
         }
         buffer.forwardRows();
-        failureCount = 0;
+        failureCounts.clear();
       } catch (IOException e) {
         if (buffer.isForwarding()
             || Thread.currentThread().isInterrupted()
-            || ++failureCount == MAX_READ_ATTEMPTS) {
+            || failureCounts.merge(part.startPosition(), 1, Integer::sum) == MAX_READ_ATTEMPTS) {
           throw e;
         }
-        discardPart(part);
-        output = awaitOutput();
+        output = replacer.apply(part);
         index = output.findReplacement(first);
       }
     }

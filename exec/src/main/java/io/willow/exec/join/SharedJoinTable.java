@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.willow.exec.Operator;
 import io.willow.exec.StageResources;
 import io.willow.memory.MemoryManager;
+import io.willow.memory.PageLostException;
 import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
 import java.util.HashSet;
@@ -102,11 +103,18 @@ public final class SharedJoinTable implements StageResources.Resource {
 
   /** Reading the pages back can take 100 ms, so each has a safe point. */
   private boolean tryReload(JoinTable unpinned, TaskContext task) {
-    return unpinned.tryPin(
-        () -> {
-          task.runWithoutPausing(task::safePoint);
-          return isLoadRevoked;
-        });
+    try {
+      return unpinned.tryPin(
+          () -> {
+            task.runWithoutPausing(task::safePoint);
+            return isLoadRevoked;
+          });
+    } catch (PageLostException e) {
+      // The next task builds the table again, instead of failing on the same page.
+      unpinned.close();
+      table = null;
+      throw e;
+    }
   }
 
   private boolean tryBuild(JoinContext join, Operator build) {

@@ -6,16 +6,21 @@ import static io.willow.exec.hash.HashTestRunner.collectSorted;
 import static io.willow.exec.hash.HashTestRunner.createSource;
 import static io.willow.exec.sort.SortTestData.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
+import io.willow.memory.Page;
+import io.willow.memory.PageLostException;
 import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
 import io.willow.memory.TaskHandle;
 import io.willow.memory.TaskSpec;
 import io.willow.plan.JoinType;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -124,6 +130,50 @@ class SharedJoinTableTest {
       assertSameRows(builder.result().join(), JOIN.computeExpectedRows());
       assertThat(pauseCount).isCompletedWithValue(0L);
     }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void tableIsBuiltAgainAfterASpilledPageIsLost() throws IOException {
+    try (MemoryManager memory = createManager();
+        SharedJoinTable shared = new SharedJoinTable(memory)) {
+      Supplier<List<List<?>>> joinTask =
+          () ->
+              memory
+                  .submit(
+                      TaskSpec.of("join", MINIMUM_BYTES), task -> runJoin(task, shared, () -> {}))
+                  .result()
+                  .join();
+      assertSameRows(joinTask.get(), JOIN.computeExpectedRows());
+      memory.setBudgetBytes(PAGE_BYTES);
+      while (memory.getStatistics().pages().pinnedBytes() > 0) {
+        Thread.onSpinWait();
+      }
+      memory.setBudgetBytes(POOL_BYTES);
+      do {
+        overfillPool(memory);
+      } while (memory.getStatistics().pages().unpinnedBytes() > 0);
+      try (var file = new RandomAccessFile(spillDirectory.resolve("pages.spill").toFile(), "rw")) {
+        long sizeBytes = file.length();
+        file.setLength(0);
+        file.setLength(sizeBytes);
+      }
+
+      assertThatThrownBy(joinTask::get).hasCauseInstanceOf(PageLostException.class);
+      assertSameRows(joinTask.get(), JOIN.computeExpectedRows());
+      assertThat(buildCount).hasValue(2);
+    }
+  }
+
+  private static void overfillPool(MemoryManager memory) {
+    List<Page> pages = new ArrayList<>();
+    try (Reservation filler = memory.newReservation("filler", PAGE_BYTES)) {
+      while (pages.size() < 2 * POOL_BYTES / PAGE_BYTES) {
+        pages.add(filler.allocate(PAGE_BYTES));
+        filler.unpin(pages.getLast());
+      }
+    }
+    pages.forEach(Page::free);
   }
 
   private MemoryManager createManager() {

@@ -1,10 +1,12 @@
-# Jobs that version 0.1 left unfinished commit other rows after an upgrade
+# Jobs that an earlier release left unfinished committed other rows after an upgrade
 
 Found by a model that did not write the code (operator-12).
 
-- **Status:** open
-- **Symptom:** `SELECT "code"` commits the string instead of the column.
-- **Cause:** `JobSpec.Sql` holds only text, which the new release plans under its own rules.
-- **Attempts:** None, for lack of time. The migration would have to mark the job without changing its text, which is part of its commit id. The former
-  functions are missing too, [as for views](bug-upgrade-changes-view-rows.md).
-- **Test:** `FormerRulesTest.unfinishedJobCommitsItsFormerRowsOrFails`, expected to fail
+- **Symptom:** `SELECT "code"` committed the string instead of the column. A dynamic overwrite and a write to `default.totals` failed.
+- **Cause:** `JobSpec.Sql` holds only text, which the new release planned under its own rules.
+- **Fix:** The migration of formats 1 to 4 sets `JobSpec.isFromFirstRelease`, and a SQL job without an origin is from before format 7. The planner
+  gives such jobs the settings of [a view of their release](bug-upgrade-changes-view-rows.md), with the same limits, and the former rules of
+  `INSERT` and `CREATE TABLE`. A view that such a job creates keeps them. A retry is a new submission under the current rules.
+- **Rejected:** A job's text is part of its commit id, and a retry compares the run's parameters, so neither can carry the mark.
+- **Test:** `FormerRulesTest.unfinishedJobCommitsItsFormerRows`.
+- **Cost:** One byte per job in format 7.

@@ -60,10 +60,15 @@ run had found that Spark reads the JSON string `"12"` as an epoch day.
 | `(SELECT 1 AS K) NATURAL JOIN (SELECT 2 AS k)` | One row | Names ignore case everywhere else, also in `USING` |
 | `t LEFT JOIN LATERAL (SELECT explode(a))`, where `a` is empty | Drops the row | A left join keeps every left row |
 | A Hive text table with `NULL DEFINED AS`, or with a NULL partition | Ignores the clause, and returns the text `__HIVE_DEFAULT_PARTITION__` | A written NULL is read as a string |
-| `SELECT r.k FROM t LEFT JOIN r USING (k) GROUP BY r.k, t.k HAVING k > 1` | Filters by `r.k` | `k` is the column of `USING`, which is `t.k`. Spark loses that name once `r.k` is read: with `r.k AS j` it reports that `k` does not exist |
+| `SELECT r.k, count(*) FROM t LEFT JOIN r USING (k) GROUP BY r.k, t.k HAVING k > 1` | Filters by `r.k` | `k` is the column of `USING`, which is `t.k`. Without `count(*)`, Spark filters by `t.k` too |
 | `SELECT k AS a FROM t GROUP BY k, CUBE (a) HAVING k IS NOT NULL` | Drops the rows of the set without `a` | `k` is a key of every set. Spark replaces it, and even a literal, by an equal item of the select list |
 | `SELECT abs(x) FROM t GROUP BY CUBE (x, abs(x)) HAVING abs(x) IS NULL` | Returns rows whose `abs(x)` is 3 | The result contradicts its own filter. With the key `x + 1`, Spark reads the key |
 | `NOT flag` of an unknown `IN (query)` | True or false, [by plan](bug-negated-in-flag.md) | The standard gives NULL |
+| `v = 1 - 1`, for 7E-30 as `DECIMAL(38,30)` | True | `v = 0` is false |
+| `hash(make_interval(1, 2, 3, 4))` | 1978471148 | With the 1 from a column it is 951634692, which Willow gives for both |
+
+Pattern `z` depends on the JVM. `DateTimeFormatter` of Java 21 parses `SGT` and `BRT`, and takes `BST` as +11:00; that of Java 25 refuses the
+first two, and takes `BST` in March as +00:00. A second model reproduced these rows, except that on Hive text tables.
 
 ## After the correctness fixes
 
@@ -75,5 +80,6 @@ compare rows.
 | 20,000 from seed 41,000,000 | 10 | Spark cannot negate 38 nines (6) or format a decimal with `%f` (1); both have a pattern now. Spark drops the sort below an `OFFSET` (2); both seeds agree since the oracle excludes `EliminateSorts`. Evaluation order (41,012,027) |
 | 20,000 from seed 51,000,000, at faf5e006 | 2 | Evaluation order (51,000,152 and 51,007,892). There was no internal error |
 
-In those three seeds Spark returns NULL for the row whose text is no timestamp, in ANSI mode, so it skipped the cast. The other operand was
-not looked up. The pattern for that cause needs NULL in all rows, and was not widened, so the test still reports them.
+The three seeds reduce to `convert_timezone(zone, text)` (twice) and `timestamp = text`, on a row whose first operand is NULL and whose text
+is no timestamp. Spark skips the implicit cast there, and Willow fails. The test now repeats such a query without the rows whose first operand
+is NULL, and accepts the difference only if the engines then agree.

@@ -39,6 +39,9 @@ public record FileOptions(SortedMap<String, String> values) {
   public static final String PARTITION_INFERENCE =
       "spark.sql.sources.partitioncolumntypeinference.enabled";
 
+  /** Infers partition types as version 0.1 did, for the paths in its views and jobs. */
+  public static final String FIRST_RELEASE_PARTITIONS = "first-release-partitions";
+
   /** The start of the options that give the CHAR type that Spark has recorded for a column. */
   public static final String STRING_TYPE_PREFIX = "string-type.";
 
@@ -87,6 +90,7 @@ public record FileOptions(SortedMap<String, String> values) {
           entry("quotechar", "(?s).+"),
           entry("escapechar", "(?s).+"),
           entry(PARTITION_INFERENCE, FLAG),
+          entry(FIRST_RELEASE_PARTITIONS, FLAG),
           entry(TIMESTAMP_TYPE, "(?i)timestamp_[ln]tz"),
           entry("serialization.format", "(?s).+"),
           entry("serialization.last.column.takes.rest", OFF),

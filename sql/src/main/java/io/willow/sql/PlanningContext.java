@@ -1,6 +1,7 @@
 package io.willow.sql;
 
 import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.PlanNode;
 import io.willow.spi.SnapshotSelector;
@@ -49,6 +50,14 @@ public interface PlanningContext {
   /** Returns the databases of all outside catalogs. */
   default List<String> listOutsideDatabases() {
     return List.of();
+  }
+
+  /**
+   * Returns the schema that an earlier job logged under {@code key}. It has no fields if there was
+   * no table.
+   */
+  default Optional<Schema> findFormerSchema(String key) {
+    return Optional.empty();
   }
 
   /** Returns the value of {@code now()}. */

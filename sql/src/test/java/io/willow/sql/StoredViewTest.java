@@ -1,6 +1,7 @@
 package io.willow.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.plan.PlanPrinter;
 import io.willow.sql.statement.SqlPlanner;
@@ -17,6 +18,13 @@ class StoredViewTest {
             + " SELECT max(decode(tier, 1, 9, 2, 10%s)) AS a FROM users";
 
     assertThat(formatPlan(view.formatted(""))).isEqualTo(formatPlan(view.formatted(", NULL")));
+  }
+
+  @Test
+  void viewWhoseRuleCannotBeKeptFailsWithTheRemedy() {
+    assertThatThrownBy(() -> formatPlan("SELECT approx_count_distinct(tier) FROM users"))
+        .hasMessageContainingAll(
+            "approx_count_distinct has changed", "the view v", "CREATE OR REPLACE VIEW");
   }
 
   private static String formatPlan(String viewText) {

@@ -1,13 +1,19 @@
 package io.willow.tests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.JobState;
+import io.willow.api.QueryResult;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -65,16 +71,45 @@ class FormerRulesTest {
   }
 
   @Test
-  @ExpectedToFail("A stored view keeps its former syntax, but not its former functions and types")
   void viewReturnsItsFormerRows() {
     assertThat(cluster.queryRows("TABLE date_difference")).containsExactly(List.of("10"));
   }
 
   @Test
-  @ExpectedToFail("An unfinished job is planned under the new release's rules")
-  void unfinishedJobCommitsItsFormerRowsOrFails() {
-    if (cluster.awaitRun("unfinished").jobs().getFirst().state() == JobState.COMMITTED) {
-      assertThat(cluster.queryRows("TABLE quoted_name")).containsExactly(List.of("a17"));
+  void unfinishedJobCommitsItsFormerRows() {
+    assertThat(cluster.awaitRun("unfinished").jobs().getFirst().state())
+        .isEqualTo(JobState.COMMITTED);
+    assertThat(cluster.queryRows("TABLE quoted_name")).containsExactly(List.of("a17"));
+  }
+
+  /** Stores {@code query} as a job of that release does, and returns the view's rows as JSON. */
+  private static String readAsFormerView(String query) throws IOException {
+    cluster.queryRows(
+        "SET willow.firstReleaseView=true; SET willow.earlierRelease=true; CREATE OR REPLACE VIEW former AS "
+            + query);
+    try (QueryResult result = cluster.getClient().executeQuery("TABLE former")) {
+      return new String(result.rows().readAllBytes(), UTF_8).lines().sorted().collect(joining(" "));
     }
+  }
+
+  /** The rows were recorded from release 35ed558. */
+  @ParameterizedTest
+  @CsvFileSource(
+      resources = "/former-rules/queries.txt",
+      delimiterString = " => ",
+      quoteCharacter = '\0')
+  void changedRuleIsKeptOrRefused(String query, String expectedRows) throws IOException {
+    if (expectedRows.equals("REFUSED")) {
+      assertThatThrownBy(() -> readAsFormerView(query)).hasMessageContaining("has changed");
+    } else {
+      assertThat(readAsFormerView(query)).as(query).isEqualTo(expectedRows);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The kernels have only their current rules for unusual values")
+  void viewKeepsItsFormerResultsForUnusualValues() throws IOException {
+    assertThat(readAsFormerView("SELECT array(-0D), TRY_CAST('2026-03-01 10:00Z' AS TIMESTAMP)"))
+        .isEqualTo("[[0.0],\"2026-03-01 10:00:00\"]");
   }
 }

@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files of several statements, as they are given to {@code spark-sql -f}. */
@@ -86,7 +88,6 @@ class ScriptTest {
   }
 
   @Test
-  @ExpectedToFail("No job knows the columns that the table had when the view was created")
   void temporaryViewKeepsItsColumnsWhenItsTableIsReplaced() {
     assertThat(
             queryText(
@@ -97,6 +98,130 @@ class ScriptTest {
   TABLE v
   """))
         .isEqualTo("[[1, 2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE swapped ALTER COLUMN b FIRST",
+        "DROP TABLE swapped; CREATE TABLE swapped AS SELECT 3 AS c, 2 AS b, 1 AS a",
+        "ALTER TABLE swapped ADD COLUMNS (c INT); ALTER TABLE swapped ALTER COLUMN a AFTER c",
+        "CREATE OR REPLACE TEMP VIEW u AS SELECT 2 AS b, 1 AS a; DROP TABLE swapped",
+        "REPLACE TABLE swapped AS SELECT b, a FROM v; REPLACE TABLE swapped AS SELECT 3 AS c, b, a FROM v"
+      })
+  void temporaryViewKeepsItsColumnOrderInARun(String change) {
+    cluster.queryRows("CREATE OR REPLACE TABLE swapped AS SELECT 1 AS a, 2 AS b");
+    assertThat(
+            cluster
+                .runJobs(
+                    "CREATE TEMP VIEW u AS SELECT * FROM swapped; CREATE TEMP VIEW v AS SELECT * FROM u; "
+                        + change
+                        + "; CREATE OR REPLACE TABLE unswapped AS TABLE v")
+                .jobs())
+        .allSatisfy(job -> assertThat(job.error()).isNull());
+    assertThat(queryText("TABLE unswapped")).isEqualTo("[[1, 2]]");
+  }
+
+  /** Runs {@code sql} as the JDBC driver does, and returns the session after it. */
+  private String runInSession(String session, String sql) {
+    cluster.queryRows(session + sql);
+    return cluster
+        .getClient()
+        .resolveSession(new QueryRequest("session", session + sql, Map.of()))
+        .statements();
+  }
+
+  @Test
+  void temporaryViewKeepsItsColumnOrderAcrossTheRequestsOfASession() {
+    String session =
+        runInSession(
+            "",
+            "CREATE TABLE own_order AS SELECT 1 AS a, 2 AS b; CREATE TEMP VIEW v AS SELECT * FROM own_order");
+    session = runInSession(session, "REPLACE TABLE own_order AS SELECT 2 AS b, 1 AS a");
+    assertThat(queryText(session + "TABLE v")).isEqualTo("[[1, 2]]");
+  }
+
+  @Test
+  @ExpectedToFail("Only a statement of the view's own session logs the former schema")
+  void temporaryViewKeepsItsColumnOrderWhenAnotherSessionReplacesItsTable() {
+    String session =
+        runInSession(
+            "",
+            "CREATE TABLE other_order AS SELECT 1 AS a, 2 AS b; CREATE TEMP VIEW v AS SELECT * FROM other_order");
+    cluster.queryRows("REPLACE TABLE other_order AS SELECT 2 AS b, 1 AS a");
+    assertThat(queryText(session + "TABLE v")).isEqualTo("[[1, 2]]");
+  }
+
+  @Test
+  void branchesOfAMultiInsertReadTheRowsFromBeforeIt() {
+    assertThat(
+            queryText(
+                """
+  CREATE TABLE seen_ids AS SELECT 1L AS id; CREATE TABLE fresh_ids (id BIGINT);
+  CREATE TEMP VIEW unseen AS SELECT id FROM range(3) ANTI JOIN seen_ids USING (id);
+  FROM unseen INSERT INTO seen_ids SELECT id INSERT INTO fresh_ids SELECT id;
+  FROM range(4)
+    INSERT INTO seen_ids SELECT id WHERE id NOT IN (TABLE seen_ids)
+    INSERT INTO fresh_ids SELECT id WHERE id > (SELECT max(id) FROM fresh_ids);
+  TABLE fresh_ids ORDER BY id
+  """))
+        .isEqualTo("[[0], [2], [3]]");
+  }
+
+  @Test
+  void multiInsertMayWriteOtherPartitionsOfItsSource() {
+    assertThat(
+            queryText(
+                """
+  CREATE TABLE fanned_out PARTITIONED BY (p) AS SELECT 7 AS id, 0 AS p;
+  FROM (SELECT id FROM fanned_out WHERE p = 0) source
+    INSERT INTO fanned_out PARTITION (p = 1) SELECT id INSERT INTO fanned_out PARTITION (p = 2) SELECT id;
+  SELECT count(*) FROM fanned_out
+  """))
+        .isEqualTo("[[3]]");
+  }
+
+  @Test
+  void multiInsertThatWouldReadItsOwnRowsIsRefusedBeforeItWrites() {
+    Path directory = cluster.getFilesDirectory().resolve("reread");
+    cluster.queryRows(
+        "CREATE TABLE reread USING parquet LOCATION '"
+            + directory
+            + "' AS SELECT 1 AS id; CREATE VIEW reread_view AS TABLE reread; CREATE TABLE reread_copy (id INT)");
+    for (String statement :
+        List.of(
+            "FROM reread INSERT INTO reread SELECT id INSERT INTO reread SELECT -id",
+            "FROM reread_view INSERT INTO reread SELECT id INSERT INTO reread_copy SELECT id",
+            "FROM parquet.`"
+                + directory
+                + "` INSERT INTO reread SELECT id INSERT INTO reread_copy SELECT id")) {
+      assertThatThrownBy(() -> cluster.queryRows(statement), "%s", statement)
+          .hasMessageContaining("the source in a table first");
+    }
+    assertThat(queryText("TABLE reread")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void cachedQueryThatReadsTheClockIsRefused() {
+    assertThatThrownBy(
+            () -> queryText("CACHE TABLE batch AS SELECT current_timestamp AS t; TABLE batch"))
+        .hasMessageContaining("each statement would get another time");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REFRESH TABLE t",
+        "REFRESH '/a b'",
+        "REFRESH /a/b=1",
+        "RESET a.b",
+        "RESET `a b`",
+        "RESET"
+      })
+  void statementWithoutItsSemicolonDoesNotHideTheNextOne(String statement) {
+    assertThat(queryText(statement + " ; SELECT 1")).isEqualTo("[[1]]");
+    assertThatThrownBy(() -> queryText(statement + "\nDROP TABLE t; SELECT 1"))
+        .hasMessageContaining("Syntax error");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.willow.coordinator.driver;
 
+import io.willow.columnar.Schema;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
@@ -21,7 +22,8 @@ public interface JobPreparer {
       Map<String, TableVersion> tables,
       int workerCount,
       long minPoolBytes,
-      long statementStartMillis) {}
+      long statementStartMillis,
+      Map<String, Schema> formerSchemas) {}
 
   /** No worker with a copy of an input file is reachable now. The driver tries again later. */
   final class InputUnavailableException extends RuntimeException {

@@ -67,7 +67,8 @@ final class PreparationAttempts {
                 tables,
                 members.getActiveWorkerCount(),
                 minPoolBytes,
-                findStatementStartMillis()));
+                findStatementStartMillis(),
+                state.getJobs().getFormerSchemas().getSchemas()));
     var _ =
         attempt.whenComplete(
             (result, failure) -> {

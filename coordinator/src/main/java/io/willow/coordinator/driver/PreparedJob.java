@@ -5,6 +5,7 @@ import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.ExternalUse;
 import io.willow.plan.FallbackTrigger;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,12 @@ public record PreparedJob(
 
   /** The stage statistics of an EXPLAIN ANALYZE. */
   public record Statistics() implements Result {}
+
+  public PreparedJob withFormerSchemas(Map<String, Schema> schemas) {
+    ExternalUse use =
+        new ExternalUse(externalUse.tableVersions(), externalUse.outputDirectory(), schemas);
+    return new PreparedJob(fingerprint, stages, fallbacks, change, committer, use, result);
+  }
 
   /** Returns a query that runs no task. */
   public static PreparedJob ofResult(Result result) {

@@ -10,6 +10,7 @@ import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
@@ -17,10 +18,13 @@ import io.willow.format.HivePartitions;
 import io.willow.plan.PlanPrinter;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableRecord;
+import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.spi.WriteMode;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlannedStatement;
+import io.willow.sql.parser.BranchMarkers;
+import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.TableScope;
@@ -45,6 +49,9 @@ final class JobPreparation {
 
   private static final Pattern USE_KEYWORD = Pattern.compile("(?i)\\buse\\b");
 
+  private static final Pattern TEMPORARY_VIEW_KEYWORD =
+      Pattern.compile("(?i)\\b(temp|temporary|cache)\\b");
+
   private final JobPreparer.Request request;
   private final SnapshotContext context;
   private final JobSpec spec;
@@ -63,8 +70,23 @@ final class JobPreparation {
   }
 
   PreparedJob prepareJob() {
+    try {
+      return prepareStatement();
+    } catch (WillowException error) {
+      throw spec.isFromEarlierRelease()
+          ? ParsedQuery.addUpgradeRemedy(
+              error,
+              "accepted this job. Check it against the upgrade notes, and submit it again or retry its run")
+          : error;
+    }
+  }
+
+  private PreparedJob prepareStatement() {
     return switch (spec.statement()) {
       case JobSpec.Sql sql -> prepareSql(sql.text());
+      case JobSpec.AddFiles _ when spec.isFromFirstRelease() ->
+          throw new WillowException(
+              ErrorCode.UNSUPPORTED, "The inference of columns from files has changed");
       case JobSpec.AddFiles files -> prepareAddFiles(files);
       case JobSpec.Export export -> prepareExport(export.table());
       case JobSpec.Compact _ -> statements.compactAppends();
@@ -75,7 +97,56 @@ final class JobPreparation {
 
   private PreparedJob prepareSql(String sql) {
     checkCurrentCatalog(sql);
+    if (spec.target() != null && BranchMarkers.hasLaterBranch(sql)) {
+      checkSourceIsUnchanged();
+    }
     context.prefetchTables();
+    Map<String, Schema> formerSchemas = findFormerSchemas(sql);
+    return planSql(sql).withFormerSchemas(formerSchemas);
+  }
+
+  /**
+   * A multi-insert's branches are ordered by the names in its text, which can hide their tables.
+   */
+  private void checkSourceIsUnchanged() {
+    if (spec.locks().readsOwnFilesByAnotherName()
+        || spec.inputs().stream()
+            .anyMatch(input -> listViewInputs(input).contains(getTargetName()))) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "The statement reads %1$s through a view or a location, so its later INSERT clauses would see the new rows. Make the clause of %1$s the last one, or store the source in a table first"
+              .formatted(spec.target()));
+    }
+  }
+
+  private Map<String, Schema> findFormerSchemas(String sql) {
+    // An earlier driver may already have changed a table of an outside catalog.
+    if (request.job().execution() instanceof Job.Execution execution
+        && !execution.externalUse().formerSchemas().isEmpty()) {
+      return execution.externalUse().formerSchemas();
+    }
+    return TEMPORARY_VIEW_KEYWORD.matcher(sql).find()
+            && StatementParser.parseStatement(sql, context.getParameters()).formerSchemaKey()
+                instanceof String key
+        ? Map.of(key, loadTargetSchema())
+        : Map.of();
+  }
+
+  private Schema loadTargetSchema() {
+    try {
+      if (context.findTable(getTargetName()) instanceof TableSnapshot table) {
+        return table.getMetadata().schema();
+      }
+    } catch (WillowException unreadable) {
+      // Such a table can still be dropped or replaced.
+      if (target == null) {
+        throw unreadable;
+      }
+    }
+    return target == null ? Schema.of() : target.definition().schema();
+  }
+
+  private PreparedJob planSql(String sql) {
     return switch (SqlPlanner.planStatement(sql, context)) {
       case PlannedStatement.Query query ->
           statements.prepareQuery(query.plan(), new PreparedJob.Rows(query.plan().schema()));
@@ -148,7 +219,7 @@ final class JobPreparation {
   }
 
   private PreparedJob prepareView(PlannedStatement.CreateView view) {
-    List<String> inputs = SqlPlanner.summarizeStatement(view.query(), Map.of()).inputs();
+    List<String> inputs = StatementParser.parseView(view.query()).listTableNames();
     if (Catalog.expandViews(inputs, this::listViewInputs).contains(spec.target())) {
       throw new WillowException(
           ErrorCode.DEPENDENCY_CYCLE, "View " + spec.target() + " refers to itself");

@@ -29,6 +29,7 @@ import io.willow.spi.TableSpec;
 import io.willow.sql.BroadcastPolicy;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
+import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.statement.SqlPlanner;
 import java.time.Instant;
@@ -316,9 +317,22 @@ final class SnapshotContext implements PlanningContext {
 
   @Override
   public Map<String, String> getParameters() {
-    Map<String, String> parameters = new HashMap<>(settings.sparkDefaults());
+    JobSpec spec = request.job().spec();
+    Map<String, String> parameters =
+        new HashMap<>(
+            spec.isFromFirstRelease()
+                ? Map.of(SessionSettings.FIRST_RELEASE_VIEW, "true")
+                : settings.sparkDefaults());
+    if (spec.isFromEarlierRelease()) {
+      parameters.put(SessionSettings.EARLIER_RELEASE, "true");
+    }
     parameters.putAll(request.run().parameters());
     return parameters;
+  }
+
+  @Override
+  public Optional<Schema> findFormerSchema(String key) {
+    return Optional.ofNullable(request.formerSchemas().get(key));
   }
 
   @Override

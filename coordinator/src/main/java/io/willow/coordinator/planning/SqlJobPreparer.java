@@ -164,7 +164,9 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
                             0,
                             0))
                 .map(
-                    job -> prepareJob(new Request(job, run, Map.of(), 0, 0, job.startedAtMillis())))
+                    job ->
+                        prepareJob(
+                            new Request(job, run, Map.of(), 0, 0, job.startedAtMillis(), Map.of())))
                 .toArray(CompletableFuture<?>[]::new))
         .exceptionally(
             failure -> {

@@ -1,5 +1,6 @@
 package io.willow.coordinator.service;
 
+import io.willow.columnar.WillowException;
 import io.willow.connector.hive.HiveConnector;
 import io.willow.coordinator.planning.NameDefinitions;
 import io.willow.coordinator.state.Catalog;
@@ -27,8 +28,12 @@ public final class DefinitionLoader {
 
   private record PendingWrite(String sql, Map<String, String> parameters, List<String> inputs) {
     boolean createsView() {
-      return VIEW_KEYWORD.matcher(sql).find()
-          && SqlPlanner.summarizeStatement(sql, parameters).createsView();
+      try {
+        return VIEW_KEYWORD.matcher(sql).find()
+            && SqlPlanner.summarizeStatement(sql, parameters).createsView();
+      } catch (WillowException formerSyntax) {
+        return true;
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import io.willow.columnar.Schema;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +9,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tableVersions the version of each table of an outside catalog, in its connector's encoding
  * @param outputDirectory has only files of this job, which no table lists before its commit
+ * @param formerSchemas the entries for {@link FormerSchemas}, whose tables may be outside the
+ *     catalog
  */
-public record ExternalUse(Map<String, String> tableVersions, @Nullable String outputDirectory) {
+public record ExternalUse(
+    Map<String, String> tableVersions,
+    @Nullable String outputDirectory,
+    Map<String, Schema> formerSchemas) {
   public static final ExternalUse NONE = new ExternalUse(Map.of(), null);
+
+  public ExternalUse(Map<String, String> tableVersions, @Nullable String outputDirectory) {
+    this(tableVersions, outputDirectory, Map.of());
+  }
 }

@@ -165,6 +165,7 @@ final class FormatHistory {
               ExpiredRunIds.createSegments(requireNonNull(idsByIsGenerated.get(false)), timeMillis),
               ExpiredRunIds.createSegments(requireNonNull(idsByIsGenerated.get(true)), timeMillis)),
           Map.of(),
+          Map.of(),
           Map.of());
     }
   }
@@ -193,7 +194,15 @@ final class FormatHistory {
       List<String> inputs,
       long downstreamBytes) {
     JobSpec migrate() {
-      return new JobSpec(name, statement, target, inputs, downstreamBytes);
+      return new JobSpec(
+          name,
+          statement,
+          target,
+          inputs,
+          downstreamBytes,
+          JobSpec.Locks.WHOLE_TABLES,
+          null,
+          /* isFromFirstRelease= */ true);
     }
   }
 
@@ -316,7 +325,8 @@ final class FormatHistory {
       RunRetention.Snapshot retention,
       Map<String, Integer> queueWeights) {
     JobTable.Snapshot migrate() {
-      return new JobTable.Snapshot(nextJobId, runs, jobs, retention, queueWeights, Map.of());
+      return new JobTable.Snapshot(
+          nextJobId, runs, jobs, retention, queueWeights, Map.of(), Map.of());
     }
   }
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param downstreamBytes the estimated work on the longest chain of jobs that wait for this one
  * @param origin null unless the job is from a script or is a compaction, and before format version
  *     7
+ * @param isFromFirstRelease whether version 0.1 accepted the job, whose SQL then has that version's
+ *     rules
  */
 public record JobSpec(
     String name,
@@ -26,7 +28,8 @@ public record JobSpec(
     List<String> inputs,
     long downstreamBytes,
     Locks locks,
-    @Nullable Origin origin) {
+    @Nullable Origin origin,
+    boolean isFromFirstRelease) {
   /**
    * The statement's identity in its run.
    *
@@ -52,6 +55,19 @@ public record JobSpec(
 
     RowScope getReadScope(String input) {
       return readScopes.getOrDefault(input, RowScope.ALL);
+    }
+
+    public boolean readsOwnFilesByAnotherName() {
+      return locations.stream()
+          .filter(LocationLock::isWrite)
+          .anyMatch(
+              write ->
+                  locations.stream()
+                      .anyMatch(
+                          read ->
+                              !read.isWrite()
+                                  && !read.name().equals(write.name())
+                                  && LocationLock.mayOverlap(read.location(), write.location())));
     }
 
     /** Returns whether {@code writer} may change files outside the cluster that this job reads. */
@@ -90,8 +106,25 @@ public record JobSpec(
     this(name, statement, target, inputs, downstreamBytes, locks, null);
   }
 
+  public JobSpec(
+      String name,
+      Statement statement,
+      @Nullable String target,
+      List<String> inputs,
+      long downstreamBytes,
+      Locks locks,
+      @Nullable Origin origin) {
+    this(name, statement, target, inputs, downstreamBytes, locks, origin, false);
+  }
+
+  /** Returns whether the job has the rules of a release before format version 7. */
+  public boolean isFromEarlierRelease() {
+    return isFromFirstRelease || (statement instanceof Sql && origin == null);
+  }
+
   public JobSpec withOrigin(Origin newOrigin) {
-    return new JobSpec(name, statement, target, inputs, downstreamBytes, locks, newOrigin);
+    return new JobSpec(
+        name, statement, target, inputs, downstreamBytes, locks, newOrigin, isFromFirstRelease);
   }
 
   /** Returns the names that the job locks for writing. */
@@ -169,7 +202,8 @@ public record JobSpec(
         List.copyOf(Catalog.expandViews(inputs, viewInputs)),
         downstreamBytes,
         new Locks(scopes, locks.writeScope(), locks.secondTarget(), locks.locations()),
-        origin);
+        origin,
+        isFromFirstRelease);
   }
 
   public JobSpec withLocationLocks(List<LocationLock> locations) {
@@ -180,7 +214,8 @@ public record JobSpec(
         inputs,
         downstreamBytes,
         new Locks(locks.readScopes(), locks.writeScope(), locks.secondTarget(), locations),
-        origin);
+        origin,
+        isFromFirstRelease);
   }
 
   public String describeStatement() {

@@ -3,6 +3,7 @@ package io.willow.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
+import io.willow.columnar.Schema;
 import io.willow.spi.RowScope;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -43,7 +44,8 @@ public final class JobTable {
       List<Job> jobs,
       RunRetention.Snapshot retention,
       Map<String, Integer> queueWeights,
-      Map<Long, Long> fences) {}
+      Map<Long, Long> fences,
+      Map<String, Schema> formerSchemas) {}
 
   private record Compressors(RecordCompressor<Run> runs, RecordCompressor<Job> jobs) {
     Compressors() {
@@ -60,6 +62,7 @@ public final class JobTable {
   private final RunRetention retention = new RunRetention();
   private final QueueTable queues = new QueueTable();
   private final FenceTable fences = new FenceTable();
+  private final FormerSchemas formerSchemas = new FormerSchemas();
   private final Set<String> unfinishedRunIds = new TreeSet<>();
 
   private TableLocks locks = new TableLocks();
@@ -119,6 +122,10 @@ public final class JobTable {
 
   public FenceTable getFences() {
     return fences;
+  }
+
+  public FormerSchemas getFormerSchemas() {
+    return formerSchemas;
   }
 
   public long getNextJobId() {
@@ -386,6 +393,7 @@ public final class JobTable {
                   execution.planFingerprint(),
                   execution.layouts(),
                   command.use())));
+      formerSchemas.addSchemas(command.use().formerSchemas());
     }
   }
 
@@ -601,7 +609,8 @@ public final class JobTable {
         copyLazily(jobs.values()),
         retention.createSnapshot(),
         queues.createSnapshot(),
-        fences.createSnapshot());
+        fences.createSnapshot(),
+        formerSchemas.getSchemas());
   }
 
   void restoreSnapshot(Snapshot snapshot) {
@@ -611,6 +620,7 @@ public final class JobTable {
     retention.restoreExpiredIds(snapshot.retention());
     queues.restoreWeights(snapshot.queueWeights());
     fences.restoreSnapshot(snapshot.fences());
+    formerSchemas.restoreSnapshot(snapshot.formerSchemas());
     locks = new TableLocks();
     unfinishedJobIds.clear();
     runningJobIds.clear();

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
+import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
@@ -88,6 +89,7 @@ record AggregationBinder(ExpressionBinder binder) {
             measureColumns.computeIfAbsent(
                 measure, _ -> binder.environment.allocator().createColumn(measure.getType()));
     for (FunctionCall call : calls) {
+      new FormerRules(binder).checkAggregate(call);
       results.put(
           call,
           binder.environment.locateErrors(
@@ -120,7 +122,9 @@ record AggregationBinder(ExpressionBinder binder) {
             aggregate,
             binder.environment.allocator(),
             aligned ->
-                new GroupingSetRewriter(binder.environment.allocator())
+                new GroupingSetRewriter(
+                        binder.environment.allocator(),
+                        binder.environment.getSettings().isInFirstReleaseView())
                     .expandGroupingSets(
                         aligned, setColumns, Lists.concat(outputKeys.values(), List.of(setIndex)))),
         Grouping.create(outputKeys, results, sets, setIndex));
@@ -174,6 +178,10 @@ record AggregationBinder(ExpressionBinder binder) {
 
   /** Maps with the same entries form one group. */
   private ColumnReference assignKey(GroupingKey key) {
+    FormerRules.refuseInFirstRelease(
+        binder.environment,
+        key.value().type().containsType(type -> type.kind() == TypeKind.MAP),
+        "GROUP BY of a map");
     return binder.assignKey(NestedReordering.sortMapEntries(key.value()));
   }
 

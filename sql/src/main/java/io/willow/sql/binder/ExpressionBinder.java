@@ -247,7 +247,7 @@ final class ExpressionBinder {
         : expression;
   }
 
-  private List<Expression> listOperandValues(ExpressionNode node) {
+  List<Expression> listOperandValues(ExpressionNode node) {
     return node.listChildren().stream()
         .flatMap(
             child ->
@@ -273,6 +273,10 @@ final class ExpressionBinder {
     if (boundValues.get(node) instanceof Expression known) {
       return known;
     }
+    return new FormerRules(this).restoreValue(node, createValue(node));
+  }
+
+  private Expression createValue(ExpressionNode node) {
     return switch (node) {
       case Constant constant -> constant.literal();
       case IntervalConstant interval -> IntervalLiteral.parseInterval(interval);
@@ -363,6 +367,9 @@ final class ExpressionBinder {
       return getFileUri();
     }
     List<Expression> arguments = bindArguments(call.arguments());
+    if (new FormerRules(this).findFormerCall(name, arguments) instanceof Expression former) {
+      return former;
+    }
     if (FunctionMacros.findMacro(name, arguments.size()) instanceof FunctionMacros.Macro macro) {
       return expandMacro(macro, arguments);
     }

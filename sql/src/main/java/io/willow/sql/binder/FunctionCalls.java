@@ -7,7 +7,9 @@ import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.createTypedCall;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.TypeKind;
+import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
@@ -32,6 +34,15 @@ final class FunctionCalls {
   static Expression createFunctionCall(
       String name, List<Expression> arguments, Environment environment) {
     if (DatetimeCalls.findCall(name, arguments) instanceof Expression call) {
+      if (arguments.isEmpty()
+          && name.matches("now|.*timestamp")
+          && environment.enclosingViews().stream().anyMatch(Environment.ViewReference::isCached)) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "CACHE TABLE with "
+                + name
+                + "() is not supported: each statement would get another time. Use CREATE TABLE AS");
+      }
       return call;
     }
     return switch (name) {
@@ -360,7 +371,7 @@ final class FunctionCalls {
   /** In Spark, a missing default is a NULL string, which takes part in the type of the result. */
   private static Expression createDecodeDefault(List<Expression> results, Environment environment) {
     boolean isAnsi = Dialect.getCurrent().isAnsi();
-    return !environment.getSettings().hasUntypedDecodeDefault()
+    return !environment.getSettings().hasEarlierReleaseRules()
             && results.stream()
                 .allMatch(
                     result ->

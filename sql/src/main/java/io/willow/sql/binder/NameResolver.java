@@ -149,7 +149,12 @@ final class NameResolver {
             ? bindAlias(names)
             : findOutput(names).or(() -> binder.scope.findColumn(names)))
         .or(() -> findOuterColumn(identifier))
-        .or(() -> mayBeString ? Optional.of(createString(names.getFirst())) : bindAlias(names))
+        .or(
+            () ->
+                mayBeString
+                    ? Optional.of(
+                        createString(binder.environment.source().readAsString(identifier)))
+                    : bindAlias(names))
         .or(
             () ->
                 Optional.ofNullable(binder.environment.getSettings().findVariable(names))

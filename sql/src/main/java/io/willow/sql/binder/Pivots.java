@@ -96,6 +96,12 @@ final class Pivots {
         results.keySet().stream()
             .map(Expression::type)
             .allMatch(type -> type.isNumeric() || type.equals(DataType.BOOLEAN));
+    FormerRules.refuseInFirstRelease(
+        binder.environment,
+        !isNullIfAbsent
+            && measures.values().stream()
+                .anyMatch(measure -> measure.function() == AggregateFunction.COUNT),
+        "a count in a PIVOT that has a result other than a number");
     if (!isNullIfAbsent) {
       measures.replaceAll((_, measure) -> AggregateCallBinder.ignoreNulls(measure, binder));
     }
@@ -167,6 +173,7 @@ final class Pivots {
     if (syntax.filter() != null) {
       throw Errors.createUnsupported("FILTER in PIVOT");
     }
+    new FormerRules(binder).checkAggregate(syntax);
     consumed.addAll(binder.bindArguments(AggregateCallBinder.listArguments(syntax)));
     if (!Collections.disjoint(findColumns(consumed.stream()), measures.keySet())) {
       throw Errors.createInvalid("An aggregate function is not allowed here");

@@ -89,6 +89,7 @@ final class RandomFunctions {
 
   /** Binds TABLESAMPLE over the binder's relation. */
   static BoundQuery bindSample(Sample sample, ExpressionBinder binder) {
+
     Expression random = hashRows(ScalarFunction.SEEDED_RANDOM, sample.seed(), sample, binder);
     binder.addFilter(
         createCall(
@@ -110,7 +111,10 @@ final class RandomFunctions {
           ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, binder),
           ScanMetadata.bindColumn(MetadataColumns.ROW_ID, binder));
     }
-    List<ColumnReference> columns = SourceColumns.listColumns(binder.getRelation());
+    List<ColumnReference> columns =
+        givenSeed != null && binder.environment.getSettings().hasEarlierReleaseRules()
+            ? binder.getRelation().columns()
+            : SourceColumns.listColumns(binder.getRelation());
     return createCall(
         function, Lists.concat(List.of(seed, addRowNumber(columns, List.of(), binder)), columns));
   }

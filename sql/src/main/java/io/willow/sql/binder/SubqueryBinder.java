@@ -81,7 +81,8 @@ record SubqueryBinder(ExpressionBinder binder) {
   }
 
   private boolean isThreeValued(Subquery membership) {
-    return binder.environment.allocator().getInFlags().isThreeValued(createKey(membership));
+    return binder.environment.getSettings().isInFirstReleaseView()
+        || binder.environment.allocator().getInFlags().isThreeValued(createKey(membership));
   }
 
   /** Identifies {@code subquery} in every expansion of its CTE or view. */

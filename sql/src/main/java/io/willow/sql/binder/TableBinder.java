@@ -3,6 +3,7 @@ package io.willow.sql.binder;
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
@@ -54,23 +55,24 @@ record TableBinder(Environment environment) {
               : binder.get())
           .applyAlias(writtenName, List.of());
     }
-    String name =
-        environment.getSettings().isInFirstReleaseView() && table.parts().size() > 1
-            ? writtenName
-            : scope.resolveName(table.parts());
+    String name = scope.resolveName(table.parts());
     if (TableScope.findFiles(table.parts()) instanceof TableSpec files) {
       return bindFiles(files);
     }
-    return switch (environment.context().findEntry(name).orElse(null)) {
-      case CatalogEntry.Table _ -> {
-        BoundQuery scan = bindScan(name, TableScope.formatFullName(name));
-        yield new BoundQuery(
-            scan.relation(),
-            Lists.filter(
-                scan.columns(),
-                column -> !environment.source().isColumnHidden(name, column.name())),
-            scan.order());
-      }
+    FormerRules.refuseIf(
+        environment.getSettings().hasEarlierReleaseRules()
+            && scope.hasOtherCatalog()
+            && table.parts().size() == 2
+            && scope.findOwningTable(table.parts()) == null,
+        "the name " + writtenName + " after USE " + scope.database());
+    CatalogEntry entry = environment.context().findEntry(name).orElse(null);
+    if (ViewOutputs.findOriginalSchema(name, environment) instanceof Schema original) {
+      return hideAddedColumns(
+          name, bindFormerSchema(name, entry instanceof CatalogEntry.Table, original));
+    }
+    return switch (entry) {
+      case CatalogEntry.Table _ ->
+          hideAddedColumns(name, bindScan(name, TableScope.formatFullName(name)));
       case CatalogEntry.View view ->
           bindStoredView(name, table, view).applyAlias(TableScope.formatFullName(name), List.of());
       case null -> {
@@ -93,19 +95,64 @@ record TableBinder(Environment environment) {
     };
   }
 
+  private BoundQuery hideAddedColumns(String name, BoundQuery table) {
+    return new BoundQuery(
+        table.relation(),
+        Lists.filter(
+            table.columns(), column -> !environment.source().isColumnHidden(name, column.name())),
+        table.order());
+  }
+
+  /** Only the names and types of the result are used. The scan supplies the metadata columns. */
+  private BoundQuery bindFormerSchema(String name, boolean hasTable, Schema schema) {
+    List<NamedColumn> columns = createColumns(schema.fields(), TableScope.formatFullName(name));
+    Map<ColumnReference, Expression> nulls = new LinkedHashMap<>();
+    listReferences(columns).forEach(column -> nulls.put(column, new Literal(null, column.type())));
+    Relation rows = hasTable ? bindScan(name, name).relation() : Relation.Values.SINGLE_ROW;
+    return new BoundQuery(Relation.Project.appendColumns(rows, nulls), columns);
+  }
+
   BoundQuery bindFiles(TableSpec files) {
     if (!files.format().matches("parquet|csv|json|text(file)?|")) {
       throw Errors.createUnsupported("Reading a path in the format " + files.format());
     }
     Map<String, String> options = new TreeMap<>(environment.getSettings().listFileOptions());
     options.putAll(files.properties());
-    String name =
-        environment
-            .context()
-            .findFiles(
-                new TableSpec(
-                    files.schema(), List.of(), files.format(), files.location(), options, false));
-    return bindScan(name, String.valueOf(files.location()));
+    return bindScan(
+        environment.getSettings().isInFirstReleaseView()
+            ? findFirstReleaseFiles(files, options)
+            : findFiles(files, options),
+        String.valueOf(files.location()));
+  }
+
+  private String findFiles(TableSpec files, Map<String, String> options) {
+    return environment
+        .context()
+        .findFiles(
+            new TableSpec(
+                files.schema(),
+                List.of(),
+                files.format(),
+                files.location(),
+                new TreeMap<>(options),
+                false));
+  }
+
+  /** Version 0.1 read plain subdirectories, and kept a partition value such as 007 as text. */
+  private String findFirstReleaseFiles(TableSpec files, Map<String, String> options) {
+    options.put("first-release-partitions", "true");
+    try {
+      String name = findFiles(files, options);
+      if (!environment.context().getMetadata(name).partitionFields().isEmpty()) {
+        return name;
+      }
+    } catch (WillowException e) {
+      if (e.code() != ErrorCode.FILE_NOT_FOUND) {
+        throw e;
+      }
+    }
+    options.put("recursiveFileLookup", "true");
+    return findFiles(files, options);
   }
 
   BoundQuery bindVersion(TableVersion version) {
@@ -166,7 +213,18 @@ record TableBinder(Environment environment) {
   /** As in Spark, a view keeps its column types when those of its tables change. */
   private BoundQuery bindStoredView(String name, TableName reference, CatalogEntry.View view) {
     ParsedQuery query = StatementParser.parseView(view.query());
-    BoundQuery current = bindView(name, reference, query);
+    BoundQuery current;
+    try {
+      current = bindView(name, reference, query);
+    } catch (WillowException error) {
+      throw query.getSettings().hasEarlierReleaseRules()
+          ? ParsedQuery.addUpgradeRemedy(
+              error,
+              "stored the view "
+                  + name
+                  + ". Check its text ('table describe') against the upgrade notes, and run CREATE OR REPLACE VIEW")
+          : error;
+    }
     if (query.getSettings().isInFirstReleaseView()
         || view.columnTypes().size() != current.columns().size()) {
       return current;

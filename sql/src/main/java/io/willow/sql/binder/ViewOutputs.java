@@ -3,6 +3,7 @@ package io.willow.sql.binder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ViewOutputs {
   private static final String SETTING = "willow.view.queryColumns";
+
+  /** The temporary view that is being bound as it was at its creation. */
+  private static final ScopedValue<ParsedQuery> ORIGINAL_VIEW = ScopedValue.newInstance();
 
   private ViewOutputs() {}
 
@@ -60,12 +64,38 @@ public final class ViewOutputs {
         environment);
   }
 
-  /** Returns null if an original input has been dropped, and with it the record of its columns. */
+  /**
+   * Returns null unless an original view is being bound, and its script has changed {@code table}.
+   */
+  static @Nullable Schema findOriginalSchema(String table, Environment environment) {
+    if (!ORIGINAL_VIEW.isBound()) {
+      return null;
+    }
+    return ORIGINAL_VIEW
+        .get()
+        .findFormerSchemaKey(table)
+        .map(
+            key ->
+                environment
+                    .context()
+                    .findFormerSchema(key)
+                    .orElseThrow(
+                        () ->
+                            Errors.createInvalid("The former schema of " + table + " has expired")))
+        .filter(schema -> schema.size() > 0)
+        .orElse(null);
+  }
+
+  /** Returns null if another script has dropped an original input. */
   private static @Nullable List<String> listOriginalNames(
       ParsedQuery original, Environment environment) {
     try {
       return Lists.map(
-          QueryBinder.bindQuery(original, environment.context(), new ColumnAllocator()).columns(),
+          ScopedValue.where(ORIGINAL_VIEW, original)
+              .call(
+                  () ->
+                      QueryBinder.bindQuery(original, environment.context(), new ColumnAllocator()))
+              .columns(),
           NamedColumn::name);
     } catch (WillowException e) {
       if (e.code() == ErrorCode.TABLE_NOT_FOUND) {

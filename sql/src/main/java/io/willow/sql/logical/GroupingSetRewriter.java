@@ -1,16 +1,26 @@
 package io.willow.sql.logical;
 
+import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Project;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.IntStream;
 
-/** Expresses grouping sets through expansion and plain aggregation. */
-public record GroupingSetRewriter(ColumnAllocator allocator) {
+/**
+ * Expresses grouping sets through expansion and plain aggregation.
+ *
+ * @param hasTotalOfNoRows whether an empty set gives a row for an empty input, as in version 0.1
+ */
+public record GroupingSetRewriter(ColumnAllocator allocator, boolean hasTotalOfNoRows) {
   /** With this many sets, expanding groups instead of rows is worth a further aggregation. */
   private static final int MIN_SETS_TO_AGGREGATE_FIRST = 3;
 
@@ -54,6 +64,35 @@ public record GroupingSetRewriter(ColumnAllocator allocator) {
     }
     Relation expanded =
         new Relation.Expand(aggregate.input(), Lists.concat(outputKeys, arguments), projections);
-    return new Aggregate(expanded, outputKeys, aggregate.measures());
+    Aggregate groups = new Aggregate(expanded, outputKeys, aggregate.measures());
+    List<List<Literal>> totalIndexes =
+        IntStream.range(0, sets.size())
+            .filter(index -> hasTotalOfNoRows && sets.get(index).isEmpty())
+            .mapToObj(index -> List.of(Expressions.createInteger(index)))
+            .toList();
+    return totalIndexes.isEmpty() ? groups : addEmptyGroups(groups, totalIndexes);
+  }
+
+  /** Creates the group of each of {@code setIndexes} with a row that every measure filters out. */
+  private Aggregate addEmptyGroups(Aggregate groups, List<List<Literal>> setIndexes) {
+    ColumnReference setIndex = groups.keys().getLast();
+    ColumnReference isInputRow = allocator.createColumn(DataType.BOOLEAN);
+    Relation inputRows =
+        Project.appendColumns(groups.input(), Map.of(isInputRow, Expressions.TRUE));
+    SequencedMap<ColumnReference, Expression> padding = new LinkedHashMap<>();
+    inputRows
+        .columns()
+        .forEach(
+            column ->
+                padding.put(column, Expressions.keepColumnIf(column.equals(setIndex), column)));
+    SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>(groups.measures());
+    measures.replaceAll(
+        (_, measure) ->
+            measure.withFilter(Objects.requireNonNullElse(measure.filter(), isInputRow)));
+    Relation paddingRows = new Project(new Relation.Values(List.of(setIndex), setIndexes), padding);
+    return new Aggregate(
+        new Relation.Union(List.of(inputRows, paddingRows), inputRows.columns()),
+        groups.keys(),
+        measures);
   }
 }

@@ -63,6 +63,20 @@ public final class RowOrders {
         && relation.inputs().stream().allMatch(RowOrders::readsOnlyLiterals);
   }
 
+  /** Returns false only if {@link #deriveOrder} finds no keys. */
+  public static boolean mayHaveOrder(Relation relation) {
+    return switch (relation) {
+      case Aggregate _ -> false;
+      case Relation.Scan _, Relation.Union _ ->
+          readsOnlyLiteralsAndRanges(relation)
+              || (relation instanceof Relation.Union
+                  && relation.inputs().stream().allMatch(RowOrders::isSingleRow));
+      case Project _, Filter _, Join _ ->
+          relation.inputs().stream().anyMatch(RowOrders::mayHaveOrder);
+      default -> true;
+    };
+  }
+
   private static boolean readsOnlyLiteralsAndRanges(Relation relation) {
     return relation instanceof Relation.Scan scan
         ? RangeTable.parseName(scan.name()).isPresent()

@@ -1,8 +1,11 @@
 package io.willow.sql.parser;
 
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The comments at the end of a multi-insert's later jobs, by which they find the {@code now()} of
@@ -13,12 +16,25 @@ public final class BranchMarkers {
   private static final Pattern MARKER =
       Pattern.compile(" /\\*willow:(branch|start) (\\d{1,15})\\*/\\z");
 
+  private static final String CONTINUATION = " /*willow:continued*/";
   private static final int MAX_MARKER_LENGTH = 40;
 
   private BranchMarkers() {}
 
-  static String appendIndex(String sql, int branchIndex) {
-    return branchIndex == 0 ? sql : sql + " /*willow:branch " + branchIndex + "*/";
+  static List<Supplier<String>> appendMarkers(List<Supplier<String>> branches) {
+    return IntStream.range(0, branches.size())
+        .<Supplier<String>>mapToObj(
+            index ->
+                () ->
+                    branches.get(index).get()
+                        + (index < branches.size() - 1 ? CONTINUATION : "")
+                        + (index == 0 ? "" : " /*willow:branch " + index + "*/"))
+        .toList();
+  }
+
+  /** Returns whether {@code sql} is a branch other than the last one. */
+  public static boolean hasLaterBranch(String sql) {
+    return removeValue(sql).endsWith(CONTINUATION);
   }
 
   /** Returns 0 for the first branch and for any other statement. */
@@ -27,7 +43,7 @@ public final class BranchMarkers {
   }
 
   public static String replaceIndexByStart(String sql, long startMillis) {
-    return removeMarker(sql) + " /*willow:start " + startMillis + "*/";
+    return removeValue(sql) + " /*willow:start " + startMillis + "*/";
   }
 
   public static OptionalLong findStartMillis(String sql) {
@@ -35,6 +51,13 @@ public final class BranchMarkers {
   }
 
   public static String removeMarker(String sql) {
+    String text = removeValue(sql);
+    return text.endsWith(CONTINUATION)
+        ? text.substring(0, text.length() - CONTINUATION.length())
+        : text;
+  }
+
+  private static String removeValue(String sql) {
     Matcher marker = createMatcher(sql);
     return marker.find() ? sql.substring(0, marker.start()) : sql;
   }

@@ -4,6 +4,7 @@ import static io.willow.sql.parser.ParseContext.getSpan;
 import static java.util.Objects.requireNonNull;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
+import io.willow.columnar.ErrorCode;
 import io.willow.spi.TableSpec;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.Statement.MergeSource;
@@ -51,7 +52,12 @@ final class ChangeBuilder {
       case SingleInsertQueryContext insert ->
           buildInsert(insert.insertInto(), queries.buildQuery(insert.query()));
       case MultiInsertQueryContext insert -> {
-        context.refuseIfPresent(insert.multiInsertQueryBody(1), "FROM with several INSERT clauses");
+        if (insert.multiInsertQueryBody(1) instanceof MultiInsertQueryBodyContext second) {
+          throw context.createError(
+              ErrorCode.UNSUPPORTED,
+              second,
+              "FROM with several INSERT clauses is not supported under EXPLAIN, or if each of two clauses writes rows that the other reads. Store the source in a table first");
+        }
         MultiInsertQueryBodyContext body = insert.multiInsertQueryBody(0);
         yield buildInsert(
             body.insertInto(),

@@ -131,7 +131,7 @@ record ConstantBuilder(ParseContext context) {
     return value;
   }
 
-  private String decodeString(String text) {
+  String decodeString(String text) {
     char quote = text.charAt(0);
     if (quote == 'r' || quote == 'R') {
       return text.substring(2, text.length() - 1);

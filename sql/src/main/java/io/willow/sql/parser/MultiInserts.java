@@ -6,16 +6,21 @@ import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.OVERWRITE;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.spi.RowScope;
 import io.willow.sql.logical.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.Token;
 
-/** Splits {@code FROM source INSERT ... INSERT ...}, whose clauses Spark also runs one by one. */
+/**
+ * Splits {@code FROM source INSERT ... INSERT ...}. Spark also runs the clauses one by one, but all
+ * of them read the tables as they were before the first.
+ */
 final class MultiInserts {
   private static final Pattern START = Pattern.compile("(?i)\\s*+(FROM|WITH|--|/\\*)");
 
@@ -38,13 +43,11 @@ final class MultiInserts {
         .<Supplier<String>>mapToObj(
             index ->
                 () ->
-                    BranchMarkers.appendIndex(
-                        text.substring(0, starts.getFirst())
-                            + blankText(text.substring(starts.getFirst(), starts.get(index)))
-                            + text.substring(
-                                starts.get(index),
-                                index + 1 < starts.size() ? starts.get(index + 1) : text.length()),
-                        index))
+                    text.substring(0, starts.getFirst())
+                        + blankText(text.substring(starts.getFirst(), starts.get(index)))
+                        + text.substring(
+                            starts.get(index),
+                            index + 1 < starts.size() ? starts.get(index + 1) : text.length()))
         .toList();
   }
 
@@ -52,6 +55,74 @@ final class MultiInserts {
     StringBuilder blank = new StringBuilder(text.length());
     text.codePoints().forEach(character -> blank.append(character == '\n' ? '\n' : ' '));
     return blank.toString();
+  }
+
+  private record Branch(
+      Supplier<String> text,
+      String target,
+      RowScope writeScope,
+      List<String> inputs,
+      Map<String, RowScope> readScopes) {
+    boolean readsRowsOf(Branch writer) {
+      return inputs.contains(writer.target)
+          && readScopes.getOrDefault(writer.target, RowScope.ALL).mayOverlap(writer.writeScope);
+    }
+  }
+
+  /**
+   * Orders the results of {@link #splitStatement} so that none reads what an earlier one writes,
+   * and marks them. Returns an empty list if there is no such order.
+   */
+  static List<Supplier<String>> orderBranches(List<Supplier<String>> texts, Session session) {
+    if (texts.size() == 1) {
+      return texts;
+    }
+    List<Branch> remaining = new ArrayList<>();
+    try {
+      texts.forEach(text -> remaining.add(parseBranch(text, session)));
+    } catch (WillowException | StackOverflowError reportedByItsJob) {
+      // The invalid branch fails before any other commits.
+      List<Supplier<String>> invalidFirst = new ArrayList<>(texts);
+      invalidFirst.addFirst(invalidFirst.remove(remaining.size()));
+      return BranchMarkers.appendMarkers(invalidFirst);
+    }
+    List<Supplier<String>> ordered = new ArrayList<>();
+    for (int index = 0; index < remaining.size(); ) {
+      if (canRunFirst(remaining, index)) {
+        ordered.add(remaining.remove(index).text);
+        index = 0;
+      } else {
+        index++;
+      }
+    }
+    return remaining.isEmpty() ? BranchMarkers.appendMarkers(ordered) : List.of();
+  }
+
+  private static Branch parseBranch(Supplier<String> text, Session session) {
+    ParseContext context = session.createContext(text.get());
+    Statement statement =
+        new StatementBuilder(context, session).buildStatement(StatementParser.parseTree(context));
+    return new Branch(
+        text,
+        String.valueOf(statement.target()),
+        RowScopes.findWriteScope(statement),
+        statement.listInputs(),
+        RowScopes.findReadScopes(statement));
+  }
+
+  /** The branches that write the same rows keep their order. */
+  private static boolean canRunFirst(List<Branch> branches, int index) {
+    Branch branch = branches.get(index);
+    for (int otherIndex = 0; otherIndex < branches.size(); otherIndex++) {
+      Branch other = branches.get(otherIndex);
+      if ((otherIndex != index && other.readsRowsOf(branch))
+          || (otherIndex < index
+              && other.target.equals(branch.target)
+              && other.writeScope.mayOverlap(branch.writeScope))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static List<Integer> findClauses(String text) {

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -41,7 +42,7 @@ public final class ParsedQuery {
   private final TableScope scope;
   private final Reuse reuse;
   private final @Nullable ViewOrigin origin;
-  private final List<ViewColumns.Addition> hiddenColumns;
+  private final List<ViewColumns.Change> laterChanges;
 
   /** Which parts of a query other jobs also evaluate, and expect to give the same rows. */
   private enum Reuse {
@@ -61,9 +62,9 @@ public final class ParsedQuery {
       TableScope scope,
       Reuse reuse,
       @Nullable ViewOrigin origin,
-      List<ViewColumns.Addition> hiddenColumns) {
+      List<ViewColumns.Change> laterChanges) {
     this.origin = origin;
-    this.hiddenColumns = hiddenColumns;
+    this.laterChanges = laterChanges;
     this.reuse = reuse;
     this.root = root;
     this.source = source;
@@ -73,11 +74,11 @@ public final class ParsedQuery {
 
   /** Returns another query in the same text and session. */
   public ParsedQuery withRoot(QueryNode newRoot) {
-    return new ParsedQuery(newRoot, source, settings, scope, reuse, null, hiddenColumns);
+    return new ParsedQuery(newRoot, source, settings, scope, reuse, null, laterChanges);
   }
 
   ParsedQuery withOrigin(ViewOrigin viewOrigin) {
-    return new ParsedQuery(root, source, settings, scope, reuse, viewOrigin, hiddenColumns);
+    return new ParsedQuery(root, source, settings, scope, reuse, viewOrigin, laterChanges);
   }
 
   /** Returns null unless this is a temporary view. */
@@ -94,38 +95,53 @@ public final class ParsedQuery {
     if (origin == null || !hasStar()) {
       return null;
     }
-    Set<String> tables = new HashSet<>();
-    listTableReferences(root).forEach(table -> tables.add(scope.resolveName(table.parts())));
-    List<ViewColumns.Addition> additions =
-        origin.listLaterAdditions().stream()
-            .filter(addition -> tables.contains(addition.table()))
-            .toList();
+    List<String> tables = listOwnTableNames();
+    boolean hasSameTables =
+        origin.listLaterChanges().stream().noneMatch(change -> tables.contains(change.table()));
     boolean hasSameViews =
         origin.getViews().entrySet().stream()
             .allMatch(
                 entry ->
                     scope.temporaryViews().get(entry.getKey()) instanceof ParsedQuery latest
                         && latest.root == entry.getValue().root);
-    return additions.isEmpty() && hasSameViews
+    return hasSameTables && hasSameViews
         ? null
         : new ParsedQuery(
             origin.getQuery(),
             source,
             settings,
-            new TableScope(scope.database(), origin.getViews(), scope.usedNames()),
+            scope.withViews(origin.getViews()),
             Reuse.NONE,
             null,
-            additions);
+            origin.listLaterChanges());
   }
 
   /**
    * Returns whether {@code column} was added after the time that {@link #findOriginalQuery} has.
    */
   public boolean isColumnHidden(String table, String column) {
-    return hiddenColumns.stream()
+    return laterChanges.stream()
+        .filter(change -> change.table().equals(table))
+        .takeWhile(ViewColumns.Addition.class::isInstance)
         .anyMatch(
-            addition ->
-                addition.table().equals(table) && addition.columnNames().matcher(column).matches());
+            change -> ((ViewColumns.Addition) change).columnNames().matcher(column).matches());
+  }
+
+  /**
+   * Returns the key of the schema that {@code table} had at the time of {@link #findOriginalQuery}.
+   */
+  public Optional<String> findFormerSchemaKey(String table) {
+    return laterChanges.stream()
+        .filter(change -> change instanceof ViewColumns.Replacement && change.table().equals(table))
+        .map(change -> ((ViewColumns.Replacement) change).schemaKey())
+        .findFirst();
+  }
+
+  /** Returns the resolved names in the query's own text, including those of views and CTEs. */
+  List<String> listOwnTableNames() {
+    return listTableReferences(root).stream()
+        .map(table -> scope.resolveName(table.parts()))
+        .toList();
   }
 
   static List<String> listWrittenNames(Node root) {
@@ -148,7 +164,7 @@ public final class ParsedQuery {
 
   /** Marks one of several queries of a statement, which read the same CTEs and views. */
   public ParsedQuery toMultiJob() {
-    return new ParsedQuery(root, source, settings, scope, Reuse.DEFINITIONS, origin, hiddenColumns);
+    return new ParsedQuery(root, source, settings, scope, Reuse.DEFINITIONS, origin, laterChanges);
   }
 
   public boolean isMultiJob() {
@@ -157,7 +173,7 @@ public final class ParsedQuery {
 
   /** Marks the query of CACHE TABLE. */
   ParsedQuery toCached() {
-    return new ParsedQuery(root, source, settings, scope, Reuse.RESULT, origin, hiddenColumns);
+    return new ParsedQuery(root, source, settings, scope, Reuse.RESULT, origin, laterChanges);
   }
 
   public boolean isCached() {
@@ -176,11 +192,27 @@ public final class ParsedQuery {
     return source.createError(code, node.span().start(), message);
   }
 
+  /** Appends {@code remedy} if a rule that has changed can have caused {@code error}. */
+  public static WillowException addUpgradeRemedy(WillowException error, String remedy) {
+    String prefix = ". An earlier release ";
+    String message = String.valueOf(error.getMessage());
+    return (error.code() == ErrorCode.UNSUPPORTED || error.code() == ErrorCode.INVALID_QUERY)
+            && !message.contains(prefix)
+        ? new WillowException(error.code(), message + prefix + remedy, error)
+        : error;
+  }
+
   /** Returns whether {@code name} is a string if no column has that name. */
   public boolean mayBeString(ColumnName name) {
     return settings.unknownQuotedNamesAreStrings()
         && name.isSimple()
         && source.text().startsWith("\"", name.span().start());
+  }
+
+  /** Returns the string for which {@code name} stands, if it {@link #mayBeString}. */
+  public String readAsString(ColumnName name) {
+    String literal = source.text().substring(name.span().start(), name.span().end());
+    return new ConstantBuilder(new ParseContext("", settings, Map.of())).decodeString(literal);
   }
 
   /** Returns whether the statement has the hint COALESCE(1) or REPARTITION(1). */

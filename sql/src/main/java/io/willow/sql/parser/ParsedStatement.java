@@ -1,8 +1,13 @@
 package io.willow.sql.parser;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * A statement and the session that it was parsed in.
+ * A statement with its session.
  *
- * @param session an empty query, from which {@link ParsedQuery#withRoot} derives others
+ * @param session a query without rows, in the statement's text and session
+ * @param formerSchemaKey if not null, the job must log its target's schema under this key, for the
+ *     temporary views of later jobs
  */
-public record ParsedStatement(Statement statement, ParsedQuery session) {}
+public record ParsedStatement(
+    Statement statement, ParsedQuery session, @Nullable String formerSchemaKey) {}

@@ -81,26 +81,39 @@ public final class Script {
     }
   }
 
+  private record SplitStatement(Part whole, List<Supplier<String>> branches) {
+    /** A multi-insert whose branches have no valid order stays one job, which reports that. */
+    List<Supplier<Part>> orderParts(Session session) {
+      List<Supplier<String>> ordered = MultiInserts.orderBranches(branches, session);
+      return ordered.isEmpty()
+          ? List.of(() -> whole)
+          : ordered.stream()
+              .<Supplier<Part>>map(text -> () -> new Part(text.get(), whole.line, whole.column))
+              .toList();
+    }
+  }
+
   private Script() {}
 
   /** Returns at least one job. Parsing a job reports its errors, including those of the script. */
   public static List<Job> splitJobs(String script, Map<String, String> parameters) {
     List<Job> whole = List.of(new Job("", () -> new Part(script, 0, 0), Part::text));
     try {
-      List<Supplier<Part>> parts = new ArrayList<>();
+      List<SplitStatement> statements = new ArrayList<>();
       long paddingLength = 0;
       long remainingLength = MAX_TOTAL_JOB_CHARACTERS;
       for (Part part : splitStatements(script)) {
-        for (Supplier<String> text : MultiInserts.splitStatement(part.text, remainingLength)) {
-          parts.add(() -> new Part(text.get(), part.line, part.column));
+        statements.add(
+            new SplitStatement(part, MultiInserts.splitStatement(part.text, remainingLength)));
+        for (Supplier<String> text : statements.getLast().branches) {
           paddingLength += part.line + part.column;
           remainingLength -= text.get().length();
         }
       }
       List<Job> jobs =
-          parts.size() > 1
+          statements.size() > 1 || statements.getFirst().branches.size() > 1
               ? createJobs(
-                  parts, paddingLength > MAX_TOTAL_PADDING_CHARACTERS, new Session(parameters))
+                  statements, paddingLength > MAX_TOTAL_PADDING_CHARACTERS, new Session(parameters))
               : whole;
       return jobs.isEmpty() ? whole : jobs;
     } catch (WillowException invalid) {
@@ -114,46 +127,57 @@ public final class Script {
   }
 
   private static List<Job> createJobs(
-      List<Supplier<Part>> parts, boolean usesMarkers, Session session) {
+      List<SplitStatement> statements, boolean usesMarkers, Session session) {
     List<Job> jobs = new ArrayList<>();
     StringBuilder prefix = new StringBuilder();
     int prefixLineCount = 0;
     long totalLength = 0;
-    for (Supplier<Part> source : parts) {
-      Part part = source.get();
-      int lineOffset = part.line - prefixLineCount;
-      Function<Part, String> formatter =
-          usesMarkers
-              ? Part::formatWithMarker
-              : statement ->
-                  new Part(statement.text, lineOffset, statement.column).formatAtPosition();
-      if (tryApplyStatement(part, session)) {
-        String text = formatter.apply(part);
-        prefix.append(text).append(';');
-        prefixLineCount += SourceText.countLineBreaks(text);
-      } else {
-        // The buffer is a view of the present characters, which later appends do not change.
-        jobs.add(new Job(CharBuffer.wrap(prefix), source, formatter));
-        totalLength += jobs.getLast().length;
-        prefix.append(formatEffectOnViews(part, session));
-      }
-      if (totalLength + prefix.length() > MAX_TOTAL_JOB_CHARACTERS) {
-        return List.of();
+    for (SplitStatement split : statements) {
+      for (Supplier<Part> source : split.orderParts(session)) {
+        Part part = source.get();
+        int lineOffset = part.line - prefixLineCount;
+        Function<Part, String> formatter =
+            usesMarkers
+                ? Part::formatWithMarker
+                : statement ->
+                    new Part(statement.text, lineOffset, statement.column).formatAtPosition();
+        if (tryApplyStatement(part, session)) {
+          String text = formatter.apply(part);
+          prefix.append(text).append(';');
+          prefixLineCount += SourceText.countLineBreaks(text);
+        } else {
+          // The buffer is a view of the present characters, which later appends do not change.
+          jobs.add(new Job(CharBuffer.wrap(prefix), source, formatter));
+          totalLength += jobs.getLast().length;
+          prefix.append(applyEffectOnViews(part, session));
+        }
+        if (totalLength + prefix.length() > MAX_TOTAL_JOB_CHARACTERS) {
+          return List.of();
+        }
       }
     }
     return jobs;
   }
 
-  private static String formatEffectOnViews(Part part, Session session) {
+  /** Returns the statements that tell later jobs how {@code part} changes a view's table. */
+  private static String applyEffectOnViews(Part part, Session session) {
     if (session.getTableScope().temporaryViews().isEmpty()
         || JOB_KEYWORD.matcher(part.text).lookingAt()) {
       return "";
     }
     try {
       ParseContext context = session.createContext(part.text);
-      return StatementParser.parseTree(context) instanceof AddTableColumnsContext addition
-          ? ViewColumns.formatSetting(addition, context, session)
-          : "";
+      ParserRuleContext tree = StatementParser.parseTree(context);
+      if (tree instanceof AddTableColumnsContext addition) {
+        return ViewColumns.formatSetting(addition, context, session);
+      }
+      ViewColumns.Replacement replacement =
+          session.findReplacement(new StatementBuilder(context, session).buildStatement(tree));
+      if (replacement == null) {
+        return "";
+      }
+      session.addColumnChange(replacement);
+      return ViewColumns.formatSetting(replacement);
     } catch (WillowException | StackOverflowError invalid) {
       return "";
     }

@@ -4,16 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.sql.PlannedStatement.IfExists;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.RelationNode.AliasedRelation;
+import java.nio.charset.StandardCharsets;
 import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,7 +33,15 @@ final class Session {
   private final Map<String, String> variables = new HashMap<>();
   private final Map<String, ParsedQuery> temporaryViews = new HashMap<>();
   private final Set<String> usedNames = new TreeSet<>();
-  private final List<ViewColumns.Addition> columnAdditions = new ArrayList<>();
+  private final List<ViewColumns.Change> columnChanges = new ArrayList<>();
+
+  /**
+   * The tables that a temporary view has named since their last {@link ViewColumns.Replacement}.
+   */
+  private final Set<String> viewTables = new HashSet<>();
+
+  private boolean hasViewWithStar;
+  private String viewsDigest = "";
   private String database = "";
   private final Map<String, Definition> definitions = new HashMap<>();
 
@@ -38,7 +50,12 @@ final class Session {
   }
 
   TableScope getTableScope() {
-    return new TableScope(database, temporaryViews, usedNames);
+    String name = SessionSettings.FIRST_RELEASE_VIEW;
+    return new TableScope(
+        database,
+        temporaryViews,
+        usedNames,
+        "true".equalsIgnoreCase(variables.getOrDefault(name, parameters.get(name))));
   }
 
   ParsedQuery wrapQuery(QueryNode query, ParseContext context) {
@@ -71,7 +88,11 @@ final class Session {
             return readViews.containsKey(key) ? temporaryViews.get(key) : null;
           }
         };
-    int additionCount = columnAdditions.size();
+    ParsedQuery definition = wrapQuery(query, context);
+    viewTables.addAll(definition.listOwnTableNames());
+    hasViewWithStar |= definition.hasStar();
+    viewsDigest = computeDigest(viewsDigest + context.source.text().strip());
+    int changeCount = columnChanges.size();
     QueryNode root =
         columnAliases.isEmpty()
             ? query
@@ -79,20 +100,43 @@ final class Session {
     temporaryViews.put(
         name,
         new ParsedQuery(
-                root,
-                context.source,
-                context.settings,
-                new TableScope(database, latestViews, usedNames))
+                root, context.source, context.settings, getTableScope().withViews(latestViews))
             .withOrigin(
                 new ViewOrigin(
                     query,
                     columnAliases,
                     readViews,
-                    () -> columnAdditions.subList(additionCount, columnAdditions.size()))));
+                    () -> columnChanges.subList(changeCount, columnChanges.size()))));
   }
 
-  void addColumns(ViewColumns.Addition addition) {
-    columnAdditions.add(addition);
+  private static String computeDigest(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
+  }
+
+  void addColumnChange(ViewColumns.Change change) {
+    columnChanges.add(change);
+    if (change instanceof ViewColumns.Replacement) {
+      viewTables.remove(change.table());
+    }
+  }
+
+  /**
+   * Returns null unless {@code statement} can change the columns behind a temporary view's star.
+   */
+  ViewColumns.@Nullable Replacement findReplacement(Statement statement) {
+    boolean changesSchema =
+        switch (statement) {
+          case Statement.CreateTable create -> create.ifExists() == IfExists.REPLACE;
+          case Statement.CreateView create -> create.ifExists() == IfExists.REPLACE;
+          case Statement.Drop _, Statement.DropColumns _, Statement.ChangeTable _ -> true;
+          default -> false;
+        };
+    return changesSchema
+            && hasViewWithStar
+            && statement.target() instanceof String table
+            && viewTables.contains(table)
+        ? new ViewColumns.Replacement(table, computeDigest(viewsDigest + table))
+        : null;
   }
 
   /** Reads the name of a table to change, which a temporary view must not hide. */

@@ -10,6 +10,7 @@ import io.willow.plan.ReadSettings;
 import io.willow.sql.logical.Dialect;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +44,8 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
   private static final String QUOTED_IDENTIFIERS = "spark.sql.ansi.doubleQuotedIdentifiers";
   private static final String RAW_STRINGS = "spark.sql.parser.escapedStringLiterals";
   private static final String CHAR_AS_STRING = "spark.sql.legacy.charVarcharAsString";
-  private static final String FIRST_RELEASE_VIEW = "willow.firstReleaseView";
-  private static final String UNTYPED_DECODE_DEFAULT = "willow.untypedDecodeDefault";
+  public static final String FIRST_RELEASE_VIEW = "willow.firstReleaseView";
+  public static final String EARLIER_RELEASE = "willow.earlierRelease";
   private static final String MAP_KEY_POLICY = "spark.sql.mapKeyDedupPolicy";
   private static final String IGNORE_NULL_FIELDS = "spark.sql.jsonGenerator.ignoreNullFields";
 
@@ -71,7 +73,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
           LENIENT,
           FIRST_RELEASE_VIEW,
           "true",
-          UNTYPED_DECODE_DEFAULT,
+          EARLIER_RELEASE,
           "true");
 
   /** The settings that a stored view keeps if they are set. */
@@ -109,6 +111,17 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
                     entry -> getCurrentName(entry.getKey()),
                     Map.Entry::getValue,
                     (_, current) -> current));
+  }
+
+  /** Adds the defaults of version 0.1 to the {@code parameters} of a job that it accepted. */
+  static Map<String, String> addFormerDefaults(Map<String, String> parameters) {
+    if (!"true".equals(parameters.get(FIRST_RELEASE_VIEW))) {
+      return parameters;
+    }
+    Map<String, String> values = new HashMap<>(STORED_VIEW_DEFAULTS);
+    values.put(OVERWRITE_MODE, "dynamic");
+    values.putAll(parameters);
+    return values;
   }
 
   /** The rebase modes were legacy settings before Spark 3.2. */
@@ -293,18 +306,16 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
   }
 
   /**
-   * Returns whether the text is a view that version 0.1 stored. There, an expression without an
-   * alias is named like {@code _c0}, and {@code default.t} is another table than {@code t}.
+   * Returns whether the text is a view or job that version 0.1 stored. There, an expression without
+   * an alias is named like {@code _c0}, and {@code default.t} is another table than {@code t}.
    */
   public boolean isInFirstReleaseView() {
     return hasValue(FIRST_RELEASE_VIEW, "true");
   }
 
-  /**
-   * Returns whether the text is a view from before {@code decode} had Spark's default, a string.
-   */
-  public boolean hasUntypedDecodeDefault() {
-    return hasValue(UNTYPED_DECODE_DEFAULT, "true");
+  /** Returns whether the text is a view or job from before format version 7. */
+  public boolean hasEarlierReleaseRules() {
+    return hasValue(EARLIER_RELEASE, "true");
   }
 
   boolean hasRawStrings() {
@@ -342,17 +353,27 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
 
   /** Returns the statements with which a stored view's text keeps its meaning in later jobs. */
   String formatViewPrefix() {
-    return "SET %s=%s; SET %s=%s; SET %s=false; SET %s=false; "
+    if (isInFirstReleaseView()) {
+      return formatSettings(
+          Stream.concat(Stream.of(QUOTED_IDENTIFIERS, RAW_STRINGS), VIEW_SETTINGS.stream())
+              .filter(name -> !hasValue(name, LENIENT)));
+    }
+    return "SET %s=%s; SET %s=%s; SET %s=false; SET %s=%s; "
             .formatted(
                 QUOTED_IDENTIFIERS,
                 doubleQuotesAreNames(),
                 RAW_STRINGS,
                 hasRawStrings(),
                 FIRST_RELEASE_VIEW,
-                UNTYPED_DECODE_DEFAULT)
-        + VIEW_SETTINGS.stream()
-            .filter(values::containsKey)
-            .map(name -> "SET " + name + "=" + values.get(name) + "; ")
-            .collect(joining());
+                EARLIER_RELEASE,
+                hasEarlierReleaseRules())
+        + formatSettings(VIEW_SETTINGS.stream());
+  }
+
+  private String formatSettings(Stream<String> names) {
+    return names
+        .filter(values::containsKey)
+        .map(name -> "SET " + name + "=" + values.get(name) + "; ")
+        .collect(joining());
   }
 }

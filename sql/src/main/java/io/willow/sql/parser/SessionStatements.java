@@ -10,6 +10,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.misc.Interval;
 import org.apache.spark.sql.catalyst.parser.SqlBaseParser.IdentifierReferenceContext;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,6 @@ record SessionStatements(ParseContext context, Session session) {
       case AnalyzeContext _,
           AnalyzeTablesContext _,
           RefreshTableContext _,
-          RefreshResourceContext _,
           RepairTableContext _,
           RecoverPartitionsContext _,
           UncacheTableContext _,
@@ -30,10 +30,21 @@ record SessionStatements(ParseContext context, Session session) {
           CommentNamespaceContext _,
           CreateNamespaceContext _ ->
           true;
+      // The grammar takes any text as a path, including a further statement.
+      case RefreshResourceContext refresh -> refresh.stringLit() != null || isSingleWord(refresh);
       case AddTablePartitionContext add ->
           add.partitionSpecLocation().stream().allMatch(item -> item.locationSpec() == null);
       default -> false;
     };
+  }
+
+  /** Returns whether no whitespace separates the tokens after the first keyword. */
+  private static boolean isSingleWord(ParserRuleContext tree) {
+    return tree.start
+        .getInputStream()
+        .getText(Interval.of(tree.start.getStopIndex() + 1, tree.stop.getStopIndex()))
+        .strip()
+        .matches("\\S*");
   }
 
   /** Returns false, and changes nothing, if the statement is a job. */
@@ -42,6 +53,10 @@ record SessionStatements(ParseContext context, Session session) {
       case SetConfigurationContext _, SetQuotedConfigurationContext _ -> applySet(tree);
       case SetTimeZoneContext zone ->
           setVariable(tree, SessionSettings.TIME_ZONE, readTimeZone(zone));
+      case ResetConfigurationContext _ when !isSingleWord(tree) ->
+          throw createMissingSemicolonError(tree);
+      case RefreshResourceContext _ when !isMaintenance(tree) ->
+          throw createMissingSemicolonError(tree);
       case ResetConfigurationContext _, ResetQuotedConfigurationContext _ ->
           session.resetVariable(stripBackquotes(getTextAfterKeyword(tree)));
       case UseContext use -> useDatabase(use.identifierReference());
@@ -75,6 +90,13 @@ record SessionStatements(ParseContext context, Session session) {
     return true;
   }
 
+  private WillowException createMissingSemicolonError(ParserRuleContext tree) {
+    return context.createError(
+        ErrorCode.SYNTAX_ERROR,
+        tree,
+        "Syntax error: " + tree.start.getText() + " takes one name, and then a semicolon");
+  }
+
   private void applySet(ParserRuleContext tree) {
     String[] parts = getTextAfterKeyword(tree).split("\\s*=\\s*", 2);
     // Without a value, SET only prints a setting.
@@ -90,8 +112,8 @@ record SessionStatements(ParseContext context, Session session) {
 
   private void setVariable(ParserRuleContext tree, String name, String value) {
     try {
-      if (name.startsWith(ViewColumns.SETTING_PREFIX)) {
-        session.addColumns(ViewColumns.parseSetting(name, value));
+      if (ViewColumns.parseSetting(name, value) instanceof ViewColumns.Change change) {
+        session.addColumnChange(change);
       } else {
         session.setVariable(name, value);
       }

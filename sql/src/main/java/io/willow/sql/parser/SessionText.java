@@ -33,9 +33,7 @@ public final class SessionText {
       ParserRuleContext tree = StatementParser.parseTree(context);
       new SessionStatements(context, session).tryApplyStatement(tree);
       Matcher assignment = ASSIGNMENT.matcher(text);
-      if (assignment.matches()
-          && !text.contains("${")
-          && !text.contains(ViewColumns.SETTING_PREFIX)) {
+      if (assignment.matches() && !text.contains("${") && !ViewColumns.containsSetting(text)) {
         assignments.putLast(assignment.group(1), text + ";");
       } else if (!SessionStatements.isMaintenance(tree)) {
         assignments.values().forEach(compacted::append);

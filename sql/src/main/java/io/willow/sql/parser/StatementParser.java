@@ -19,7 +19,7 @@ public final class StatementParser {
   /** Parses the text of a {@link Script.Job}. */
   public static ParsedStatement parseStatement(String sql, Map<String, String> parameters) {
     parameters.forEach(SessionSettings::checkSetting);
-    return parseScript(sql, new Session(parameters));
+    return parseScript(sql, new Session(SessionSettings.addFormerDefaults(parameters)));
   }
 
   /** Parses the text of a stored view. */
@@ -60,7 +60,12 @@ public final class StatementParser {
         Statement statement = new StatementBuilder(context, session).buildStatement(tree);
         context.checkExtensionsAreUsed();
         QueryNode noRows = new InlineTable(ParseContext.getSpan(tree), List.of());
-        return new ParsedStatement(statement, session.wrapQuery(noRows, context));
+        return new ParsedStatement(
+            statement,
+            session.wrapQuery(noRows, context),
+            session.findReplacement(statement) instanceof ViewColumns.Replacement replacement
+                ? replacement.schemaKey()
+                : null);
       }
       hasMaintenance |= SessionStatements.isMaintenance(tree);
     }

@@ -3,6 +3,7 @@ package io.willow.sql.parser;
 import static io.willow.sql.syntax.ColumnRules.TABLE_COMMENT;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.spi.PartitionField;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.CreateTempViewUsingContext;
 import org.apache.spark.sql.catalyst.parser.SqlBaseParser.RowFormatContext;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +129,16 @@ final class TableClauses {
             || (clauses.isHiveTable && statement instanceof CreateTableLikeContext))
         && !clauses.format.equals("iceberg")) {
       clauses.properties.putIfAbsent(SessionSettings.OVERWRITE_MODE_PROPERTY, "dynamic");
+    }
+    if (context.settings.isInFirstReleaseView()
+        && !(statement instanceof CreateTempViewUsingContext)) {
+      if (clauses.location != null) {
+        throw context.createError(
+            ErrorCode.UNSUPPORTED, statement, "The meaning of LOCATION has changed");
+      }
+      // Version 0.1 ignored formats, properties and constraints.
+      clauses.format = "";
+      clauses.properties.clear();
     }
     if (!FORMATS.contains(clauses.format)) {
       throw context.createUnsupported(statement, "The table format " + clauses.format);

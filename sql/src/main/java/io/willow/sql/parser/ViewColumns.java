@@ -7,15 +7,26 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.regex.Pattern;
 import org.apache.spark.sql.catalyst.parser.SqlBaseParser.AddTableColumnsContext;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the columns that a script adds to a table out of the stars of its earlier temporary views.
- * Each job binds those views anew, so the later jobs get a SET statement that names the columns.
+ * Keeps the stars of temporary views as they were when a script changes their tables. Each job
+ * binds those views anew, so the later jobs get a SET statement that describes the change.
  */
 final class ViewColumns {
-  static final String SETTING_PREFIX = "willow.addedColumns.";
+  private static final String ADDITION_PREFIX = "willow.addedColumns.";
+  private static final String REPLACEMENT_PREFIX = "willow.formerSchema.";
+  private static final Pattern REPLACEMENT_STATEMENT =
+      Pattern.compile("SET " + Pattern.quote(REPLACEMENT_PREFIX) + "[^;\\s]*+;");
 
-  record Addition(String table, Pattern columnNames) {}
+  sealed interface Change {
+    String table();
+  }
+
+  record Addition(String table, Pattern columnNames) implements Change {}
+
+  /** Any other change. Its job logs the table's former schema under {@code schemaKey}. */
+  record Replacement(String table, String schemaKey) implements Change {}
 
   private ViewColumns() {}
 
@@ -26,17 +37,41 @@ final class ViewColumns {
         tree.columns.qualifiedColTypeWithPosition().stream()
             .map(column -> Pattern.quote(String.join(".", context.readParts(column.name))))
             .collect(joining("|"));
-    return "SET " + SETTING_PREFIX + encodeText(table) + "=" + encodeText(names) + ";";
+    return "SET " + ADDITION_PREFIX + encodeText(table) + "=" + encodeText(names) + ";";
+  }
+
+  static String formatSetting(Replacement replacement) {
+    return "SET "
+        + REPLACEMENT_PREFIX
+        + encodeText(replacement.table)
+        + "="
+        + replacement.schemaKey
+        + ";";
+  }
+
+  static String removeReplacements(String sql) {
+    return REPLACEMENT_STATEMENT.matcher(sql).replaceAll("");
+  }
+
+  static boolean containsSetting(String text) {
+    return text.contains(ADDITION_PREFIX) || text.contains(REPLACEMENT_PREFIX);
   }
 
   private static String encodeText(String text) {
     return URLEncoder.encode(text, UTF_8).replace("-", "%2D");
   }
 
-  /** Returns the addition that the setting {@code name} describes. */
-  static Addition parseSetting(String name, String value) {
+  /** Returns the change that the setting {@code name} describes, or null for any other setting. */
+  static @Nullable Change parseSetting(String name, String value) {
+    if (name.startsWith(REPLACEMENT_PREFIX)) {
+      return new Replacement(
+          URLDecoder.decode(name.substring(REPLACEMENT_PREFIX.length()), UTF_8), value);
+    }
+    if (!name.startsWith(ADDITION_PREFIX)) {
+      return null;
+    }
     return new Addition(
-        URLDecoder.decode(name.substring(SETTING_PREFIX.length()), UTF_8),
+        URLDecoder.decode(name.substring(ADDITION_PREFIX.length()), UTF_8),
         Pattern.compile(
             URLDecoder.decode(value, UTF_8), Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE));
   }

@@ -12,7 +12,7 @@ public final class ViewOrigin {
   private final QueryNode query;
   private final List<String> columnAliases;
   private final Map<String, ParsedQuery> views;
-  private final Supplier<List<ViewColumns.Addition>> laterAdditions;
+  private final Supplier<List<ViewColumns.Change>> laterChanges;
 
   /** Holds the result of {@link #computeColumnNames}, which may be null, once it is known. */
   private final List<@Nullable List<String>> columnNames = new ArrayList<>(1);
@@ -21,11 +21,11 @@ public final class ViewOrigin {
       QueryNode query,
       List<String> columnAliases,
       Map<String, ParsedQuery> views,
-      Supplier<List<ViewColumns.Addition>> laterAdditions) {
+      Supplier<List<ViewColumns.Change>> laterChanges) {
     this.query = query;
     this.columnAliases = columnAliases;
     this.views = views;
-    this.laterAdditions = laterAdditions;
+    this.laterChanges = laterChanges;
   }
 
   /** Returns the view's query without its column list. */
@@ -51,7 +51,7 @@ public final class ViewOrigin {
     return views;
   }
 
-  List<ViewColumns.Addition> listLaterAdditions() {
-    return laterAdditions.get();
+  List<ViewColumns.Change> listLaterChanges() {
+    return laterChanges.get();
   }
 }

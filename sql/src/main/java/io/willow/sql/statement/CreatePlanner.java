@@ -97,7 +97,9 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
                 InsertPlanner.replaceEmptyPartitions(
                     Lists.map(indexes, JobPlanner.listValues(query)::get),
                     spec.schema(),
-                    isIceberg ? List.of() : partitionFields,
+                    isIceberg || session.getSettings().isInFirstReleaseView()
+                        ? List.of()
+                        : partitionFields,
                     properties),
                 spec.schema(),
                 partitionFields,

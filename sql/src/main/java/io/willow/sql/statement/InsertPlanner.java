@@ -58,12 +58,12 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
     List<Expression> row =
         mapping.createRow(
             insert.byName() ? Lists.map(query.columns(), NamedColumn::name) : insert.columns(),
-            insert.byName(),
+            insert.byName() || session.getSettings().hasEarlierReleaseRules(),
             JobPlanner.listValues(query),
             column -> bindDefault(column, table.properties(), context, session),
             session.getSettings());
     Map<String, @Nullable String> constants = formatConstants(mapping, table);
-    if (storesEmptyPartitionAsNull(table)) {
+    if (storesEmptyPartitionAsNull(table) && !session.getSettings().isInFirstReleaseView()) {
       row =
           replaceEmptyPartitions(row, table.schema(), table.partitionFields(), table.properties());
     }
@@ -74,6 +74,7 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
         constants.size() == table.partitionFields().size()
             // In dynamic mode, Spark changes no Iceberg partition that receives no rows.
             ? !isIceberg(table)
+                || session.getSettings().hasEarlierReleaseRules()
                 || !insert.overwrite()
                 || findOverwriteMode(table).filter("dynamic"::equalsIgnoreCase).isEmpty()
             : insert.overwrite() && overwritesStatically(insert.target(), table);

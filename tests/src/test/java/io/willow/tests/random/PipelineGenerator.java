@@ -31,6 +31,23 @@ final class PipelineGenerator {
     return "WITH " + String.join(", ", items) + " ";
   }
 
+  /**
+   * Like {@link #generateDefinitions}, but {@code nested} has the rows of {@code result} after they
+   * passed through nested values.
+   */
+  String generateNestedDefinitions() {
+    return generateDefinitions()
+        + ", nested (k, g, v, id) AS ("
+        + choices.pickOne(
+            "SELECT k, inline(collect_list(struct(g, v, id))) FROM result GROUP BY k",
+            "SELECT k, g, a[0], a[1] FROM (SELECT s.k, s.g, explode(arrays) AS a FROM (SELECT struct(k, g) AS s, collect_list(array(v, id)) AS arrays FROM result GROUP BY 1))",
+            "SELECT k, m['g'], m['v'], id FROM (SELECT k, id, explode(collect_list(map('g', g, 'v', v))) AS m FROM result GROUP BY k, id)",
+            "SELECT a[0], a[1], v, id FROM result JOIN (SELECT DISTINCT array(k, g) AS a FROM result) ON a = array(k, g)",
+            "SELECT s.k, s.g, v, id FROM (SELECT max(struct(k, g)) OVER (PARTITION BY array(g, k)) AS s, v, id FROM result)",
+            "SELECT k, key, value.v, value.id FROM result, LATERAL (SELECT explode(map(g, struct(v, id))))")
+        + ") ";
+  }
+
   /** Returns a query in which # stands for the input. */
   private String generateStep() {
     return switch (choices.nextInt(0, 13)) {

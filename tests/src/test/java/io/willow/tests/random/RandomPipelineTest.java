@@ -109,6 +109,17 @@ class RandomPipelineTest {
     assertRows(choices.pickOne(List.of(smallPlans, mediumPlans, largePlans)), query, List.of());
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void arraysStructsAndMapsKeepEachRow(long seed) throws SQLException {
+    String plain =
+        new PipelineGenerator(seed, false).generateDefinitions() + "SELECT * FROM result";
+    assertRows(
+        new Choices(~seed).pickOne(List.of(smallPlans, mediumPlans, largePlans)),
+        new PipelineGenerator(seed, false).generateNestedDefinitions() + "SELECT * FROM nested",
+        oracle.queryRows(plain));
+  }
+
   private static void assertRows(TestCluster cluster, String query, List<List<String>> expected) {
     assertThat(sortRows(assertDoesNotThrow(() -> cluster.queryRows(query), query)))
         .as("%s", query)

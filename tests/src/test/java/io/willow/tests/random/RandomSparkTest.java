@@ -243,6 +243,9 @@ class RandomSparkTest {
         return Outcome.EVALUATION_ORDER;
       }
     }
+    if (failsOnlyBesideNull(settings, term, source, expected, actual)) {
+      return Outcome.EVALUATION_ORDER;
+    }
     String difference = describeDifference(term, source, expected, actual);
     return EXPLANATIONS.entrySet().stream()
         .filter(
@@ -251,6 +254,21 @@ class RandomSparkTest {
         .map(Map.Entry::getValue)
         .findAny()
         .orElseGet(() -> reportDifference(seed, settings, term.sql(), difference));
+  }
+
+  /** Spark skips the implicit cast of a later operand in the rows whose first operand is NULL. */
+  private boolean failsOnlyBesideNull(
+      Map<String, String> settings, Term term, String source, Answer expected, Answer actual) {
+    if (expected.error() != null
+        || actual.error() == null
+        || !actual.error().startsWith("Invalid input for a cast")
+        || term.operands().size() < 2) {
+      return false;
+    }
+    String query =
+        selectTerm(
+            term, false, source + " AND (" + term.operands().getFirst().sql() + ") IS NOT NULL");
+    return haveSameRows(spark.runQuery(settings, query), runQuery(settings, query));
   }
 
   private String describeDifference(Term term, String source, Answer expected, Answer actual) {

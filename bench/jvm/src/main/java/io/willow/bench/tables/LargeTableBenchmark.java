@@ -267,7 +267,13 @@ public final class LargeTableBenchmark {
     return preparer
         .prepareJob(
             new JobPreparer.Request(
-                job, RunSpec.createDefault(""), Map.of("t", table), WORKER_COUNT, 1L << 30, 0))
+                job,
+                RunSpec.createDefault(""),
+                Map.of("t", table),
+                WORKER_COUNT,
+                1L << 30,
+                0,
+                Map.of()))
         .join();
   }
 }

@@ -110,4 +110,14 @@ final class PartitionNames {
         ? TypeCoercion.findCommonType(left, right).orElseThrow()
         : DataType.VARCHAR;
   }
+
+  /** Version 0.1 inferred only dates, and integers that are padded to at most two digits. */
+  static DataType inferFirstReleaseType(String text) {
+    DataType type = inferType(text);
+    return type.equals(TypeMerger.UNKNOWN)
+            || type.equals(DataType.DATE)
+            || (type.isInteger() && text.matches("0\\d?|-?[1-9]\\d*"))
+        ? type
+        : DataType.VARCHAR;
+  }
 }

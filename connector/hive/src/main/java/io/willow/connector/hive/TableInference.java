@@ -212,7 +212,7 @@ final class TableInference {
     DataType inferred =
         options.getFlag(FileOptions.PARTITION_INFERENCE, true)
             ? TypeMerger.replaceType(
-                streamPartitionTypes(sample, column)
+                streamPartitionTypes(options, sample, column)
                     .reduce(TypeMerger.UNKNOWN, PartitionNames::mergeTypes),
                 DataType.TIMESTAMP,
                 options.getTimestampType())
@@ -222,14 +222,18 @@ final class TableInference {
         .getOrDefault(HivePartitions.toKey(column), TypeMerger.resolveUnknown(inferred));
   }
 
-  private static Stream<DataType> streamPartitionTypes(TableSample sample, String column) {
+  private static Stream<DataType> streamPartitionTypes(
+      FileOptions options, TableSample sample, String column) {
     return sample
         .streamKnownNodes()
         .flatMap(node -> node.segments().stream())
         .filter(segment -> segment.column().equalsIgnoreCase(column))
         .map(Segment::text)
         .distinct()
-        .map(PartitionNames::inferType)
+        .map(
+            options.getFlag(FileOptions.FIRST_RELEASE_PARTITIONS, false)
+                ? PartitionNames::inferFirstReleaseType
+                : PartitionNames::inferType)
         .distinct();
   }
 
@@ -318,7 +322,7 @@ final class TableInference {
         fields.set(index, fixed);
       } else if (partitionFields.contains(fixed)) {
         DataType widened =
-            streamPartitionTypes(sample, fixed.name())
+            streamPartitionTypes(table.options(), sample, fixed.name())
                 .filter(type -> type.isNumeric() && fixed.type().isNumeric())
                 .reduce(fixed.type(), PartitionNames::mergeTypes);
         fields.set(index, widened.isNumeric() ? new Field(fixed.name(), widened) : fixed);

@@ -5,5 +5,5 @@ Found by a model that did not write the code (operator-19).
 - **Symptom:** An old worker was registered and disconnected 20 times a second.
 - **Cause:** The protocol id had not changed with the messages.
 - **Fix:** The id is raised, so the handshake refuses the node and names both versions.
-- **Test:** Only the find's reproduction, which needs the previous release. The project has no test yet.
+- **Test:** `TransportTest.refusesTheProtocolOfThePreviousRelease`.
 - **Cost:** None.

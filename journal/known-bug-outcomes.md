@@ -56,7 +56,7 @@ exception to a promise (GAP). The [README](../README.md#known-issues) has the op
 | K48, GAP-16 | Outside changes during a job | [Fixed for Iceberg](bug-failover-reads-later-snapshot.md), [open for directories](bug-failover-lists-directory-again.md) |
 | K49, GAP-18 | A rename takes two requests | [Open](bug-rename-is-not-atomic.md) |
 | K50 | A busy table is never compacted | [Fixed](bug-busy-table-never-compacted.md) |
-| K51, K91 | Queue shares | [Fixed](bug-unused-queue-share.md) |
+| K51, K91 | Queue shares | [Fixed](bug-unused-queue-share.md), but for their [rounding](bug-queue-share-rounding.md) |
 | K52 | Shared free space | [Fixed](bug-shared-free-space.md) |
 | GAP-3, 5, 12 to 14, 20, 21, 23, 24, 33, 34, 37, 38 | The scope of a promise: cgroups, time bounds, atomicity per statement, retention, outside storage, clauses without effect | Not bugs: the manual states each |
 | GAP-30 | The backup omits disks | [Fixed](bug-backup-omits-data-dirs.md). A backup still needs a stopped cluster |
@@ -69,8 +69,8 @@ exception to a promise (GAP). The [README](../README.md#known-issues) has the op
 | K53 | Endless retries after flipped bits | Reproduced with its seed, and [fixed](bug-lost-dictionary-copy.md). The earlier explanation does not cover this cause |
 | K54 | Three hits of a bounds checker | Not reproduced |
 | K55, K59, K60, K66 | A slow night, a leader shown as down, a snapshot timeout, false suspicions | Not tried: they need a million files or 1,000 workers, or left no record to start from |
-| K57, K58 | Repeated tasks without a fault; slow drains | Not reproduced |
-| K61 | A hung commit crash case | Not reproduced |
+| K57, K58 | Repeated tasks without a fault; slow drains | Not reproduced in 75 jobs, five with several passes, and one timed drain. By reading, a cancelled reader that meets a freed page discards its output, and a drain waits up to three minutes for an undivided task. Both cost only time |
+| K61 | A hung commit crash case | Not reproduced in all 107 cases |
 | K62 | `cluster up` fails after `down` | Not reproduced in ten rounds. [Ports of a supervisor](bug-supervisor-leaks-ports.md) are one fixed cause of such a failure |
 | K63 | `S3Test` failed once | Not reproduced in any later run of the suite |
 | K64 | Seed 9106 took 14 minutes | Not reproduced: 4.5 minutes at a third of the scale, on an overloaded machine |

@@ -3,6 +3,7 @@ package io.willow.scheduler;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -76,6 +77,9 @@ public final class QueueShares<T> {
   /** The first is the incumbent. */
   private final SequencedMap<String, Share<T>> shares = new LinkedHashMap<>();
 
+  /** The names of {@link #loads}, in the order in which their queues became busy. */
+  private final Set<String> arrivalOrder = new LinkedHashSet<>();
+
   private List<Load> loads = List.of();
   private int coreCount;
 
@@ -99,8 +103,18 @@ public final class QueueShares<T> {
     loads = newLoads;
     coreCount = newCoreCount;
     double totalWeight = loads.stream().mapToInt(Load::weight).sum();
-    // The tasks of a queue that only other coordinators drive may fill the slots.
-    boolean hasIncumbent = loads.stream().allMatch(load -> shares.containsKey(load.name));
+    List<String> names =
+        loads.stream().map(Load::name).sorted(Comparator.comparing(shares::containsKey)).toList();
+    arrivalOrder.retainAll(names);
+    arrivalOrder.addAll(names);
+    // An earlier queue that only other coordinators drive may fill the slots. A later one has
+    // guaranteed tasks, which would wait on their workers for those that this coordinator
+    // guarantees.
+    boolean hasIncumbent =
+        !shares.isEmpty()
+            && arrivalOrder.stream()
+                .takeWhile(name -> !name.equals(shares.firstEntry().getKey()))
+                .allMatch(shares::containsKey);
     int localJobCount = 0;
     for (Load load : loads) {
       Share<T> share = shares.get(load.name);

@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueueSharesTest {
   private static final int CORE_COUNT = 12;
@@ -73,6 +74,30 @@ class QueueSharesTest {
     assertThat(shares.chooseJob(false)).isEqualTo("local");
     share.addTask(2);
     assertThat(shares.chooseJob(false)).isNull();
+  }
+
+  @Test
+  void incumbentTakesNoGuaranteedCoresFromALaterQueueThatOthersDrive() {
+    addBacklog("local");
+    startTasks(new Load("local", 1, 3));
+    assertThat(startTasks(new Load("local", 1, 3), new Load("remote", 2, 1)))
+        .containsExactly(SLOT_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("Each coordinator rounds its part of a share up to a whole core")
+  void threeCoordinatorsTogetherGuaranteeOnlyAQueuesShare() {
+    int guaranteedCount = 0;
+    for (int coordinator = 0; coordinator < 3; coordinator++) {
+      QueueShares<String> local = new QueueShares<>();
+      local.addJob("heavy");
+      Share<String> light = local.addJob("light");
+      local.updateShares(List.of(new Load("heavy", 3, 3), new Load("light", 1, 3)), 4);
+      while (light.isNextTaskGuaranteed()) {
+        light.addTask(guaranteedCount++);
+      }
+    }
+    assertThat(guaranteedCount).isEqualTo(1);
   }
 
   @Test

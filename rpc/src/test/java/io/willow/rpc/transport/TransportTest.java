@@ -7,6 +7,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -83,6 +86,20 @@ class TransportTest {
       assertThatThrownBy(() -> otherCluster.connect(HOST, server.getPort()))
           .hasMessageContaining("different cluster token");
       assertEchoes(transport, server.getPort());
+    }
+  }
+
+  @Test
+  void refusesTheProtocolOfThePreviousRelease() throws Exception {
+    try (Transport transport = new Transport(TOKEN, null);
+        ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      FutureTask<Connection> client =
+          new FutureTask<>(() -> transport.connect(HOST, server.getLocalPort()));
+      Thread.startVirtualThread(client);
+      try (Socket socket = server.accept()) {
+        socket.getOutputStream().write(ByteBuffer.allocate(256).putInt(0x574C5702).array());
+        assertThatThrownBy(client::get).hasMessageContaining("uses protocol 574c5702");
+      }
     }
   }
 

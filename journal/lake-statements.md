@@ -18,12 +18,12 @@ in one task, which the scheduler does not slice. A reader of text would take the
 
 `lake.check_statements` runs model-written scripts in Willow and in Spark 4.1.2 with Iceberg and Hive. With the text writer, 33 of 74
 differed. Column positions, partition fields, tags, `SET LOCATION`, `REPLACE WHERE`, metadata tables, and procedures with their arguments
-were built for that. These are still refused, and were removed from the scripts:
+were built for that. These are still refused, which their scripts expect:
 
 | Statement | Why |
 |---|---|
 | `DROP PARTITION` of a directory table | Spark keeps the files and hides them until an insert or a repair. Willow has no list of partitions |
 | `INSERT OVERWRITE ... IF NOT EXISTS`, `MERGE WITH SCHEMA EVOLUTION`, `DESCRIBE` of a column, `compute_table_stats`, the columns `_file` and `_partition` | Not built |
 
-Three differences were taken out of the scripts too. Spark ignores `NULL DEFINED AS`, and reads the NULL partition of a Hive text table
-as `__HIVE_DEFAULT_PARTITION__`; Willow follows the declaration, and reads NULL. JSON had `0.0` for `-0.0`.
+Two further scripts expect a difference. Spark ignores `NULL DEFINED AS`, and reads the NULL partition of a Hive text table
+as `__HIVE_DEFAULT_PARTITION__`; Willow follows the declaration, and reads NULL.

@@ -1,5 +1,6 @@
 """Willow and Spark change one table of a REST catalog concurrently."""
 
+import re
 import threading
 from collections.abc import Callable
 from itertools import count
@@ -10,16 +11,15 @@ from faults.table_clients import TableClients
 
 SPARK_WRITER = 1
 MAX_CONFLICT_COUNT = 100
-# How Iceberg's library reports a conflict. Spark also fails if Willow has expired the snapshot that it reads.
-CONFLICT_MESSAGES = (
-    "conflicting",
-    "Missing required files",
-    "Cannot commit",
-    "Cannot determine history",
-    "Requirement failed",
-    "ended as failed",  # The job was skipped for the conflict of an earlier one.
+# The library's validation failures. Willow must itself retry a commit that has only lost the race for the branch.
+CONFLICT = (
+    "Found (new )?conflicting|Missing required files|Cannot determine history"
+    "|Cannot commit, (found new|missing data files)"
 )
-EXPIRY_MESSAGES = ("does not exist", "NotFoundException")
+WILLOW_CONFLICT = re.compile(rf"Iceberg table lake\.db\.shared_\w+: ({CONFLICT})")
+# Spark gives up after four lost races, and fails if Willow has expired the snapshot that it reads.
+SPARK_CONFLICT = re.compile(rf"{CONFLICT}|CommitFailedException|(exceptions\.|File)NotFoundException")
+SKIPPED_JOB = re.compile(r"whose job (\d+) ended as (?:failed|skipped)")
 
 
 class SparkClients(TableClients):
@@ -40,14 +40,19 @@ class SparkClients(TableClients):
     def execute_maintenance(self, sql: str) -> None:
         self.retry_conflicts("maintenance", lambda _: self.client.execute_sql(sql))
 
+    def is_conflict(self, kind: str, message: str) -> bool:
+        """A skipped job counts only if the job that it depends on has failed for a conflict."""
+        while skipped := SKIPPED_JOB.search(message):
+            message = self.client.send_request(f"jobs/{skipped[1]}")["status"]["error"]
+        return (SPARK_CONFLICT if kind == "spark" else WILLOW_CONFLICT).search(message) is not None
+
     def retry_conflicts(self, kind: str, run_attempt: Callable[[int], object]) -> None:
         error_type = Exception if kind == "spark" else RefusedError
-        messages = CONFLICT_MESSAGES + (EXPIRY_MESSAGES if kind == "spark" else ())
         for attempt in count():
             try:
                 run_attempt(attempt)
             except error_type as error:
-                if attempt == MAX_CONFLICT_COUNT or not any(message in str(error) for message in messages):
+                if attempt == MAX_CONFLICT_COUNT or not self.is_conflict(kind, str(error)):
                     raise
                 self.history.record_event("conflict", kind=kind, message=str(error)[:300])
             else:

@@ -146,14 +146,16 @@ class Checker:
         ):
             actual = Counter(tuple(row) for row in rows)
             assert actual == expected, f"{engine}, {row_filter}: extra {actual - expected}, missing {expected - actual}"
+        omits_maps = False
         try:
             reference_rows = self.call_pyiceberg(table=reference, filter=row_filter)
         except json.JSONDecodeError:
             # pyarrow aborts on some tables with a map column. Willow never wrote to this one.
-            self.counts["pyiceberg failures on the reference"] += 1
+            self.counts["pyiceberg comparisons without map columns"] += 1
             self.pyiceberg = self.start_pyiceberg()
-            return
-        shared_rows = self.call_pyiceberg(table=shared, filter=row_filter)
+            omits_maps = True
+            reference_rows = self.call_pyiceberg(table=reference, filter=row_filter, omits_maps=True)
+        shared_rows = self.call_pyiceberg(table=shared, filter=row_filter, omits_maps=omits_maps)
         assert shared_rows == reference_rows and len(shared_rows) == expected.total(), f"pyiceberg, {row_filter}"
         self.counts["compared rows"] += expected.total()
 

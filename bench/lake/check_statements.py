@@ -2,6 +2,7 @@
 
 Blank lines separate the scripts. `$t` is an Iceberg table, `$d` a table of the session's catalog and `$dir` a
 directory, each new for every script and engine. Run from bench/ as `python -m lake.check_statements`.
+The script of a known difference states Willow's outcome in a line `-- Willow: ...`, and Spark's must be another.
 """
 
 import argparse
@@ -78,7 +79,8 @@ def main() -> int:
         for index, script in enumerate(scripts):
             expected = run_script(script, f"spark{index}", directory, lambda sql: spark.sql(sql).collect())
             actual = run_script(script, f"willow{index}", directory, willow.query_rows)
-            if actual != expected:
+            known = re.search(r"^-- Willow: (.*)", script, re.MULTILINE)
+            if (actual == expected or str(actual) != known[1]) if known else actual != expected:
                 difference_count += 1
                 print(f"Script {index} differs:\n  Spark  {expected!s:.600}\n  Willow {actual!s:.600}", flush=True)
     print(f"{difference_count} of {len(scripts)} scripts differ")

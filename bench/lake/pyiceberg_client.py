@@ -15,7 +15,12 @@ def main() -> None:
         if "append" in request:
             rows = [{"id": row_id} for row_id in request["append"]]
             table.append(pyarrow.Table.from_pylist(rows, schema=table.schema().as_arrow()))
-        rows = table.scan(row_filter=request["filter"]).to_arrow().to_pylist()
+        names = tuple(
+            field.name
+            for field in table.schema().fields
+            if not (request.get("omits_maps") and "map<" in str(field.field_type))
+        )
+        rows = table.scan(row_filter=request["filter"], selected_fields=names).to_arrow().to_pylist()
         print(json.dumps(sorted(json.dumps(row, default=str) for row in rows)), flush=True)
 
 

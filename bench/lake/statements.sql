@@ -301,3 +301,39 @@ CREATE TABLE $d (id BIGINT, v STRING) PARTITIONED BY (p INT) STORED AS PARQUET L
 INSERT INTO $d VALUES (1, 'a', 0), (2, 'b', 1);
 CREATE TABLE IF NOT EXISTS $d_like LIKE $d LOCATION '$dir_like';
 SELECT * FROM $d;
+
+-- Willow: ['failed']
+CREATE TABLE $d USING parquet PARTITIONED BY (p) LOCATION '$dir' AS SELECT 1 AS id, 2 AS p;
+ALTER TABLE $d DROP PARTITION (p = 2);
+
+-- Willow: ['failed']
+CREATE TABLE $d (id INT) PARTITIONED BY (p INT) STORED AS TEXTFILE LOCATION '$dir';
+INSERT OVERWRITE $d PARTITION (p = 2) IF NOT EXISTS SELECT 1;
+
+-- Willow: ['failed']
+CREATE TABLE $t USING iceberg AS SELECT 1 AS id;
+MERGE WITH SCHEMA EVOLUTION INTO $t a USING (SELECT 2 AS id) b ON a.id = b.id WHEN NOT MATCHED THEN INSERT *;
+
+-- Willow: ['failed']
+CREATE TABLE $t USING iceberg AS SELECT 1 AS id;
+DESCRIBE $t id;
+
+-- Willow: ['failed']
+CREATE TABLE $t USING iceberg AS SELECT 1 AS id;
+CALL lake.system.compute_table_stats('$name');
+
+-- Willow: ['failed']
+CREATE TABLE $t USING iceberg AS SELECT 1 AS id;
+SELECT count(_file) FROM $t;
+
+-- Willow: [["[None, '1']"], [".  b'none\\x011\\n'"]]
+CREATE TABLE $d (s STRING, id INT) ROW FORMAT DELIMITED NULL DEFINED AS 'none' LOCATION '$dir';
+INSERT INTO $d VALUES (NULL, 1);
+SELECT * FROM $d;
+
+-- Willow: [["['1', None]"], ["p=__HIVE_DEFAULT_PARTITION__  b'1\\n'"]]
+CREATE TABLE $d (id INT) PARTITIONED BY (p STRING) STORED AS TEXTFILE LOCATION '$dir';
+INSERT INTO $d VALUES (1, NULL);
+SELECT * FROM $d;
+
+INSERT OVERWRITE DIRECTORY '$dir' USING json SELECT double('-0.0') AS d, float('-0.0') AS f, -0.0D AS n;

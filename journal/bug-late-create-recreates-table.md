@@ -9,4 +9,7 @@ Known by reading (K15), and shown by a model that did not write the code.
 - **Considered:** No other requirement can be added: the reference catalog rejects it. Creating under a temporary name and renaming would fence it, but
   every `CREATE TABLE` would need the right to rename, and catalogs tie a staged table and its location to its name. No real catalog was
   available to test that, and a failure would break plain use, while this bug needs a request that outlives two statements.
+- **Why no protocol is safe:** After the drop, the catalog is in the state that it had before the creation, so it accepts the same requests again.
+  Only an entry that stays forever could prevent that. A temporary name without one makes it worse: a repeated request then creates a second
+  table with the live one's location at once, and purging that deletes live data.
 - **Test:** `IcebergCommitTest#lateCreationDoesNotRecreateADroppedTable`, expected to fail.

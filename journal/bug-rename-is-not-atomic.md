@@ -8,4 +8,6 @@ Known by reading (K49, and the rest of K34).
 - **Cause:** Neither request has a precondition, so a single late one would hit a later table of the same name. The temporary name is the only fence.
 - **Considered:** One direct request is atomic, but loses data in the usual swap of two tables. Ending a cancelled job could leave the table
   under its temporary name with nobody to restore it. The wait holds up only the jobs on that table, which need the same catalog.
+- **Why no protocol is safe:** An atomic rename is one request with both names. The catalog accepts it whenever the first exists and the second
+  does not, which later statements may cause again. And while the catalog is down, no request can fence the first step, so ending the job would let that step hit a later table.
 - **Test:** `IcebergCommitTest#renameIsAtomicForOtherEngines` and `#cancellationEndsADropWhileTheCatalogIsUnavailable`, expected to fail.

@@ -33,9 +33,8 @@ tables have no such step. Large files later became incomplete uploads after all,
 that use the table, and a `SELECT` that starts during the wait is repeated. Keeping replaced files under `.willow` would spare that, but
 every open would need a second location, and something would have to expire them.
 
-**Remaining window.** A replaced file is deleted only if it still has its recorded version. Locally the check and the
-deletion are two calls. To lose a file, a driver must freeze between them while someone creates the same name again.
-Only exports reuse names, and only in an emptied directory.
+**Later changes.** A commit that loses a staged file is [rolled back](bug-staged-file-lost-after-record.md) after all, and a local deletion is
+[fenced](bug-late-deletion-hits-export.md) by a trash directory.
 
 ## Exports became jobs
 

@@ -140,6 +140,21 @@ public final class ExternalStorage implements FileStore {
   }
 
   @Override
+  public boolean discardVersion(DataFile file, String trashDirectory) throws IOException {
+    return getStore(file.location()).discardVersion(file, trashDirectory);
+  }
+
+  @Override
+  public void createDirectory(String directory) throws IOException {
+    getStore(directory).createDirectory(directory);
+  }
+
+  @Override
+  public String restageFile(String location, String target) throws IOException {
+    return getStore(location).restageFile(location, target);
+  }
+
+  @Override
   public void deleteEmptyDirectory(String directory) throws IOException {
     getStore(directory).deleteEmptyDirectory(directory);
   }

@@ -51,6 +51,14 @@ public interface FileStore extends FileOpener {
     return createFile(location);
   }
 
+  /**
+   * Gives an existing file the guarantee of {@link #createStagedFile}, and returns the source for
+   * its {@link #moveFile}.
+   */
+  default String restageFile(String location, String target) throws IOException {
+    return location;
+  }
+
   /** Returns the content of a small file whose length is unknown, or null if it does not exist. */
   default byte @Nullable [] findContent(String location) throws IOException {
     return findEntry(location) instanceof FileEntry entry ? readFile(entry.toDataFile()) : null;
@@ -73,6 +81,19 @@ public interface FileStore extends FileOpener {
 
   /** Deletes {@code file} unless its location now has another version. */
   void deleteVersion(DataFile file) throws IOException;
+
+  /**
+   * Like {@link #deleteVersion(DataFile)}. A store that checks and deletes in two steps moves the
+   * file into {@code trashDirectory}, so deleting that directory fences a caller that is frozen
+   * between them. Returns false if the file stays because the directory does not exist.
+   */
+  default boolean discardVersion(DataFile file, String trashDirectory) throws IOException {
+    deleteVersion(file);
+    return true;
+  }
+
+  /** Has no effect in an object store. */
+  default void createDirectory(String directory) throws IOException {}
 
   /** Deletes {@code directory} if it exists and has no entries. */
   default void deleteEmptyDirectory(String directory) throws IOException {}

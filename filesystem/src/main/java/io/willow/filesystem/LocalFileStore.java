@@ -1,6 +1,5 @@
 package io.willow.filesystem;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** The local files beneath a set of allowed paths. Symbolic links cannot lead out of them. */
 final class LocalFileStore implements FileStore {
   private static final int MAX_CREATE_ATTEMPTS = 5;
-  private static final int MAX_NAME_BYTES = 255;
 
   private final List<Path> allowedPaths;
 
@@ -73,16 +71,7 @@ final class LocalFileStore implements FileStore {
   @Override
   public @Nullable FileEntry findEntry(String location) throws IOException {
     checkAllowed(location);
-    try {
-      return readEntry(Path.of(normalizeLocation(location)));
-    } catch (FileSystemException e) {
-      // A path pattern may be longer than any name.
-      if (Stream.of(location.split("/", -1))
-          .anyMatch(name -> name.getBytes(UTF_8).length > MAX_NAME_BYTES)) {
-        return null;
-      }
-      throw e;
-    }
+    return readEntry(Path.of(normalizeLocation(location)));
   }
 
   /** An unreadable entry with such a name does not fail a listing. */
@@ -160,7 +149,8 @@ final class LocalFileStore implements FileStore {
   public boolean moveFile(String source, String target) throws IOException {
     Path sourcePath = resolveAllowed(Path.of(source));
     Path targetPath = resolveAllowed(Path.of(target));
-    return Files.exists(sourcePath)
+    // Files.exists would take an I/O error for a missing source.
+    return !Files.notExists(sourcePath)
         && createInParent(
             targetPath,
             () -> {
@@ -168,7 +158,7 @@ final class LocalFileStore implements FileStore {
                 Files.move(sourcePath, targetPath, StandardCopyOption.ATOMIC_MOVE);
                 return true;
               } catch (NoSuchFileException e) {
-                if (Files.exists(sourcePath)) {
+                if (!Files.notExists(sourcePath)) {
                   throw e;
                 }
                 return false;
@@ -240,10 +230,35 @@ final class LocalFileStore implements FileStore {
 
   @Override
   public void deleteVersion(DataFile file) throws IOException {
-    if (readEntry(checkDeletable(file.location())) instanceof FileEntry entry
-        && entry.toDataFile().equals(file)) {
+    if (hasVersion(file)) {
       deleteFile(file.location());
     }
+  }
+
+  private boolean hasVersion(DataFile file) throws IOException {
+    return readEntry(checkDeletable(file.location())) instanceof FileEntry entry
+        && entry.toDataFile().equals(file);
+  }
+
+  @Override
+  public boolean discardVersion(DataFile file, String trashDirectory) throws IOException {
+    try {
+      if (hasVersion(file)) {
+        Files.move(
+            checkDeletable(file.location()),
+            resolveAllowed(Path.of(trashDirectory, UUID.randomUUID().toString())),
+            StandardCopyOption.ATOMIC_MOVE);
+      }
+      return true;
+    } catch (NoSuchFileException _) {
+      return !hasVersion(file);
+    }
+  }
+
+  @Override
+  public void createDirectory(String directory) throws IOException {
+    Path path = resolveAllowed(Path.of(directory));
+    createInParent(path, () -> Files.createDirectories(path));
   }
 
   @Override

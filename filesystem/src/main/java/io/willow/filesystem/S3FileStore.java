@@ -4,6 +4,7 @@ import static io.willow.filesystem.S3Client.SCHEME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static software.amazon.awssdk.http.SdkHttpMethod.DELETE;
 import static software.amazon.awssdk.http.SdkHttpMethod.GET;
+import static software.amazon.awssdk.http.SdkHttpMethod.POST;
 import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
 
 import io.willow.columnar.ErrorCode;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -26,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** An S3-compatible object store. A directory is a prefix of keys that ends with a slash. */
 final class S3FileStore implements FileStore {
   private static final int MAX_PAGE_KEYS = 1000;
-  private static final int MAX_KEY_BYTES = 1024;
 
   private final S3Client client;
   private final List<String> allowedLocations;
@@ -71,9 +72,6 @@ final class S3FileStore implements FileStore {
     String path = normalizeUri(location);
     if (path.equals(getBucketLocation(path))) {
       return FileEntry.ofDirectory(path);
-    }
-    if (path.getBytes(UTF_8).length - getBucketLocation(path).length() - 1 > MAX_KEY_BYTES) {
-      return null; // A path pattern may be longer than any key or prefix.
     }
     // A key sorts before all other keys that start with it.
     Optional<FileEntry> first = listEntries(path, 1).findFirst();
@@ -181,6 +179,33 @@ final class S3FileStore implements FileStore {
     checkAllowed(location);
     checkAllowed(target);
     return new S3Upload(client, location, target);
+  }
+
+  /** The server copies the bytes into the only part of a new upload. */
+  @Override
+  public String restageFile(String location, String target) throws IOException {
+    checkAllowed(location);
+    checkAllowed(target);
+    if (location.endsWith(PENDING_SUFFIX)) {
+      return location;
+    }
+    String id =
+        client
+            .requestDocument(new S3Request(POST, target).withParameter("uploads", ""))
+            .getText("UploadId");
+    S3Request copy =
+        new S3Request(PUT, target)
+            .withParameter("partNumber", "1")
+            .withParameter("uploadId", id)
+            .withHeader("x-amz-copy-source", S3Request.encodePath(location));
+    String part =
+        "<Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part>"
+            .formatted(client.requestDocument(copy).getText("ETag"));
+    // An earlier attempt's record may name its own upload of this file.
+    String source = location + "-" + UUID.randomUUID() + PENDING_SUFFIX;
+    client.sendRequest(
+        new S3Request(PUT, source).withBody(new PendingUpload(target, id, part).encode()));
+    return source;
   }
 
   @Override

@@ -15,8 +15,10 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Properties;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -261,5 +263,27 @@ class S3FileStoreTest {
         """
             .formatted(isTruncated, key);
     return new Reply(200, body, 0);
+  }
+
+  @Test
+  void failedUploadAbortsOnlyItself() throws Exception {
+    replies.addAll(
+        List.of(
+            new Reply(200, "<Result><UploadId>own</UploadId></Result>", 0),
+            newError(403, "AccessDenied"),
+            new Reply(200, "", 0)));
+    CompletableFuture<HttpExchange> deletion = new CompletableFuture<>();
+    requestListener =
+        () -> {
+          if (requests.getLast().getRequestMethod().equals("DELETE")) {
+            deletion.complete(requests.getLast());
+          }
+        };
+
+    assertThatThrownBy(
+            () -> storage.writeStagedFile("s3://bucket/logs/staged", FILE.location(), new byte[1]))
+        .hasMessageContaining("AccessDenied");
+
+    assertThat(deletion.get(1, TimeUnit.MINUTES).getRequestURI()).hasQuery("uploadId=own");
   }
 }

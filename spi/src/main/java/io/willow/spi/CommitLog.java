@@ -23,6 +23,12 @@ public interface CommitLog {
   String ATOMIC = "atomic";
 
   /**
+   * The key of an intent with the UUID of an outside catalog's table, with which its pinned
+   * versions start.
+   */
+  String TABLE_UUID = "uuid";
+
+  /**
    * Logs that the job may change something outside the cluster from now on. It can then no longer
    * be cancelled, and a later driver first passes {@code intent}, which must be small, to {@link
    * Connector#recoverCommit}. Calling it again confirms that this is still the job's driver.

@@ -12,6 +12,7 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.spi.CommitLog;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
 import java.util.List;
@@ -188,7 +189,18 @@ public final class DriverLog {
         && (target.equals(other.spec().target())
             || other.spec().inputs().contains(target)
             || other.spec().locks().readsFilesOf(job.spec().locks())
-            || hasPinnedLocation(other, target));
+            || hasPinnedLocation(other, target)
+            || hasPinnedOutsideTable(other));
+  }
+
+  /**
+   * Like {@link #hasPinnedLocation}, for the outside catalog's table of this job's pending commit.
+   */
+  private boolean hasPinnedOutsideTable(Job other) {
+    return findPendingCommit() instanceof PendingCommit commit
+        && commit.intent().get(CommitLog.TABLE_UUID) instanceof String uuid
+        && requireNonNull(other.execution()).externalUse().tableVersions().values().stream()
+            .anyMatch(version -> version.startsWith(uuid));
   }
 
   /** Finds the readers of {@code table} under its earlier names. */

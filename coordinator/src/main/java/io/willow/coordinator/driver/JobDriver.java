@@ -168,9 +168,7 @@ public final class JobDriver implements ShuffleAdmission.Job {
       commit.refuseJob(refusal);
       return;
     }
-    if (!isQuery()) {
-      commit.logExternalUse(preparedJob.externalUse());
-    }
+    commit.logExternalUse(preparedJob.externalUse());
     prepared = jobFactory.startJob(preparedJob, () -> applyEvent(() -> {}));
     phase = Phase.ADOPTING;
   }

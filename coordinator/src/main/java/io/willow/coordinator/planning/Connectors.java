@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.connector.hive.DirectorySnapshot;
 import io.willow.connector.hive.HiveConnector;
 import io.willow.connector.iceberg.IcebergConnector;
 import io.willow.coordinator.state.Job;
@@ -88,6 +89,7 @@ public final class Connectors {
       String name,
       Map<String, TableVersion> jobSnapshot,
       Map<String, String> outsideVersions,
+      DirectorySnapshot directories,
       JobContext job) {
     TableVersion version = jobSnapshot.get(name);
     if (version == null) {
@@ -98,9 +100,12 @@ public final class Connectors {
     if (version.definition() instanceof TableDefinition.View) {
       return null;
     }
-    return version.definition().findRecord() instanceof TableRecord record
-        ? getConnector(record.connector()).loadTable(name, record, job)
-        : new ManagedTable(version, jobSnapshot, splitPlanner);
+    if (!(version.definition().findRecord() instanceof TableRecord record)) {
+      return new ManagedTable(version, jobSnapshot, splitPlanner);
+    }
+    return record.connector().equals(HiveConnector.NAME)
+        ? hive.loadTable(name, record, job, directories)
+        : getConnector(record.connector()).loadTable(name, record, job);
   }
 
   /** {@code replaced} is the name's entry in Willow's catalog. */

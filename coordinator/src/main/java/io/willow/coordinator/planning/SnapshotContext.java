@@ -6,6 +6,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.connector.hive.DirectorySnapshot;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.SplitList;
 import io.willow.coordinator.runtime.ThreadEventLoop;
@@ -68,6 +69,7 @@ final class SnapshotContext implements PlanningContext {
   private final JobPreparer.Request request;
   private final Connectors connectors;
   private final JobContext job;
+  private final DirectorySnapshot directories;
   private final PlannerSettings settings;
   private final Map<String, TableSnapshot> tables = new ConcurrentHashMap<>();
   private final Map<String, String> outsideVersions = new ConcurrentHashMap<>();
@@ -80,7 +82,12 @@ final class SnapshotContext implements PlanningContext {
 
   private record ScanKey(String table, List<Field> columns, List<Expression> filters) {}
 
-  SnapshotContext(JobPreparer.Request request, Connectors connectors, PlannerSettings settings) {
+  SnapshotContext(
+      JobPreparer.Request request,
+      Connectors connectors,
+      PlannerSettings settings,
+      DirectorySnapshot directories) {
+    this.directories = directories;
     this.request = request;
     this.connectors = connectors;
     this.settings = settings;
@@ -95,8 +102,14 @@ final class SnapshotContext implements PlanningContext {
 
   /** Describes a plan that writes to {@code target}, once all of its tables are loaded. */
   ExternalUse getExternalUse(TableTarget target) {
+    Map<String, String> versions = new TreeMap<>(outsideVersions);
+    // A query ends with its driver.
+    versions.put(
+        ExternalUse.DIRECTORY_LISTINGS,
+        request.run().hasOwner() ? "" : directories.encodeListings());
+    versions.remove(ExternalUse.DIRECTORY_LISTINGS, "");
     return new ExternalUse(
-        new TreeMap<>(outsideVersions),
+        versions,
         target.directory() instanceof TableTarget.Directory directory
             ? directory.location()
             : null);
@@ -117,7 +130,8 @@ final class SnapshotContext implements PlanningContext {
                     CompletableFuture.supplyAsync(
                         () ->
                             requireNonNull(
-                                connectors.loadTable(name, request.tables(), outsideVersions, job)),
+                                connectors.loadTable(
+                                    name, request.tables(), outsideVersions, directories, job)),
                         PREFETCH_EXECUTOR)));
   }
 
@@ -169,7 +183,7 @@ final class SnapshotContext implements PlanningContext {
 
   /** Makes the files of {@code spec} available to this job as the table {@code name}. */
   void attachFiles(String name, TableSpec spec) {
-    tables.put(name, connectors.getHive().loadFiles(spec, job));
+    tables.put(name, connectors.getHive().loadFiles(spec, job, directories));
   }
 
   /**
@@ -209,7 +223,7 @@ final class SnapshotContext implements PlanningContext {
               .collect(Collectors.joining(" "));
       connectors.getIceberg().checkSpellings(name, sql);
     }
-    return connectors.loadTable(name, request.tables(), outsideVersions, job);
+    return connectors.loadTable(name, request.tables(), outsideVersions, directories, job);
   }
 
   TableSnapshot getTable(String name) {

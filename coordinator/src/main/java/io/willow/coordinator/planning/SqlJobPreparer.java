@@ -2,20 +2,24 @@ package io.willow.coordinator.planning;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.connector.hive.DirectorySnapshot;
 import io.willow.coordinator.driver.DriverLog;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
+import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.plan.CancellableThread;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.eclipse.jetty.server.Request;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,11 +105,30 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   }
 
   private PreparedJob planJob(Request request) {
+    ExternalUse use =
+        request.job().execution() instanceof Job.Execution execution
+            ? execution.externalUse()
+            : ExternalUse.NONE;
+    DirectorySnapshot restored =
+        DirectorySnapshot.decodeListings(
+            use.tableVersions().getOrDefault(ExternalUse.DIRECTORY_LISTINGS, ""));
+    try {
+      return planJob(request, restored);
+    } catch (UncheckedIOException e) {
+      if (!restored.isOutdated()) {
+        throw e;
+      }
+      // The earlier driver's input no longer exists, so the job starts over on the current one.
+      return planJob(request, new DirectorySnapshot());
+    }
+  }
+
+  private PreparedJob planJob(Request request, DirectorySnapshot directories) {
     Job job = request.job();
     try {
       return new JobPreparation(
               request,
-              new SnapshotContext(request, connectors, settings),
+              new SnapshotContext(request, connectors, settings, directories),
               query -> choosePool(request).callWithSpareThread(() -> runSubquery(job, query)))
           .prepareJob();
     } catch (WillowException e) {

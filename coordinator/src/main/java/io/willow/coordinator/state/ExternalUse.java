@@ -18,6 +18,9 @@ public record ExternalUse(
     Map<String, Schema> formerSchemas) {
   public static final ExternalUse NONE = new ExternalUse(Map.of(), null);
 
+  /** The key in {@link #tableVersions} of the entries of all scanned directories. */
+  public static final String DIRECTORY_LISTINGS = "$directories";
+
   public ExternalUse(Map<String, String> tableVersions, @Nullable String outputDirectory) {
     this(tableVersions, outputDirectory, Map.of());
   }

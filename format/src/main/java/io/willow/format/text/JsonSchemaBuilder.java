@@ -200,7 +200,16 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
       }
       if (fields.size() > MAX_FIELDS) {
         kinds.add(TypeKind.VARCHAR);
+        removeFields();
       }
+    }
+
+    private void removeFields() {
+      for (Shape field : fields.values()) {
+        field.removeFields();
+        root.heapBytes -= SHAPE_BYTES + (long) field.name.length();
+      }
+      fields.clear();
     }
 
     private Shape getOrAddField(String fieldName) {

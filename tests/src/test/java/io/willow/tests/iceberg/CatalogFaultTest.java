@@ -3,18 +3,21 @@ package io.willow.tests.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.willow.tests.TestCluster;
 import io.willow.tests.iceberg.RestCatalogServer.GatewayException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Applies each fault to each changing request of each kind of commit, and of its recovery. The
@@ -53,9 +56,8 @@ class CatalogFaultTest extends IcebergFixture {
                   .map(status -> new Fault(Delivery.APPLIED, status)))
           .toList();
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
+  static List<String> listStatements() {
+    return List.of(
         "INSERT INTO lake.$.t VALUES (3)",
         "INSERT OVERWRITE lake.$.t SELECT id + 10 FROM lake.$.t",
         "UPDATE lake.$.t SET id = id + 10",
@@ -66,18 +68,18 @@ class CatalogFaultTest extends IcebergFixture {
         "CALL lake.system.rewrite_data_files('$.t')",
         "CALL lake.system.expire_snapshots('$.t', now())",
         "ALTER TABLE lake.$.t RENAME TO lake.$.u",
-        "DROP TABLE lake.$.t"
-      })
+        "DROP TABLE lake.$.t");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStatements")
   void statementCommitsOnceUnderEachFault(String statement) {
     Fault loss = new Fault(Delivery.LOST, 0);
     Outcome expected = runCase(statement, new Case(loss, 0, false));
     assertThat(expected.requestCount()).isPositive();
     List<Case> cases = new ArrayList<>();
     for (Fault fault : FAULTS) {
-      for (int number = 1; number <= expected.requestCount(); number++) {
-        cases.add(new Case(fault, number, false));
-      }
-      cases.add(new Case(fault, 2, true));
+      cases.addAll(listCases(fault, expected.requestCount()));
     }
     List<Outcome> outcomes =
         cases.stream()
@@ -101,16 +103,90 @@ class CatalogFaultTest extends IcebergFixture {
         });
   }
 
+  /**
+   * The coordinator is killed before the faulty request's reply, whose status is therefore
+   * irrelevant.
+   */
+  @ParameterizedTest
+  @MethodSource("listStatements")
+  void statementCommitsOnceIfItsCoordinatorIsKilledDuringAFault(String statement) {
+    Outcome expected = runCase(statement, new Case(new Fault(Delivery.LOST, 0), 0, false));
+    List<Case> cases = new ArrayList<>();
+    for (Delivery delivery : Delivery.values()) {
+      cases.addAll(listCases(new Fault(delivery, 0), expected.requestCount()));
+    }
+    Failover failover = new Failover();
+    List<CompletableFuture<Outcome>> outcomes =
+        cases.stream()
+            .map(
+                faultCase ->
+                    CompletableFuture.supplyAsync(
+                        () -> runCase(statement, faultCase, failover), Thread::startVirtualThread))
+            .toList();
+    try {
+      TestCluster.waitUntil(
+          "each job has sent its faulty request",
+          () ->
+              failover.faultCount.get() == cases.size()
+                  && failover.submissionCount.get() == cases.size());
+      killCoordinator();
+      failover.kill.complete(null);
+      cluster.runCommand("cluster", "up");
+    } finally {
+      failover.releaseCases();
+    }
+    for (int index = 0; index < cases.size(); index++) {
+      assertThat(outcomes.get(index).join().state())
+          .as("%s", cases.get(index))
+          .isEqualTo(expected.state());
+    }
+  }
+
+  private static List<Case> listCases(Fault fault, int requestCount) {
+    return Stream.concat(
+            IntStream.rangeClosed(1, requestCount)
+                .mapToObj(number -> new Case(fault, number, false)),
+            Stream.of(new Case(fault, 2, true)))
+        .toList();
+  }
+
+  /** Holds the faulty requests until the coordinator's kill, and the clients until its restart. */
+  private static final class Failover {
+    final AtomicInteger faultCount = new AtomicInteger();
+    final AtomicInteger submissionCount = new AtomicInteger();
+    final CompletableFuture<Void> kill = new CompletableFuture<>();
+    final CompletableFuture<Void> restart = new CompletableFuture<>();
+
+    void awaitKill() {
+      faultCount.incrementAndGet();
+      kill.join();
+    }
+
+    void releaseCases() {
+      kill.complete(null);
+      restart.complete(null);
+    }
+  }
+
   private Outcome runCase(String statement, Case faultCase) {
+    Failover released = new Failover();
+    released.releaseCases();
+    return runCase(statement, faultCase, released);
+  }
+
+  private Outcome runCase(String statement, Case faultCase, Failover failover) {
     String namespace = "case" + namespaceCount.incrementAndGet();
     String database = "lake." + namespace;
     execute(
         "CREATE TABLE " + database + ".t AS SELECT 1 AS id",
         "INSERT INTO " + database + ".t VALUES (2)");
-    FaultInjector injector = new FaultInjector(faultCase);
+    FaultInjector injector = new FaultInjector(faultCase, failover);
     server.interceptNamespace(namespace, injector);
     List<Object> state = new ArrayList<>();
-    state.add(cluster.runJobs(statement.replace("$", namespace)).jobs().getFirst().error());
+    String runId = cluster.submitJobs(List.of(statement.replace("$", namespace)));
+    failover.submissionCount.incrementAndGet();
+    failover.restart.join();
+    state.add(cluster.awaitRun(runId).jobs().getFirst().error());
     server.interceptNamespace(namespace, Supplier::get);
     state.addAll(readTables(database));
     if (state.getFirst() == null) {
@@ -135,10 +211,12 @@ class CatalogFaultTest extends IcebergFixture {
 
   private static final class FaultInjector implements RestCatalogServer.Interceptor {
     private final Case faultCase;
+    private final Failover failover;
     private final AtomicInteger requestCount = new AtomicInteger();
     private final List<Supplier<Object>> delayedRequests = new CopyOnWriteArrayList<>();
 
-    FaultInjector(Case faultCase) {
+    FaultInjector(Case faultCase, Failover failover) {
+      this.failover = failover;
       this.faultCase = faultCase;
     }
 
@@ -158,9 +236,11 @@ class CatalogFaultTest extends IcebergFixture {
           }
           case REPEATED -> {
             var _ = request.get();
+            failover.awaitKill();
             return request.get();
           }
         }
+        failover.awaitKill();
         if (fault.status() != 0) {
           throw new GatewayException(fault.status());
         }

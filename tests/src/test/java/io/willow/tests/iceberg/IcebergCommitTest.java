@@ -419,13 +419,6 @@ class IcebergCommitTest extends IcebergFixture {
     return cluster.awaitRun(runId);
   }
 
-  private void killCoordinator() {
-    for (ProcessHandle coordinator : cluster.listProcesses("coordinator")) {
-      coordinator.destroyForcibly();
-      coordinator.onExit().join();
-    }
-  }
-
   /** Runs {@code action} and kills the coordinator in place of the commit to {@code table}. */
   private void runWithFailover(String table, String statement, Runnable action) {
     CompletableFuture<Void> committing = new CompletableFuture<>();
@@ -541,17 +534,47 @@ class IcebergCommitTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail("The log pins no listing of a directory")
-  void jobKeepsTheFilesOfADirectoryAcrossAFailover() {
-    Path directory = cluster.getFilesDirectory().resolve("arriving");
-    execute(
-        "INSERT OVERWRITE DIRECTORY '" + directory + "' USING csv SELECT 1",
-        "CREATE TABLE lake.db.listed (id STRING)");
+  void jobKeepsTheFilesOfADirectoryAcrossAFailover() throws IOException {
+    assertThat(countRowsAcrossFailover("arriving", 1, "", "p=0/late.csv", "p=1/late.csv"))
+        .isEqualTo(1);
+    assertThat(countRowsAcrossFailover("matched", 1500, "/*/*.csv", "p=0/late.csv"))
+        .isEqualTo(1500);
+  }
+
+  @Test
+  void jobListsItsDirectoryAgainIfAFileWasReplacedBeforeAFailover() throws IOException {
+    assertThat(countRowsAcrossFailover("rewritten", 1, "", "p=0/0.csv", "p=1/late.csv"))
+        .isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail("The log pins at most 10,000 entries for a job")
+  void jobKeepsTheFilesOfALargeDirectoryAcrossAFailover() throws IOException {
+    assertThat(countRowsAcrossFailover("large", 10_000, "", "p=0/late.csv")).isEqualTo(10_000);
+  }
+
+  /** Counts files of one row, while {@code laterPaths} get two rows just before the failover. */
+  private int countRowsAcrossFailover(
+      String name, int fileCount, String pattern, String... laterPaths) throws IOException {
+    Path directory = cluster.getFilesDirectory().resolve(name);
+    for (int index = 0; index < fileCount; index++) {
+      writeFile(directory.resolve("p=0/" + index + ".csv"), "1\n");
+    }
+    execute("CREATE TABLE lake.db." + name + " (row_count BIGINT)");
     runWithFailover(
-        "listed",
-        "INSERT INTO lake.db.listed SELECT * FROM csv.`" + directory + "`",
-        () -> assertDoesNotThrow(() -> Files.writeString(directory.resolve("late.csv"), "2\n")));
-    assertRows("TABLE lake.db.listed", "1");
+        name,
+        "INSERT INTO lake.db." + name + " SELECT count(*) FROM csv.`" + directory + pattern + "`",
+        () -> {
+          for (String path : laterPaths) {
+            assertDoesNotThrow(() -> writeFile(directory.resolve(path), "2\n2\n"));
+          }
+        });
+    return Integer.parseInt(cluster.queryRows("TABLE lake.db." + name).getFirst().getFirst());
+  }
+
+  private static void writeFile(Path file, String text) throws IOException {
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, text);
   }
 
   @Test

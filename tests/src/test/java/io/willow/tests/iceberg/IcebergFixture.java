@@ -101,4 +101,11 @@ abstract class IcebergFixture {
   void removeInterceptor() {
     server.interceptEveryCommit(Supplier::get);
   }
+
+  void killCoordinator() {
+    for (ProcessHandle coordinator : cluster.listProcesses("coordinator")) {
+      coordinator.destroyForcibly();
+      coordinator.onExit().join();
+    }
+  }
 }

@@ -967,6 +967,21 @@ class IcebergTest extends IcebergFixture {
   }
 
   @Test
+  void expiryWaitsForAReaderOfTheFormerNameInARestCatalog() throws Exception {
+    execute("CREATE TABLE lake.db.former AS SELECT id FROM range(2000000)");
+    String runId;
+    try (QueryResult reader =
+        cluster.getClient().executeQuery("SELECT id, repeat('x', 50) FROM lake.db.former")) {
+      execute(
+          "ALTER TABLE lake.db.former RENAME TO lake.db.latter", "TRUNCATE TABLE lake.db.latter");
+      runId = cluster.submitJobs(List.of("CALL lake.system.expire_snapshots('db.latter', now())"));
+      assertThat(cluster.getClient().getRun(runId, 2000).finished()).isFalse();
+      reader.rows().transferTo(OutputStream.nullOutputStream());
+    }
+    assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.error() == null);
+  }
+
+  @Test
   void fileThatIsListedTwiceIsReadTwice() throws IOException {
     execute("CREATE TABLE lake.db.listed_twice AS SELECT 1 AS id");
     Table table = server.loadTable("listed_twice");

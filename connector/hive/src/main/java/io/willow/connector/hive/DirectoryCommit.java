@@ -15,9 +15,11 @@ import java.util.List;
  * A change of a directory's files. Every path is relative to the directory.
  *
  * @param id usable in a file name; a directory takes one commit with each id
+ * @param token unique to one attempt; empty in the records of earlier releases, which ignore it
  * @param markers files that make outside readers fail while the other steps are incomplete
  */
-record DirectoryCommit(String id, List<Move> markers, List<Move> added, List<DataFile> removed) {
+record DirectoryCommit(
+    String id, String token, List<Move> markers, List<Move> added, List<DataFile> removed) {
   private static final String FORMAT = "willow-commit-1";
 
   /** The publication of a staged file. */
@@ -26,7 +28,7 @@ record DirectoryCommit(String id, List<Move> markers, List<Move> added, List<Dat
   /** Returns a line for each step, with URL-encoded fields. */
   byte[] encode() {
     StringBuilder text = new StringBuilder();
-    appendLine(text, FORMAT, id);
+    appendLine(text, FORMAT, token, id);
     markers.forEach(move -> appendLine(text, "marker", move.source, move.target));
     added.forEach(move -> appendLine(text, "add", move.source, move.target));
     removed.forEach(
@@ -58,9 +60,17 @@ record DirectoryCommit(String id, List<Move> markers, List<Move> added, List<Dat
       throw new WillowException(
           ErrorCode.CORRUPT_FILE, location + " is not a commit record of format " + FORMAT);
     }
+    List<String> header = lines.getFirst();
+    if (header.stream().anyMatch(name -> name.contains("/") || name.equals(".."))) {
+      throw new WillowException(ErrorCode.CORRUPT_FILE, location + " has the invalid id " + header);
+    }
     DirectoryCommit commit =
         new DirectoryCommit(
-            lines.getFirst().getLast(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            header.getLast(),
+            header.size() > 2 ? header.get(1) : "",
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
     for (List<String> line : lines.subList(1, lines.size())) {
       // Whoever can write the record must not reach other directories through this process.
       boolean isInside = line.stream().noneMatch(path -> ("/" + path + "/").contains("/../"));

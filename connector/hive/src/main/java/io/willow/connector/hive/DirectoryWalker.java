@@ -17,7 +17,7 @@ import java.util.NoSuchElementException;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -55,21 +55,25 @@ final class DirectoryWalker {
   }
 
   private final FileStore store;
-  private final Consumer<String> beforeListing;
+  private final ConcurrentIo.Mapper<String, Stream<FileEntry>> directoryLister;
+  private final Function<String, PinnedListing> pinnedListings;
   private final Predicate<String> nameFilter;
   private final boolean findsPartitions;
 
   /** Complete listings from this job's sample of the table, which its scans need not repeat. */
   private final Map<String, List<FileEntry>> entriesByDirectory = new ConcurrentHashMap<>();
 
-  private final Map<String, PinnedListing> pinnedListings = new ConcurrentHashMap<>();
-
   DirectoryWalker(FileStore store, FileOptions options) {
-    this(store, options, _ -> {});
+    this(store, options, store::listDirectory, _ -> new PinnedListing(null));
   }
 
-  DirectoryWalker(FileStore store, FileOptions options, Consumer<String> beforeListing) {
-    this.beforeListing = beforeListing;
+  DirectoryWalker(
+      FileStore store,
+      FileOptions options,
+      ConcurrentIo.Mapper<String, Stream<FileEntry>> directoryLister,
+      Function<String, PinnedListing> pinnedListings) {
+    this.directoryLister = directoryLister;
+    this.pinnedListings = pinnedListings;
     this.store = store;
     nameFilter = options.get("pathglobfilter").map(PathGlobs::compilePattern).orElse(_ -> true);
     findsPartitions =
@@ -139,22 +143,14 @@ final class DirectoryWalker {
           "%s is more than %d directories deep; a symbolic link may form a cycle"
               .formatted(directory, MAX_DEPTH));
     }
-    beforeListing.accept(directory);
-    Stream<FileEntry> entries;
-    if (entriesByDirectory.get(directory) instanceof List<FileEntry> kept) {
-      entries = kept.stream().filter(this::isVisible);
-    } else {
-      ConcurrentIo.Call<Stream<FileEntry>> lister =
-          () -> store.listDirectory(directory).filter(this::isVisible);
-      entries =
-          isPinned
-              ? pinnedListings
-                  .computeIfAbsent(directory, _ -> new PinnedListing())
-                  .listEntries(directory, lister)
-              : lister.call();
-    }
-    return entries
-        .filter(entry -> entry.isDirectory() || node.isCommitted.test(entry.getName()))
+    List<FileEntry> kept = entriesByDirectory.get(directory);
+    ConcurrentIo.Call<Stream<FileEntry>> lister =
+        () ->
+            (kept == null ? directoryLister.apply(directory) : kept.stream())
+                .filter(this::isVisible)
+                .filter(entry -> entry.isDirectory() || node.isCommitted.test(entry.getName()));
+    PinnedListing listing = pinnedListings.apply(directory);
+    return (isPinned || listing.isPinned() ? listing.listEntries(directory, lister) : lister.call())
         .map(entry -> createChild(node, entry));
   }
 

@@ -375,6 +375,17 @@ final class DirectoryWrite implements ExternalTransaction {
     DefinitionFiles definitions = new DefinitionFiles(store, table.location());
     checkReadable(added.keySet());
     validation.checkAdditions(added);
+    if (kind == Kind.EXPORT) {
+      // Its tasks did not know the final names.
+      ConcurrentIo.map(
+              added.entrySet().stream(),
+              file ->
+                  Map.entry(
+                      file.getKey(),
+                      store.restageFile(file.getValue(), table.location() + "/" + file.getKey())))
+          .toList()
+          .forEach(file -> added.put(file.getKey(), file.getValue()));
+    }
     for (long version = firstVersion; ; version = applyLaterCommit(version)) {
       List<DataFile> removed = replacedFiles.list(partitions).map(FileEntry::toDataFile).toList();
       validation.checkDirectories(added.keySet(), removed);

@@ -44,11 +44,13 @@ public final class HiveConnector implements Connector {
   }
 
   /** Returns the files of {@code spec} as a table without a catalog entry. */
-  public TableSnapshot loadFiles(TableSpec spec, JobContext job) {
+  public TableSnapshot loadFiles(TableSpec spec, JobContext job, DirectorySnapshot snapshot) {
     HiveDefinition given = toDefinition(spec);
     boolean isQuick = given.options().isSparkDialect() && given.options().isParquet();
     return createTable(
-        inferTable(given, isQuick ? TableSample.Budget.QUERY : TableSample.Budget.THOROUGH), job);
+        inferTable(
+            given, isQuick ? TableSample.Budget.QUERY : TableSample.Budget.THOROUGH, snapshot),
+        job);
   }
 
   private HiveTable createTable(TableInference.Result inferred, JobContext job) {
@@ -56,10 +58,11 @@ public final class HiveConnector implements Connector {
         store, catalog, job, inferred.definition(), inferred.directory(), inferred.record());
   }
 
-  private TableInference.Result inferTable(HiveDefinition given, TableSample.Budget budget) {
+  private TableInference.Result inferTable(
+      HiveDefinition given, TableSample.Budget budget, DirectorySnapshot snapshot) {
     TableInference.Result result =
         ConcurrentIo.callUnchecked(
-            () -> new TableInference(store, catalog, budget).inferTable(given));
+            () -> new TableInference(store, catalog, budget, snapshot).inferTable(given));
     if (!result.definition().options().isParquet()) {
       TextSplitter.checkTable(result.definition().options(), result.definition().getDataColumns());
     }
@@ -98,13 +101,19 @@ public final class HiveConnector implements Connector {
 
   @Override
   public TableSnapshot loadTable(String name, @Nullable TableRecord record, JobContext job) {
-    HiveDefinition table = HiveDefinition.fromRecord(requireNonNull(record));
+    return loadTable(name, requireNonNull(record), job, new DirectorySnapshot());
+  }
+
+  /** Loads one of the tables that share {@code snapshot}. */
+  public TableSnapshot loadTable(
+      String name, TableRecord record, JobContext job, DirectorySnapshot snapshot) {
+    HiveDefinition table = HiveDefinition.fromRecord(record);
     if (table == null) {
-      return loadOldTable(record, job);
+      return loadOldTable(record, job, snapshot);
     }
     TableDirectory directory =
         ConcurrentIo.callUnchecked(
-            () -> new TableDirectory(store, table.location(), table.options()));
+            () -> new TableDirectory(store, table.location(), table.options(), snapshot));
     if (directory.getRoots().isEmpty() && !table.options().has(HiveDefinition.DECLARED_COLUMNS)) {
       throw new WillowException(
           ErrorCode.FILE_NOT_FOUND, "Path " + table.location() + " does not exist");
@@ -116,7 +125,7 @@ public final class HiveConnector implements Connector {
               && new DefinitionFiles(store, table.location())
                       .findSuccessor(identified.getId(), directory.getVersion())
                   instanceof TableRecord successor) {
-            return loadTable(name, successor, job);
+            return loadTable(name, successor, job, snapshot);
           }
           TableInference.checkOnlySubdirectory(store, table);
           return new HiveTable(store, catalog, job, identified, directory, record);
@@ -124,12 +133,13 @@ public final class HiveConnector implements Connector {
   }
 
   /** Such an entry lacks the format and the dialect, so they are inferred again. */
-  private TableSnapshot loadOldTable(TableRecord record, JobContext job) {
+  private TableSnapshot loadOldTable(
+      TableRecord record, JobContext job, DirectorySnapshot snapshot) {
     Map<String, String> options = new HashMap<>(record.properties());
     String location = requireNonNull(options.remove(TableRecord.LOCATION));
     boolean isDeclared = options.remove(OLD_DECLARED_SCHEMA) != null;
     TableInference.Result inferred =
-        inferTable(toAttachedDefinition(location, options), TableSample.Budget.QUERY);
+        inferTable(toAttachedDefinition(location, options), TableSample.Budget.QUERY, snapshot);
     HiveDefinition table = inferred.definition();
     HiveDefinition fixed =
         new HiveDefinition(
@@ -167,7 +177,11 @@ public final class HiveConnector implements Connector {
   /** Returns the warnings that attaching {@code location} would give. */
   public List<String> listWarnings(String location, Map<String, String> options) {
     return listWarnings(
-        inferTable(toAttachedDefinition(location, options), TableSample.Budget.THOROUGH).record());
+        inferTable(
+                toAttachedDefinition(location, options),
+                TableSample.Budget.THOROUGH,
+                new DirectorySnapshot())
+            .record());
   }
 
   private HiveDefinition toAttachedDefinition(String location, Map<String, String> options) {
@@ -200,7 +214,8 @@ public final class HiveConnector implements Connector {
               : null;
       return beginFill(given, DirectoryWrite.Kind.CREATE_TABLE, owner, job);
     }
-    TableInference.Result inferred = inferTable(given, TableSample.Budget.THOROUGH);
+    TableInference.Result inferred =
+        inferTable(given, TableSample.Budget.THOROUGH, new DirectorySnapshot());
     return new RecordSwap(
         inferred.record().rowCount() > 0
             ? inferred.record()

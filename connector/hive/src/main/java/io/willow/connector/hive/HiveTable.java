@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,6 +45,9 @@ final class HiveTable implements TableSnapshot {
 
   /** Of the text files that inference has seen already, this many give the size of a row. */
   private static final int MEASURED_TEXT_FILE_COUNT = 2;
+
+  /** Inferring the columns of each may take 1/32 of the heap. */
+  private static final int CONCURRENT_TEXT_FILE_COUNT = 8;
 
   private final FileStore store;
   private final FileCatalog catalog;
@@ -122,11 +126,24 @@ final class HiveTable implements TableSnapshot {
                         || index >= files.size() - MEASURED_TEXT_FILE_COUNT
                         || isNew(table, files.get(index)))
             .mapToObj(files::get);
-    ConcurrentIo.map(
-            selected, file -> Map.entry(file, tryInspectFile(catalog, file, table.options())))
+    boolean isParquet = table.options().isParquet();
+    selected
+        .gather(
+            Gatherers.mapConcurrent(
+                isParquet ? TableSample.Budget.REFRESH.fileCount() : CONCURRENT_TEXT_FILE_COUNT,
+                file -> Map.entry(file, tryInspectFile(catalog, file, table.options()))))
         .forEachOrdered(
             entry ->
-                entry.getValue().ifPresent(schema -> inspectedFiles.put(entry.getKey(), schema)));
+                entry
+                    .getValue()
+                    .ifPresent(
+                        inferred -> {
+                          // The columns of a Parquet file share the heap of its cached footer.
+                          if (!isParquet) {
+                            directory.getSnapshot().addSchema(inferred.schema());
+                          }
+                          inspectedFiles.put(entry.getKey(), inferred);
+                        }));
   }
 
   /** A file fails only the queries that read it. */
@@ -204,21 +221,13 @@ final class HiveTable implements TableSnapshot {
                 .partitionFilter()
                 .test(selector.getKnownValues(segments, request::hasEqualityFilter));
     Stream<TableFile> files =
-        selector
-            .listFiles(directory, mayMatch)
+        directory
+            .omitLaterFiles(selector.listFiles(directory, mayMatch), mayMatch)
             .filter(file -> request.fileFilter().test(file.entry().location()))
             .map(file -> toTableFile(file, selector));
-    Stream<ScanSplit> check =
-        Stream.of(mayMatch)
-            .flatMap(
-                isRead ->
-                    ConcurrentIo.callUnchecked(
-                        () -> {
-                          directory.checkUnchanged(isRead);
-                          rejectSkippedSubdirectory(selector);
-                          return Stream.of();
-                        }));
-    return Stream.concat(planSplits(files, request), check);
+    return Stream.concat(
+        planSplits(files, request),
+        Stream.of(selector).mapMulti((finished, _) -> rejectSkippedSubdirectory(finished)));
   }
 
   private void rejectSkippedSubdirectory(PartitionSelector selector) {

@@ -13,7 +13,6 @@ import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -55,7 +54,8 @@ final class PathGlobs {
 
   /** Returns the entry at {@code location}, or else those that match it, in name order. */
   static List<FileEntry> expandLocation(
-      FileStore store, String location, Consumer<String> beforeListing) throws IOException {
+      FileStore store, String location, ConcurrentIo.Mapper<String, Stream<FileEntry>> lister)
+      throws IOException {
     if (mayBeLiteral(location) && store.findEntry(location) instanceof FileEntry entry) {
       return List.of(entry);
     }
@@ -68,16 +68,14 @@ final class PathGlobs {
       matches =
           ConcurrentIo.map(
                   matches.filter(FileEntry::isDirectory),
-                  parent -> {
-                    beforeListing.accept(parent.location());
-                    return store
-                        .listDirectory(parent.location())
-                        .peek(DirectoryLog::rejectMarker)
-                        .filter(child -> pattern.test(child.getName()))
-                        .filter(child -> !DirectoryWalker.isHidden(child.getName()))
-                        .limit(MAX_MATCH_COUNT + 1)
-                        .toList();
-                  })
+                  parent ->
+                      lister
+                          .apply(parent.location())
+                          .peek(DirectoryLog::rejectMarker)
+                          .filter(child -> pattern.test(child.getName()))
+                          .filter(child -> !DirectoryWalker.isHidden(child.getName()))
+                          .limit(MAX_MATCH_COUNT + 1)
+                          .toList())
               .flatMap(List::stream);
     }
     List<FileEntry> entries = matches.limit(MAX_MATCH_COUNT + 1).toList();

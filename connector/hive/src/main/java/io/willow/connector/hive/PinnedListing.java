@@ -1,5 +1,7 @@
 package io.willow.connector.hive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import java.io.IOException;
@@ -22,6 +24,24 @@ final class PinnedListing {
   private static final int MAX_BUFFERED_ENTRY_COUNT = 1000;
 
   private long @Nullable [] sortedHashes;
+  private volatile boolean isOutdated;
+
+  /** Without {@code sortedHashes}, the first listing pins the entries. */
+  PinnedListing(long @Nullable [] sortedHashes) {
+    this.sortedHashes = sortedHashes;
+  }
+
+  synchronized boolean isPinned() {
+    return sortedHashes != null;
+  }
+
+  synchronized LongStream streamHashes() {
+    return LongStream.of(requireNonNull(sortedHashes));
+  }
+
+  boolean isOutdated() {
+    return isOutdated;
+  }
 
   /**
    * The stream fails, upon which the job is planned again, if a pinned entry has changed or gone.
@@ -55,6 +75,7 @@ final class PinnedListing {
         .mapToObj(
             _ -> {
               if (!entries.hasNext()) {
+                isOutdated = true;
                 throw new UncheckedIOException(
                     new IOException(
                         "A file of " + directory + " has changed since the job first listed it"));
@@ -63,7 +84,7 @@ final class PinnedListing {
             });
   }
 
-  private static long hashEntry(FileEntry entry) {
-    return ForeignLogs.hashName(entry.getName() + "/" + entry.length() + "/" + entry.version());
+  static long hashEntry(FileEntry entry) {
+    return ForeignLogs.hashName(entry.location() + "/" + entry.length() + "/" + entry.version());
   }
 }

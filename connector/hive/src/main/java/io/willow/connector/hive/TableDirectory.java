@@ -10,14 +10,16 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One job's access to the files at a table's location, as of one version of its log. */
 final class TableDirectory {
+  private final DirectorySnapshot snapshot;
   private final DirectoryWalker walker;
-  private final ListedDirectories otherTables;
+  private final ListedDirectories directories;
   private final List<Node> roots;
-  private final @Nullable DirectoryLog log;
+
   private final long version;
   private final boolean hasStreamingLog;
 
@@ -26,26 +28,24 @@ final class TableDirectory {
    * needless.
    */
   private static final class Probe {
-    /** Fewer entries than these come in one reply. */
-    private static final int PAGE_ENTRY_COUNT = 999;
-
     List<FileEntry> roots = List.of();
-    long version;
+    PinnedLog log = PinnedLog.UNREADABLE;
     boolean hasStreamingLog;
 
     /**
-     * All entries, or null. They were not listed after {@code version} was read, so they belong to
-     * it only if it is 0.
+     * All entries, or null. They were not listed after {@code log} was pinned, so they belong to
+     * its version only if that is 0.
      */
     @Nullable List<FileEntry> children;
 
-    static Probe run(FileStore store, String location, ListedDirectories otherTables)
+    static Probe run(
+        FileStore store, String location, ListedDirectories directories, DirectorySnapshot snapshot)
         throws IOException {
       Probe probe = new Probe();
       ConcurrentIo.Step findRoots =
-          () -> probe.roots = PathGlobs.expandLocation(store, location, otherTables::addDirectory);
+          () -> probe.roots = PathGlobs.expandLocation(store, location, directories::listDirectory);
       ConcurrentIo.Step readLog =
-          () -> probe.version = new DirectoryLog(store, location).applyLatestCommit();
+          () -> probe.log = snapshot.pinLog(store, location, /* isKnownEmpty= */ false);
       ConcurrentIo.Step findStreamingLog =
           () -> probe.hasStreamingLog = ForeignLogs.hasStreamingLog(store, location);
       if (ExternalStorage.isS3Location(location) && !PathGlobs.isPattern(location)) {
@@ -54,10 +54,10 @@ final class TableDirectory {
             readLog,
             findStreamingLog,
             () -> {
-              otherTables.addDirectory(location);
+              directories.addDirectory(location);
               List<FileEntry> first =
-                  store.listDirectory(location).limit(PAGE_ENTRY_COUNT).toList();
-              probe.children = first.size() < PAGE_ENTRY_COUNT ? first : null;
+                  store.listDirectory(location).limit(ListedDirectories.PAGE_ENTRY_COUNT).toList();
+              probe.children = first.size() < ListedDirectories.PAGE_ENTRY_COUNT ? first : null;
             });
         return probe;
       }
@@ -71,17 +71,32 @@ final class TableDirectory {
   }
 
   TableDirectory(FileStore store, String location, FileOptions options) throws IOException {
-    otherTables = new ListedDirectories(store, location);
-    walker = new DirectoryWalker(store, options, otherTables::addDirectory);
+    this(store, location, options, new DirectorySnapshot());
+  }
+
+  TableDirectory(FileStore store, String location, FileOptions options, DirectorySnapshot snapshot)
+      throws IOException {
+    this.snapshot = snapshot;
+    directories = new ListedDirectories(store, location, snapshot);
+    String nameFilter = options.get("pathglobfilter").orElse("");
+    walker =
+        new DirectoryWalker(
+            store,
+            options,
+            directories::listDirectory,
+            directory -> snapshot.getListing(location, nameFilter, directory));
     String streamingLog = location + "/" + ForeignLogs.STREAMING_LOG;
-    Probe probe = Probe.run(store, location, otherTables);
-    List<FileEntry> entries = probe.roots;
+    Probe probe = Probe.run(store, location, directories, snapshot);
+    version = probe.log.getVersion();
+    List<FileEntry> entries =
+        snapshot.getListing(location).listEntries(location, probe.roots::stream).toList();
     boolean isOneDirectory = entries.equals(List.of(FileEntry.ofDirectory(location)));
-    List<FileEntry> children = isOneDirectory && probe.version == 0 ? probe.children : null;
+    List<FileEntry> children = isOneDirectory && version == 0 ? probe.children : null;
     // One reply without a log or a subdirectory is the whole table at one time.
     boolean isSnapshot = children != null && children.stream().noneMatch(FileEntry::isDirectory);
-    log = isOneDirectory && !isSnapshot ? new DirectoryLog(store, location) : null;
-    version = probe.version;
+    if (isOneDirectory && !isSnapshot) {
+      directories.setOwnLog(probe.log);
+    }
     hasStreamingLog = isOneDirectory && probe.hasStreamingLog;
     if (children != null) {
       walker.setEntries(location, children);
@@ -126,18 +141,12 @@ final class TableDirectory {
     return hasStreamingLog;
   }
 
-  /**
-   * Throws an error, upon which the job is planned again, if a commit has since changed a directory
-   * that {@code isRead} accepts. A listing may then have files from before and after it.
-   */
-  void checkUnchanged(Predicate<List<PartitionNames.Segment>> isRead) throws IOException {
-    otherTables.checkUnchanged();
-    if (log != null
-        && log.listDirectoriesChangedAfter(version).stream()
-            .map(PartitionNames::parsePath)
-            .anyMatch(isRead)) {
-      throw new IOException(
-          "A job has committed to " + roots.getFirst().entry().location() + " while it was listed");
-    }
+  DirectorySnapshot getSnapshot() {
+    return snapshot;
+  }
+
+  /** See {@link ListedDirectories#omitLaterFiles}. */
+  Stream<Node> omitLaterFiles(Stream<Node> files, Predicate<List<PartitionNames.Segment>> isRead) {
+    return directories.omitLaterFiles(files, isRead);
   }
 }

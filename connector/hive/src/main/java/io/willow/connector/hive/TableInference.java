@@ -39,6 +39,7 @@ final class TableInference {
   private final FileStore store;
   private final FileCatalog catalog;
   private final TableSample.Budget budget;
+  private final DirectorySnapshot snapshot;
 
   /** A definition, as a catalog entry too, with the listings that it came from. */
   record Result(HiveDefinition definition, TableDirectory directory, TableRecord record) {
@@ -50,7 +51,9 @@ final class TableInference {
     }
   }
 
-  TableInference(FileStore store, FileCatalog catalog, TableSample.Budget budget) {
+  TableInference(
+      FileStore store, FileCatalog catalog, TableSample.Budget budget, DirectorySnapshot snapshot) {
+    this.snapshot = snapshot;
     this.store = store;
     this.catalog = catalog;
     this.budget = budget;
@@ -61,7 +64,7 @@ final class TableInference {
     String location = given.location();
     FileOptions options = given.options();
     boolean isDeclared = given.getDataColumns().size() > 0;
-    TableDirectory directory = new TableDirectory(store, location, options);
+    TableDirectory directory = new TableDirectory(store, location, options, snapshot);
     List<Node> roots = directory.getRoots();
     if (roots.isEmpty() && !isDeclared) {
       throw new WillowException(ErrorCode.FILE_NOT_FOUND, "Path " + location + " does not exist");
@@ -113,6 +116,7 @@ final class TableInference {
         && options.getFlag("mergeschema", options.has("sample"))) {
       inferred = mergeFooters(inferred, directory.getWalker().listFiles(roots.stream(), isData));
     }
+    snapshot.addSchema(inferred.schema());
     long sampledBytes = sample.getDataFiles().stream().mapToLong(DataFile::length).sum();
     return new Result(
         addColumns(layout, inferred, sample),

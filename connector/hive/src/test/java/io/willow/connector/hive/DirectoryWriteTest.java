@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
@@ -23,6 +24,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -41,7 +44,6 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Interrupts and interleaves commits at each storage call. A file's content is one letter. */
 class DirectoryWriteTest {
@@ -173,7 +175,6 @@ class DirectoryWriteTest {
   }
 
   @Test
-  @ExpectedToFail("A record is never rolled back")
   void directoryStaysUsableIfAStagedFileIsDeletedAfterItsRecord() throws IOException {
     FileStore store = ExternalStorage.ofDirectory(root);
     runJob(store, root, "old", false, OLD, new Driver());
@@ -189,6 +190,131 @@ class DirectoryWriteTest {
         .hasMessageContaining("was deleted before its publication");
     runJob(store, root, "next", false, SECOND, new Driver());
     assertThat(readFiles(root)).isEqualTo(SECOND);
+  }
+
+  /**
+   * Deletes one staged file before each storage call in turn, and lets a reader apply the record.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitThatLosesAStagedFileIsWholeOrAbsent(boolean hasReader) throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    AtomicInteger remainingCallCount = new AtomicInteger(-1);
+    int rollbackCount = 0;
+    for (int callIndex = 0; remainingCallCount.get() < 0; callIndex++) {
+      Path directory = Files.createDirectory(root.resolve("directory-" + callIndex));
+      Files.writeString(directory.resolve("old.parquet"), "o");
+      DirectoryLog log = new DirectoryLog(store, directory.toString());
+      remainingCallCount.set(callIndex);
+      FileStore deletingStore =
+          interceptCalls(
+              store,
+              () -> {
+                if (remainingCallCount.getAndDecrement() == 0) {
+                  ConcurrentIo.forEach(
+                      store
+                          .listDirectory(log.getStagingDirectory("job"))
+                          .filter(entry -> !entry.isDirectory() && entry.length() == 1)
+                          .limit(1),
+                      entry -> store.deleteFile(entry.location()));
+                  if (hasReader) {
+                    log.applyLatestCommit();
+                  }
+                }
+              });
+
+      Throwable failure =
+          Assertions.catchThrowable(
+              () -> runJob(deletingStore, directory, "job", false, FIRST, new Driver()));
+
+      assertThat(readFiles(directory))
+          .as("call %d", callIndex)
+          .isEqualTo(failure == null ? FIRST : List.of("o"));
+      assertThat(log.isAppliedAfter(0, "job")).isEqualTo(failure == null);
+      rollbackCount += failure != null && log.applyLatestCommit() > 0 ? 1 : 0;
+    }
+    assertThat(rollbackCount).isGreaterThanOrEqualTo(FIRST.size());
+  }
+
+  @Test
+  void resumedRollbackSparesTheFilesOfALaterExport() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    AtomicInteger remainingCallCount = new AtomicInteger(-1);
+    for (int callIndex = 0; remainingCallCount.get() < 0; callIndex++) {
+      Path directory = Files.createDirectory(root.resolve("export-" + callIndex));
+      AtomicBoolean hasRecord = new AtomicBoolean();
+      remainingCallCount.set(callIndex);
+      FileStore suspendingStore =
+          interceptCalls(
+              store,
+              () -> {
+                if (Files.exists(directory.resolve(".willow/log/9999999998.commit"))
+                    && !hasRecord.getAndSet(true)) {
+                  ConcurrentIo.forEach(
+                      store
+                          .listDirectory(directory + "/.willow/staged/job")
+                          .filter(entry -> entry.length() == 1)
+                          .limit(1),
+                      entry -> store.deleteFile(entry.location()));
+                }
+                if (hasRecord.get() && remainingCallCount.getAndDecrement() == 0) {
+                  store.deleteDirectory(directory.toString());
+                  runJob(store, directory, "later", true, OLD, new Driver());
+                }
+              });
+
+      assertThatThrownBy(() -> runJob(suspendingStore, directory, "job", true, FIRST, new Driver()))
+          .isInstanceOf(WillowException.class);
+
+      assertThat(readFiles(directory))
+          .as("call %d", callIndex)
+          .isEqualTo(remainingCallCount.get() < 0 ? OLD : List.of());
+    }
+  }
+
+  /**
+   * The new file has the replaced one's version, as if the driver had frozen after checking that.
+   */
+  @Test
+  void resumedDeletionSparesAnExportedFileOfTheSameName() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    Path file = Files.writeString(root.resolve("part-00000.parquet"), "o");
+    FileTime modifiedTime = Files.getLastModifiedTime(file);
+    AtomicBoolean isResumed = new AtomicBoolean();
+    FileStore suspendingStore =
+        interceptCalls(
+            store,
+            () -> {
+              Path published = root.resolve("part-00000-job.parquet");
+              if (Files.exists(published) && !isResumed.getAndSet(true)) {
+                new DirectoryLog(store, root.toString()).applyLatestCommit();
+                Files.delete(published);
+                runJob(store, root, "export", true, SECOND, new Driver());
+                Files.setLastModifiedTime(file, modifiedTime);
+              }
+            });
+
+    runJob(suspendingStore, root, "job", false, List.of("a"), new Driver());
+
+    assertThat(readFiles(root)).isEqualTo(SECOND);
+  }
+
+  @Test
+  void overwriteCompletesIfItsStagingDirectoryIsDeletedAfterThePublication() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    runJob(store, root, "old", false, OLD, new Driver());
+    FileStore deletingStore =
+        interceptCalls(
+            store,
+            () -> {
+              if (Files.exists(root.resolve("part-00000-job.parquet"))) {
+                store.deleteDirectory(root + "/.willow/staged");
+              }
+            });
+
+    runJob(deletingStore, root, "job", false, List.of("a"), new Driver());
+
+    assertThat(readFiles(root)).containsExactly("a");
   }
 
   /** Each seed is one interleaving of the storage calls of two clusters' exports. */

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -276,7 +277,7 @@ class HiveConnectorTest {
       throws IOException {
     writeFiles("t/p=1/a.json", "t/p=2/a.json");
     TableSnapshot table = load(attach(path, Map.of("recursiveFileLookup", "true")));
-    writeFile("t/.willow/log/9999999998.commit", "willow-commit-1 job\nadd staged p=1/b.json\n");
+    writeFile("t/.willow/log/9999999998.commit", "willow-commit-1 job\nremove p=1/b.json 1 1\n");
     if (isAffected) {
       assertThatThrownBy(() -> listSplits(table, _ -> true)).hasMessageContaining("has committed");
     } else {
@@ -285,12 +286,55 @@ class HiveConnectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"env=prod/p=*", "env=*", "env=prod/p=1"})
+  @CsvSource({"env=prod/p=*", "env=*", "env=prod/p=1", "''"})
   void scanDetectsACommitToATableThatIsNamedLikeAPartition(String path) throws IOException {
     writeFiles("env=prod/p=1/a.json");
     TableSnapshot table = load(attach(path, Map.of("recursiveFileLookup", "true")));
     writeFile(
-        "env=prod/.willow/log/9999999998.commit", "willow-commit-1 job\nadd staged p=1/b.json\n");
+        "env=prod/.willow/log/9999999998.commit", "willow-commit-1 job\nremove p=1/b.json 1 1\n");
     assertThatThrownBy(() -> listSplits(table, _ -> true)).hasMessageContaining("has committed");
+  }
+
+  /** There are more partitions than a sample lists, so the scan lists some during the commit. */
+  @ParameterizedTest
+  @CsvSource({"env=prod", "env=prod/p=*", "env=*", "''"})
+  void scanOmitsTheFilesOfALaterAppend(String path) throws IOException {
+    StringBuilder commit = new StringBuilder("willow-commit-1 job\n");
+    List<String> laterPaths = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      writeFiles("env=prod/p=" + index + "/a.json");
+      commit.append(
+          "marker staged p=%1$d/part-incomplete-job.gz\nadd staged p=%1$d/b.json\n"
+              .formatted(index));
+      laterPaths.add(
+          "env=prod/p=" + index + (index % 2 == 0 ? "/b.json" : "/part-incomplete-job.gz"));
+    }
+    TableSnapshot table = load(attach(path, Map.of("recursiveFileLookup", "true")));
+    writeFile("env=prod/.willow/log/9999999998.commit", commit.toString());
+    writeFiles(laterPaths.toArray(String[]::new));
+
+    assertThat(listSplits(table, _ -> true)).hasSize(40).containsOnly("a.json{}");
+  }
+
+  @Test
+  void scanDoesNotOmitAnAppendThatPrecedesAVisibleCommit() throws IOException {
+    writeFiles("first/a.json", "second/a.json", "second/.willow/log/9999999998.applied-later");
+    TableSnapshot table = load(attach("*", Map.of()));
+    Path record =
+        writeFile(
+            "first/.willow/log/9999999998.commit", "willow-commit-1 job\nadd staged b.json\n");
+    Files.setLastModifiedTime(record, FileTime.fromMillis(1));
+
+    assertThatThrownBy(() -> listSplits(table, _ -> true)).hasMessageContaining("has committed");
+  }
+
+  @Test
+  void scanCompletesACommitToOneOfItsPartitions() throws IOException {
+    writeFiles("env=prod/a.json", "env=prod/.willow/staged/job/b");
+    writeFile(
+        "env=prod/.willow/log/9999999998.commit",
+        "willow-commit-1 job\nadd .willow/staged/job/a a.json\nadd .willow/staged/job/b b.json\n");
+
+    assertThat(listSplits(load(attach("", Map.of())), _ -> true)).hasSize(2);
   }
 }

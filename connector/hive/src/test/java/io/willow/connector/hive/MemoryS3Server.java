@@ -67,6 +67,11 @@ final class MemoryS3Server implements AutoCloseable {
     interceptor = newInterceptor;
   }
 
+  /** Acts like a lifecycle rule. */
+  synchronized void abortUploads() {
+    uploads.clear();
+  }
+
   /** Returns the contents of the objects that a reader would take for data, in key order. */
   synchronized List<String> readDataFiles() {
     return objects.keySet().stream()
@@ -130,11 +135,16 @@ final class MemoryS3Server implements AutoCloseable {
         return createError(404, "NoSuchUpload");
       }
       switch (request.method()) {
-        case "PUT" -> uploads.put(id, request.body());
+        case "PUT", "COPY" -> {
+          if (request.body() == null) {
+            return createError(404, "NoSuchKey");
+          }
+          uploads.put(id, request.body());
+        }
         case "POST" -> objects.put(key, uploads.remove(id));
         default -> uploads.remove(id);
       }
-      return new Reply(200, "<Result/>");
+      return new Reply(200, "<Result><ETag>" + TAG + "</ETag></Result>");
     }
     return switch (request.method()) {
       case "GET" ->

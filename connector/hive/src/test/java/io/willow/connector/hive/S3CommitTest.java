@@ -2,6 +2,7 @@ package io.willow.connector.hive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
@@ -67,9 +68,56 @@ class S3CommitTest {
   }
 
   @Test
-  @ExpectedToFail("An export names its files at the commit, so it publishes them by copying")
   void stalledCopyOfAnExportDoesNotRestoreAReplacedFile() throws IOException {
     runCases(Fault.STALLED, /* isExport= */ true);
+  }
+
+  @Test
+  void commitWhoseUploadIsAbortedIsRolledBack() throws IOException {
+    try (MemoryS3Server server = new MemoryS3Server()) {
+      FileStore store = server.createStorage();
+      runJob(store, "old", false, OLD);
+      server.setInterceptor(
+          (request, _) -> {
+            if (server.readDataFiles().stream().anyMatch(NEW::contains)) {
+              server.abortUploads();
+            }
+            return request.get();
+          });
+
+      assertThatThrownBy(() -> runJob(store, "new", false, NEW))
+          .hasMessageContaining("is unchanged");
+      assertThat(server.readDataFiles()).isEqualTo(OLD);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("An object with the same key and content has the same ETag")
+  void repeatedDeletionSparesAnIdenticalExport() throws IOException {
+    try (MemoryS3Server server = new MemoryS3Server()) {
+      FileStore store = server.createStorage();
+      runJob(store, "first", true, OLD);
+      List<Supplier<Reply>> deletions = new CopyOnWriteArrayList<>();
+      server.setInterceptor(
+          (request, _) -> {
+            int fileCount = server.readDataFiles().size();
+            Reply reply = request.get();
+            if (server.readDataFiles().size() < fileCount) {
+              deletions.add(request);
+            }
+            return reply;
+          });
+      runJob(store, "overwrite", false, NEW);
+      server.setInterceptor((request, _) -> request.get());
+      store.deleteDirectory("s3://b/t");
+      runJob(store, "second", true, OLD);
+
+      for (Supplier<Reply> deletion : deletions) {
+        var _ = deletion.get();
+      }
+
+      assertThat(server.readDataFiles()).isEqualTo(OLD);
+    }
   }
 
   private static void runCases(Fault fault, boolean isExport) throws IOException {

@@ -20,7 +20,7 @@ record RestTableHandle(String getName, JobContext getJob, StoreFileIo getIo, Res
     implements TableHandle {
   private static final String TABLE = "table";
   private static final String OPERATION = "operation";
-  static final String TABLE_UUID = "uuid";
+  static final String TABLE_UUID = CommitLog.TABLE_UUID;
 
   /** Present if the attempt assigns no field ids, so that its fence may take the next one. */
   private static final String KEEPS_FIELD_IDS = "keeps-field-ids";

@@ -1,0 +1,121 @@
+package io.willow.connector.hive;
+
+import io.willow.columnar.Schema;
+import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.FileStore;
+import io.willow.format.InferredSchema;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+
+/**
+ * What all directory tables of one job have read: a version of each log, and the entries of each
+ * scanned directory. A later driver of the job restores the entries. Thread-safe.
+ */
+public final class DirectorySnapshot {
+  /** Bounds a running job's share of the replicated state to about 100 KB. */
+  private static final int MAX_ENCODED_VALUE_COUNT = 10_000;
+
+  private static final long MAX_SCHEMA_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  private final Map<String, PinnedLog> logs = new ConcurrentHashMap<>();
+  private final Map<Long, PinnedListing> listings = new ConcurrentHashMap<>();
+  private final List<PinnedListing> restoredListings = new ArrayList<>();
+
+  /** The hashes of listed files that belong to later commits. */
+  private final Set<Long> omittedHashes = ConcurrentHashMap.newKeySet();
+
+  private final AtomicLong schemaBytes = new AtomicLong();
+
+  /** {@code text} is a result of {@link #encodeListings}. */
+  public static DirectorySnapshot decodeListings(String text) {
+    DirectorySnapshot snapshot = new DirectorySnapshot();
+    LongBuffer values = ByteBuffer.wrap(Base64.getDecoder().decode(text)).asLongBuffer();
+    while (values.hasRemaining()) {
+      long key = values.get();
+      long[] hashes = new long[Math.toIntExact(values.get())];
+      values.get(hashes);
+      snapshot.listings.put(key, new PinnedListing(hashes));
+    }
+    snapshot.restoredListings.addAll(snapshot.listings.values());
+    return snapshot;
+  }
+
+  /**
+   * Returns the key, size and hashes of each listing, or an empty string if they are too many. The
+   * text is stored in the log.
+   */
+  public String encodeListings() {
+    long[] values =
+        listings.entrySet().stream()
+            .filter(entry -> entry.getValue().isPinned())
+            .flatMapToLong(
+                entry -> {
+                  long[] hashes =
+                      entry
+                          .getValue()
+                          .streamHashes()
+                          .filter(hash -> !omittedHashes.contains(hash))
+                          .toArray();
+                  return LongStream.concat(
+                      LongStream.of(entry.getKey(), hashes.length), LongStream.of(hashes));
+                })
+            .limit(MAX_ENCODED_VALUE_COUNT + 1)
+            .toArray();
+    if (values.length > MAX_ENCODED_VALUE_COUNT) {
+      return "";
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(values.length * Long.BYTES);
+    bytes.asLongBuffer().put(values);
+    return Base64.getEncoder().encodeToString(bytes.array());
+  }
+
+  /** Returns whether an entry that an earlier driver has listed has changed or gone. */
+  public boolean isOutdated() {
+    return restoredListings.stream().anyMatch(PinnedListing::isOutdated);
+  }
+
+  /** The first call for a directory completes an interrupted commit. */
+  PinnedLog pinLog(FileStore store, String directory, boolean isKnownEmpty) throws IOException {
+    String key = store.resolveLocation(directory);
+    if (logs.get(key) instanceof PinnedLog pinned) {
+      return pinned;
+    }
+    DirectoryLog log = new DirectoryLog(store, directory);
+    FileEntry latest = isKnownEmpty ? null : log.applyLatestEntry().orElse(null);
+    return logs.computeIfAbsent(key, _ -> new PinnedLog(log, latest));
+  }
+
+  /**
+   * Returns whether the job may read a commit to another directory that has followed {@code
+   * change}.
+   */
+  boolean hasCommitAfter(PinnedLog log, PinnedLog.Change change) {
+    return logs.values().stream().anyMatch(other -> !other.equals(log) && other.mayFollow(change));
+  }
+
+  PinnedListing getListing(String... keyParts) {
+    return listings.computeIfAbsent(
+        ForeignLogs.hashName(String.join("\0", keyParts)), _ -> new PinnedListing(null));
+  }
+
+  void omitFile(FileEntry file) {
+    omittedHashes.add(PinnedListing.hashEntry(file));
+  }
+
+  /** Accounts for an inferred schema that the job keeps while it is planned. */
+  void addSchema(Schema schema) {
+    if (schemaBytes.addAndGet(InferredSchema.estimateHeapBytes(schema.fields()))
+        > MAX_SCHEMA_BYTES) {
+      throw InferredSchema.newSizeError("the columns of the job's files", MAX_SCHEMA_BYTES);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.willow.connector.hive;
+
+import io.willow.filesystem.FileEntry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version of a directory's log that a job reads, and what later commits change. Thread-safe.
+ */
+final class PinnedLog {
+  static final PinnedLog UNREADABLE = new PinnedLog(null, null);
+
+  private final @Nullable DirectoryLog log;
+  private final @Nullable FileEntry entry;
+  private final Set<String> laterPaths = ConcurrentHashMap.newKeySet();
+  private final List<Change> changes = new ArrayList<>();
+  private long latestVersion;
+
+  /**
+   * A later commit's change of {@code directory}, a relative path that is empty or ends with a
+   * slash.
+   */
+  record Change(String directory, boolean isRemoval, long timeMillis) {}
+
+  /** {@code entry} is the latest one of {@code log}, or null if that is empty. */
+  PinnedLog(@Nullable DirectoryLog log, @Nullable FileEntry entry) {
+    this.log = log;
+    this.entry = entry;
+    latestVersion = getVersion();
+  }
+
+  long getVersion() {
+    return entry == null ? 0 : DirectoryLog.getVersion(entry);
+  }
+
+  boolean mayFollow(Change change) {
+    return entry != null && entry.modifiedMillis() >= change.timeMillis;
+  }
+
+  /** Reads the new records, and returns all changes since the pinned version. */
+  synchronized List<Change> readChanges() throws IOException {
+    if (log != null) {
+      for (FileEntry record : log.listRecordsAfter(latestVersion).reversed()) {
+        DirectoryCommit commit = log.readCommit(record);
+        commit.markers().forEach(move -> laterPaths.add(move.target()));
+        commit.added().forEach(move -> laterPaths.add(move.target()));
+        Set<String> reduced = DirectoryLog.listChangedDirectories(List.of(), commit.removed());
+        for (String path : DirectoryLog.listChangedDirectories(commit.added(), commit.removed())) {
+          changes.add(new Change(path, reduced.contains(path), record.modifiedMillis()));
+        }
+        // A listing can miss a record that is created during it, and yet have the next one.
+        if (DirectoryLog.getVersion(record) == latestVersion + 1) {
+          latestVersion++;
+        }
+      }
+    }
+    return List.copyOf(changes);
+  }
+
+  /** Valid for a file that was listed before the last {@link #readChanges}. */
+  boolean isLaterFile(String relativePath) {
+    return laterPaths.contains(relativePath);
+  }
+}

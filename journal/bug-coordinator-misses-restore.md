@@ -8,7 +8,7 @@ Found by a model that did not write the code (tops-6).
 
 **Fix.** Each node records, for its last 128 terms, the indexes that it applied and a hash of the first entry, and reports them
 when a peer rejoins. A log that contradicts a node's own counts as lost, and a node that a majority contradicts waits, even if
-forced. A node that returns before the restored cluster has applied anything is merely ahead, and still wins.
+forced. A node that returns before the restored cluster has applied anything [waits too](bug-overlooked-coordinator-undoes-restore.md).
 
 **Test.** `RaftNodeTest.memberThatMissedARestoreIsRefused`.
 

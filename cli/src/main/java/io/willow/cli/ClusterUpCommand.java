@@ -175,6 +175,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     boolean isFirstStart;
     try (var _ = directory.lockNodes()) {
       isFirstStart = !launcher.isBootstrapped();
+      launcher.stopRefusedWorkers();
       startedIds = launcher.startNodes(nodeIds, isRestored);
     }
     if (startedIds.size() < nodeIds.size()) {
@@ -188,7 +189,12 @@ final class ClusterUpCommand implements Callable<Integer> {
       } catch (IOException failure) {
         try (var _ = directory.lockNodes()) {
           for (String id : startedIds) {
-            launcher.stopNode(id);
+            // In an existing cluster, one failed node must not take the healthy ones down.
+            if (isFirstStart
+                || (failure instanceof HostLauncher.RefusedWorkerException
+                    && !launcher.hasRemotePeers(id))) {
+              launcher.stopNode(id);
+            }
           }
           if (isFirstStart && startedIds.equals(nodeIds)) {
             launcher.clearBootstrapMarker();
@@ -199,10 +205,15 @@ final class ClusterUpCommand implements Callable<Integer> {
       printSummary(directory, settings, nodeIds.stream().anyMatch(launcher::isMemoryLimitEnforced));
     }
 
-    while (supervise && directory.isInitialized()) {
+    while (supervise) {
       Thread.sleep(SUPERVISION_INTERVAL);
-      try (var _ = directory.lockNodes()) {
-        restartExitedNodes(new HostLauncher(directory));
+      try {
+        // Locking creates files, and a restore may be replacing the directory.
+        if (directory.isInitialized() && !new HostLauncher(directory).listExitedNodes().isEmpty()) {
+          try (var _ = directory.lockNodes()) {
+            restartExitedNodes(new HostLauncher(directory));
+          }
+        }
       } catch (IOException | IllegalArgumentException e) {
         System.err.println("warning: cannot read the settings: " + e.getMessage());
       }

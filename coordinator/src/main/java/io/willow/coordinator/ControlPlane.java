@@ -140,7 +140,13 @@ public final class ControlPlane {
     locator = new BlockLocator(state, workers);
     admission =
         new WorkerAdmission(
-            state, proposer, workers, environment.allowedPaths(), () -> leader != null);
+            loop,
+            state,
+            proposer,
+            workers,
+            environment.allowedPaths(),
+            () -> isCaughtUp,
+            () -> leader != null);
     this.predictor = predictor;
     reachability = new WorkerReachability(self.sessionId(), loop, state, proposer, workers);
     drivers =
@@ -227,6 +233,7 @@ public final class ControlPlane {
           () -> {
             isRegistering = false;
             isCaughtUp = true;
+            admission.reviewCandidates();
             updateRole();
           });
     }

@@ -3,6 +3,7 @@ package io.willow.coordinator;
 import io.willow.coordinator.membership.WorkerChannel;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
@@ -23,9 +24,13 @@ import org.jspecify.annotations.Nullable;
  * catalog does not name, so only a catalog whose history wrote a worker's blocks may use it.
  */
 final class WorkerAdmission {
+  /** The connection of a silent candidate may have outlived its process. */
+  private static final long MAX_SILENCE_MILLIS = 2_000;
+
   private static final class Candidate {
     final WorkerEvent.Register register;
     final Runnable onAccepted;
+    long lastEventMillis;
     boolean isBarrierProposed;
 
     /** Whether the local state has every entry that was committed before the registration. */
@@ -43,6 +48,8 @@ final class WorkerAdmission {
     }
   }
 
+  private final EventLoop loop;
+  private final BooleanSupplier isCaughtUp;
   private final ClusterState state;
   private final Proposer proposer;
   private final WorkerRegistry workers;
@@ -51,11 +58,15 @@ final class WorkerAdmission {
   private final Map<WorkerChannel, Candidate> candidates = new LinkedHashMap<>();
 
   WorkerAdmission(
+      EventLoop loop,
       ClusterState state,
       Proposer proposer,
       WorkerRegistry workers,
       List<String> allowedPaths,
+      BooleanSupplier isCaughtUp,
       BooleanSupplier isLeader) {
+    this.loop = loop;
+    this.isCaughtUp = isCaughtUp;
     this.allowedPaths = allowedPaths;
     this.state = state;
     this.proposer = proposer;
@@ -65,8 +76,15 @@ final class WorkerAdmission {
 
   void addCandidate(WorkerChannel channel, WorkerEvent.Register register, Runnable onAccepted) {
     Candidate candidate = new Candidate(register, onAccepted);
+    candidate.lastEventMillis = loop.getElapsedMillis();
     candidates.put(channel, candidate);
     reviewCandidate(channel, candidate);
+  }
+
+  void onHeartbeat(WorkerChannel channel) {
+    if (candidates.get(channel) instanceof Candidate candidate) {
+      candidate.lastEventMillis = loop.getElapsedMillis();
+    }
   }
 
   void removeCandidate(WorkerChannel channel) {
@@ -82,6 +100,12 @@ final class WorkerAdmission {
 
   /** An acceptance is final even on a replica that lags. A refusal is so only after a barrier. */
   private void reviewCandidate(WorkerChannel channel, Candidate candidate) {
+    // Until this process has applied an entry of its own, its state may be one that a restore has
+    // abandoned.
+    if (!isCaughtUp.getAsBoolean()
+        || loop.getElapsedMillis() - candidate.lastEventMillis > MAX_SILENCE_MILLIS) {
+      return;
+    }
     String conflict =
         candidate.conflict != null ? candidate.conflict : findConflict(candidate.register);
     if (conflict == null) {

@@ -38,6 +38,7 @@ public final class WorkerConnection implements WorkerChannel {
     } else if (event instanceof WorkerEvent.BlockList page) {
       controlPlane.getAdmission().onBlockList(this, page);
     } else if (event instanceof WorkerEvent.Heartbeat) {
+      controlPlane.getAdmission().onHeartbeat(this);
       deferredEvents.removeIf(WorkerEvent.Heartbeat.class::isInstance);
       deferredEvents.addFirst(event);
     } else if (event instanceof WorkerEvent.TaskCrashed) {

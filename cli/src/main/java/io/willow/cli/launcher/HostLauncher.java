@@ -34,6 +34,15 @@ public final class HostLauncher {
   private final DataDirectories dataDirectories;
   private final List<CoordinatorAddress> coordinators;
 
+  /** The coordinators do not let a worker of this host join. */
+  public static final class RefusedWorkerException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RefusedWorkerException(NodeStatus worker) {
+      super("the coordinators refuse " + worker.id() + ". " + worker.waitReason());
+    }
+  }
+
   public HostLauncher(ClusterDirectory directory) throws IOException {
     this.directory = directory;
     this.coordinators = directory.readCoordinators();
@@ -76,7 +85,7 @@ public final class HostLauncher {
     List<String> stoppedIds = listStoppedNodes(nodeIds);
     prepareStart(stoppedIds);
     for (String id : nodeIds) {
-      getProcess(id).clearStopMarker();
+      getProcess(id).markStarted();
     }
     for (CoordinatorAddress address : coordinators) {
       if (stoppedIds.contains(address.id())) {
@@ -157,6 +166,9 @@ public final class HostLauncher {
     }
     for (String id : nodeIds) {
       if (findCoordinator(id).isEmpty()) {
+        if (hasRemoteCoordinator()) {
+          checks.checkIsNoCopy(getProcess(id));
+        }
         dataDirectories.claimDirectories(id);
       }
     }
@@ -175,7 +187,7 @@ public final class HostLauncher {
   /** Returns the nodes that do not run although no command has stopped them. */
   public List<String> listExitedNodes() throws IOException {
     return listStoppedNodes(listNodeIds()).stream()
-        .filter(id -> !getProcess(id).isMarkedStopped())
+        .filter(id -> getProcess(id).isMarkedStarted())
         .toList();
   }
 
@@ -189,14 +201,13 @@ public final class HostLauncher {
                         "--force-rejoin needs a coordinator, got '" + id + "'"));
     stopNode(id);
     prepareStart(List.of(id));
-    getProcess(id).clearStopMarker();
+    getProcess(id).markStarted();
     startCoordinator(address, /* forceRejoin= */ true);
   }
 
   /** Waits until a leader is elected and the coordinators see the current process of each node. */
   public void awaitNodes(List<String> nodeIds) throws IOException, InterruptedException {
-    WillowClient client =
-        new WillowClient(ClusterAddress.resolve(directory.path().toString(), null), Duration.ZERO);
+    WillowClient client = createClient();
     if (!Polling.waitUntil(READY_TIMEOUT, () -> listUnreadyNodes(client, nodeIds).isEmpty())) {
       throw new IOException(
           "not ready after "
@@ -206,6 +217,45 @@ public final class HostLauncher {
               + "; see the logs in "
               + directory.getNodesDirectory());
     }
+  }
+
+  private WillowClient createClient() throws IOException {
+    return new WillowClient(
+        ClusterAddress.resolve(directory.path().toString(), null), Duration.ZERO);
+  }
+
+  /** A refusal lasts as long as the process, so new settings need a new one. */
+  public void stopRefusedWorkers() throws IOException, InterruptedException {
+    if (listStoppedNodes(listNodeIds()).equals(listNodeIds())) {
+      return;
+    }
+    List<NodeStatus> nodes;
+    try {
+      nodes = createClient().getClusterStatus().nodes();
+    } catch (ApiException noCoordinator) {
+      return;
+    }
+    for (NodeStatus node : nodes) {
+      if (getProcess(node.id())
+          .findProcess()
+          .filter(process -> isRefused(node, process.pid()))
+          .isPresent()) {
+        stopNode(node.id());
+      }
+    }
+  }
+
+  private static boolean isRefused(NodeStatus node, long pid) {
+    return node.waitReason() != null && node.waitReason().contains(NodeStatus.formatRefusal(pid));
+  }
+
+  /** Returns whether {@code id} is a coordinator for which those of other hosts may wait. */
+  public boolean hasRemotePeers(String id) {
+    return findCoordinator(id).isPresent() && hasRemoteCoordinator();
+  }
+
+  private boolean hasRemoteCoordinator() {
+    return coordinators.stream().anyMatch(address -> !address.host().equals(settings.host()));
   }
 
   public boolean isBootstrapped() {
@@ -313,10 +363,8 @@ public final class HostLauncher {
     try {
       List<NodeStatus> nodes = client.getClusterStatus().nodes();
       for (NodeStatus node : nodes) {
-        if (node.waitReason() != null
-            && unreadyPids.get(node.id()) instanceof Long pid
-            && node.waitReason().contains(NodeStatus.formatRefusal(pid))) {
-          throw new IOException("the coordinators refuse " + node.id() + ". " + node.waitReason());
+        if (unreadyPids.get(node.id()) instanceof Long pid && isRefused(node, pid)) {
+          throw new RefusedWorkerException(node);
         }
       }
       if (nodes.stream().anyMatch(NodeStatus::leader)) {

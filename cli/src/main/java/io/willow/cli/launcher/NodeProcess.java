@@ -16,7 +16,7 @@ import java.util.UUID;
 /** Starts, finds and stops the detached JVM of one node. {@code directory} holds its logs. */
 public record NodeProcess(Path directory) {
   private static final int PF_EXITING = 4;
-  private static final String STOP_MARKER = "stopped";
+  private static final String START_MARKER = "started";
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration CACHE_ASSEMBLY_TIMEOUT = Duration.ofMinutes(2);
 
@@ -136,19 +136,20 @@ public record NodeProcess(Path directory) {
   /** Tells a supervisor that the node is meant to be down. */
   void markStopped() {
     try {
-      Files.write(Files.createDirectories(directory).resolve(STOP_MARKER), new byte[0]);
+      Files.deleteIfExists(directory.resolve(START_MARKER));
     } catch (IOException e) {
-      // A full disk must not prevent the stop.
+      // A read-only disk must not prevent the stop.
       System.err.println("warning: a supervisor would restart " + getId() + ": " + e);
     }
   }
 
-  void clearStopMarker() throws IOException {
-    Files.deleteIfExists(directory.resolve(STOP_MARKER));
+  /** A backup lacks this marker, so a supervisor starts no node while one is copied into place. */
+  void markStarted() throws IOException {
+    Files.write(Files.createDirectories(directory).resolve(START_MARKER), new byte[0]);
   }
 
-  boolean isMarkedStopped() {
-    return Files.exists(directory.resolve(STOP_MARKER));
+  boolean isMarkedStarted() {
+    return Files.exists(directory.resolve(START_MARKER));
   }
 
   void requestStop() throws IOException {
@@ -229,6 +230,14 @@ public record NodeProcess(Path directory) {
       MemoryCgroup.remove(Path.of(Files.readString(getCgroupFile())));
       Files.delete(getCgroupFile());
     }
+  }
+
+  /** Returns the cluster directory in which the node was last started. */
+  Optional<ClusterDirectory> findLastClusterDirectory() throws IOException {
+    return Optional.ofNullable(
+            HostSettings.readProperties(getConfigurationFile()).getProperty("token.file"))
+        .map(file -> Path.of(file).getParent())
+        .map(ClusterDirectory::new);
   }
 
   private Path getConfigurationFile() {

@@ -57,4 +57,19 @@ record StartChecks(ClusterDirectory directory, String host, List<CoordinatorAddr
       }
     }
   }
+
+  /**
+   * The other hosts' catalog would delete the copy's files of the tables that it has dropped since.
+   */
+  void checkIsNoCopy(NodeProcess worker) throws IOException {
+    if (worker.findLastClusterDirectory().orElse(null) instanceof ClusterDirectory original
+        && Files.exists(original.getNodesDirectory().resolve(worker.getId()))
+        && !Files.isSameFile(original.path(), directory.path())
+        && Files.isReadable(original.getTokenFile())
+        && Files.mismatch(original.getTokenFile(), directory.getTokenFile()) < 0) {
+      throw new IOException(
+          "%1$s is a copy of %2$s, and the cluster would delete its files of dropped tables. To replace the original by it, first move %2$s aside"
+              .formatted(directory.path(), original.path()));
+    }
+  }
 }

@@ -9,9 +9,11 @@ import org.apache.ratis.server.raftlog.RaftLog;
 /**
  * Identifies the entries that a node has applied in its latest terms. A restored backup continues
  * with the same terms and indexes as the log that it replaces, so Raft cannot tell them apart.
+ *
+ * @param replicatedIndex an index that every member is known to have committed
  */
-record AppliedHistory(List<TermRange> ranges) {
-  static final AppliedHistory EMPTY = new AppliedHistory(List.of());
+record AppliedHistory(List<TermRange> ranges, long replicatedIndex) {
+  static final AppliedHistory EMPTY = new AppliedHistory(List.of(), RaftLog.INVALID_LOG_INDEX);
 
   private static final int MAX_RANGE_COUNT = 128;
   private static final int RANGE_BYTES = 3 * Long.BYTES + Integer.BYTES;
@@ -37,7 +39,12 @@ record AppliedHistory(List<TermRange> ranges) {
       extended.add(new TermRange(term, index, index, Arrays.hashCode(entry)));
     }
     return new AppliedHistory(
-        extended.subList(Math.max(0, extended.size() - MAX_RANGE_COUNT), extended.size()));
+        extended.subList(Math.max(0, extended.size() - MAX_RANGE_COUNT), extended.size()),
+        replicatedIndex);
+  }
+
+  AppliedHistory withReplicatedIndex(long index) {
+    return new AppliedHistory(ranges, Math.max(replicatedIndex, index));
   }
 
   AppliedHistory truncateAfter(long index) {
@@ -51,7 +58,8 @@ record AppliedHistory(List<TermRange> ranges) {
                         range.firstIndex,
                         Math.min(range.lastIndex, index),
                         range.firstEntryHash))
-            .toList());
+            .toList(),
+        Math.min(replicatedIndex, index));
   }
 
   /** Returns whether this history may have dropped terms up to {@code term}. */
@@ -65,7 +73,8 @@ record AppliedHistory(List<TermRange> ranges) {
   }
 
   byte[] encode() {
-    ByteBuffer bytes = ByteBuffer.allocate(ranges.size() * RANGE_BYTES);
+    ByteBuffer bytes =
+        ByteBuffer.allocate(Long.BYTES + ranges.size() * RANGE_BYTES).putLong(replicatedIndex);
     for (TermRange range : ranges) {
       bytes
           .putLong(range.term)
@@ -77,10 +86,11 @@ record AppliedHistory(List<TermRange> ranges) {
   }
 
   static AppliedHistory decode(ByteBuffer bytes) {
+    long replicatedIndex = bytes.getLong();
     List<TermRange> ranges = new ArrayList<>();
     while (bytes.hasRemaining()) {
       ranges.add(new TermRange(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getInt()));
     }
-    return new AppliedHistory(ranges);
+    return new AppliedHistory(ranges, replicatedIndex);
   }
 }

@@ -23,9 +23,14 @@ record PeerStatus(
         : this;
   }
 
-  /** Returns whether {@code ownHistory} is too recent to tell if it continues this log. */
+  /**
+   * Returns whether this log was rolled back, or {@code ownHistory} is too recent to tell if it
+   * continues this log.
+   */
   boolean isTooOldToCompare(AppliedHistory ownHistory) {
-    return !hasLostLog && ownHistory.hasForgotten(lastEntry.getTerm());
+    return !hasLostLog
+        && (lastEntry.getIndex() < ownHistory.replicatedIndex()
+            || ownHistory.hasForgotten(lastEntry.getTerm()));
   }
 
   byte[] encode() {

@@ -7,6 +7,7 @@ import io.willow.coordinator.raft.RaftNode.StartMode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -99,6 +101,7 @@ final class RatisMember implements AutoCloseable {
             consumer,
             consumedIndex,
             new AppliedIndexFile(options.directory()),
+            this::findReplicatedIndex,
             sync,
             rpc::publishCommitIndex,
             this::requestSnapshot);
@@ -296,6 +299,15 @@ final class RatisMember implements AutoCloseable {
     synchronized (appendLock) {
       return server.appendEntries(request).toByteArray();
     }
+  }
+
+  /** Returns the least commit index of all members, which the leader sends with its entries. */
+  private long findReplicatedIndex() {
+    Collection<CommitInfoProto> commits =
+        division instanceof RaftServer.Division current ? current.getCommitInfos() : List.of();
+    return commits.size() < options.memberIds().size()
+        ? RaftLog.INVALID_LOG_INDEX
+        : commits.stream().mapToLong(CommitInfoProto::getCommitIndex).min().orElseThrow();
   }
 
   private PeerStatus getStatus() throws IOException {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -39,6 +40,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final LogConsumer consumer;
   private final AtomicLong consumedIndex;
   private final AppliedIndexFile appliedIndexFile;
+  private final LongSupplier replicatedIndex;
   private final StorageSync sync;
   private final Runnable commitListener;
   private final Runnable snapshotRequester;
@@ -54,11 +56,13 @@ final class RatisStateMachine extends BaseStateMachine {
       LogConsumer consumer,
       AtomicLong consumedIndex,
       AppliedIndexFile appliedIndexFile,
+      LongSupplier replicatedIndex,
       StorageSync sync,
       Runnable commitListener,
       Runnable snapshotRequester) {
     this.consumedIndex = consumedIndex;
     this.appliedIndexFile = appliedIndexFile;
+    this.replicatedIndex = replicatedIndex;
     this.sync = sync;
     this.consumer = consumer;
     this.commitListener = commitListener;
@@ -128,7 +132,10 @@ final class RatisStateMachine extends BaseStateMachine {
     commitListener.run();
     byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
     if (entry.getIndex() > history.getLastIndex()) {
-      AppliedHistory extended = history.withEntry(entry.getTerm(), entry.getIndex(), data);
+      AppliedHistory extended =
+          history
+              .withEntry(entry.getTerm(), entry.getIndex(), data)
+              .withReplicatedIndex(replicatedIndex.getAsLong());
       appliedIndexFile.writeHistory(extended);
       history = extended;
     }

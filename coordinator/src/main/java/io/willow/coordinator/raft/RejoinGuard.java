@@ -72,6 +72,7 @@ final class RejoinGuard {
   /** Returns whether {@code peer} is too far ahead of a majority to rejoin without an operator. */
   boolean isRefused(PeerStatus peer, List<PeerStatus> reports, PeerStatus own) {
     return !peer.hasRejoined()
+        && !peer.hasLostLog()
         && isMajority(
             Stream.concat(reports.stream(), Stream.of(own)).toList(),
             status -> status.isTooOldToCompare(peer.history()));

@@ -480,6 +480,31 @@ class RaftNodeTest {
   }
 
   @Test
+  void memberThatWasNotRestoredDoesNotUndoTheRestore() throws Exception {
+    commitValuesAndStop(1);
+    copyDisk("a", "backup-a");
+    copyDisk("b", "backup-b");
+    startAllMembers();
+    for (int index = 0; index < 20; index++) {
+      commitValue("abandoned-" + index, 0);
+    }
+    stopMembers();
+
+    startMember("a", "backup-a");
+    startMember("b", "backup-b");
+    startMember("c", "c");
+
+    waitUntil(
+        () ->
+            hasWaitReason("Cannot verify its log: a has a much older log, b has a much older log"));
+    waitUntil(() -> hasWaitReason("Cannot verify its log: c has a much newer log"));
+    stopMember("c");
+    startMember("c", "empty");
+    commitValue("after-restore", 0);
+    assertThat(members.get("c").state().values).containsOnly("value-0", "after-restore");
+  }
+
+  @Test
   @ExpectedToFail("A restarted member cannot tell that its disk is current without both peers")
   void majorityCommitsAfterOneOfItsMembersRestarts() throws Exception {
     startAllMembers();

@@ -417,6 +417,23 @@ class ClusterSimulationTest {
         .isPositive();
   }
 
+  /** Its state may be one that a restore has abandoned, whose epoch must not reach the disks. */
+  @Test
+  void coordinatorAcceptsNoWorkerUntilItHasCaughtUp() {
+    SimulatedCluster cluster = startReplacement();
+    cluster.waitForJobs();
+    SimulatedCoordinator restarted = cluster.coordinators.getFirst();
+    cluster.coordinators.forEach(peer -> cluster.blockRoute(restarted, peer, 20_000));
+    restarted.crash(100);
+
+    cluster.time.runFor(15_000);
+
+    assertThat(restarted.controlPlane.getWorkers().listAvailable()).isEmpty();
+    cluster.waitUntil(
+        () -> restarted.controlPlane.getWorkers().listAvailable().size() == cluster.workers.size(),
+        "The workers were not accepted");
+  }
+
   @Test
   void drainedWorkerHoldsNoNeededCopy() {
     SimulatedCluster cluster = startReplacement();
@@ -508,12 +525,19 @@ class ClusterSimulationTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void newDriverOnFullDisksReleasesTheFilesOfEarlierDrivers(boolean restartsWorkers) {
-    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    for (long seed = 0; seed < 20; seed++) {
+      replaceDriverOnFullDisks(seed, restartsWorkers);
+    }
+  }
+
+  private static void replaceDriverOnFullDisks(long seed, boolean restartsWorkers) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
     cluster.submitRun(createIndependentJobs(1));
     cluster.waitUntil(() -> cluster.checker.lastBlockId != null, "no file was written");
     cluster.workers.forEach(worker -> worker.diskBytes = 0);
     cluster.workers.forEach(SimulatedWorker::dropRunningTasks);
     cluster.time.runFor(1_500); // Every coordinator receives a heartbeat.
+
     cluster.consensus.leader.crash(10_000);
     if (restartsWorkers) {
       cluster.workers.forEach(worker -> worker.crash(1_000));

@@ -408,6 +408,10 @@ final class SimulatedWorker extends SimulatedNode {
     if (getSpillBytes() + rows.size() * ROW_BYTES > spillBudgetBytes) {
       throw new TaskFailureException(new TaskFailure.DiskFull("spill budget exceeded"));
     }
+    // A task can start before the first heartbeat of a restarted worker has reported its disk.
+    if (diskBytes == 0 && attempt.stageId() == ModelJobs.WRITE_STAGE) {
+      throw new TaskFailureException(new TaskFailure.DiskFull("the disk is full"));
+    }
     long[] partitionBytes = new long[partitionCount];
     rows.forEach(row -> partitionBytes[Math.floorMod(row, partitionCount)] += ROW_BYTES);
     List<WrittenBlock> blocks =

@@ -13,6 +13,7 @@ import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,65 @@ class LauncherTest {
       } finally {
         supervisor.destroyForcibly().waitFor();
       }
+    }
+  }
+
+  @Test
+  void supervisorLeavesADirectoryAloneWhileItIsRestored() throws Exception {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      Process supervisor = startCommand(cluster, "cluster", "up", "--no-wait", "--supervise");
+      try {
+        assertThat(
+                supervisor.errorReader().lines().anyMatch(line -> line.contains("already running")))
+            .isTrue();
+        cluster.runCommand("cluster", "down");
+        Path backup =
+            Files.move(cluster.getDirectory(), cluster.getDirectory().resolveSibling("backup"));
+
+        // The supervisor makes a round every 5 s.
+        assertThat(supervisor.waitFor(Duration.ofSeconds(7))).isFalse();
+        assertThat(cluster.getDirectory()).doesNotExist();
+
+        Path nodes = Files.move(backup.resolve("nodes"), backup.resolveSibling("nodes"));
+        Files.move(backup, cluster.getDirectory());
+        assertThat(supervisor.waitFor(Duration.ofSeconds(7))).isFalse();
+        assertThat(listProcesses(cluster, "")).isEmpty();
+
+        Files.move(nodes, cluster.getDirectory().resolve("nodes"));
+        cluster.runCommand("cluster", "up");
+        killAndAwaitRestart(cluster, "worker-1");
+      } finally {
+        supervisor.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  @Test
+  void workerThatCannotStartLeavesTheOtherNodesRunning() throws IOException {
+    try (TestCluster cluster = startCluster("--data-dir=" + directory)) {
+      cluster.queryRows(CREATE_TABLE);
+      cluster.runCommand("cluster", "down");
+      Files.delete(directory.resolve("worker-1/probe"));
+      Files.createDirectory(directory.resolve("worker-1/probe"));
+
+      assertRefused(cluster.tryCommand("cluster", "up"), "No data directory is usable");
+
+      assertThat(listProcesses(cluster, "")).hasSize(2);
+      assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  void startReplacesAWorkerThatRunsButIsRefused() {
+    try (TestCluster cluster = startCluster("--workers=0")) {
+      cluster.runCommand("cluster", "up", "--no-wait", "--workers=1", "--allow-path", directory);
+      TestCluster.waitUntil(
+          "the worker is refused",
+          () -> cluster.runCommand("cluster", "status").contains("is refused"));
+
+      cluster.runCommand("cluster", "up", "--allow-path", cluster.getFilesDirectory().getParent());
+
+      assertThat(cluster.queryRows("SELECT count(*) FROM range(3)")).containsExactly(List.of("3"));
     }
   }
 
@@ -217,7 +277,7 @@ class LauncherTest {
     try (TestCluster cluster = startCluster()) {
       // Directories in place of these files fail each write and deletion, also for root.
       for (String name :
-          List.of("launcher.lock", "nodes/coordinator-1/cgroup", "nodes/coordinator-1/stopped")) {
+          List.of("launcher.lock", "nodes/coordinator-1/cgroup", "nodes/coordinator-1/started")) {
         Files.deleteIfExists(cluster.getDirectory().resolve(name));
         Files.createDirectories(cluster.getDirectory().resolve(name).resolve("entry"));
       }

@@ -163,6 +163,11 @@ class RestoreTest {
             "--aot-cache=off");
         cluster.runCommand("cluster", "down", "--cluster", original);
         copyDirectory(cluster, original, copy);
+        assertRefused(
+            cluster.tryCommand("cluster", "up", "--cluster", copy), "is a copy of " + original);
+        assertThat(listNodeProcesses(copy, "")).isEmpty();
+        // Without these files, only the coordinators can tell that it is a copy.
+        ClusterDirectory.deleteTree(copy.resolve("nodes"));
         cluster.runCommand("cluster", "up", "--cluster", original);
         cluster.runCommand("cluster", "up", "--cluster", copy, "--no-wait");
         TestCluster.waitUntil(

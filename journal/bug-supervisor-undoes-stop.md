@@ -7,3 +7,5 @@ Found by a model that did not write the code (operator-13).
 - **Fix:** A stop leaves `nodes/NODE/stopped`, which the next explicit start removes.
 - **Test:** `LauncherTest.supervisorLeavesStoppedNodesDown`
 - **Cost:** None.
+
+An upgrade still meets the earlier release's supervisor (vops-8), which no new code can change. The procedure now stops it first.

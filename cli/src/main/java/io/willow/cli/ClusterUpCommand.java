@@ -8,6 +8,7 @@ import io.willow.cli.launcher.ByteSizes;
 import io.willow.cli.launcher.ClusterDirectory;
 import io.willow.cli.launcher.HostLauncher;
 import io.willow.cli.launcher.HostSettings;
+import io.willow.client.WillowClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -202,6 +203,9 @@ final class ClusterUpCommand implements Callable<Integer> {
         }
         throw failure;
       }
+      if (isFirstStart) {
+        undrainWorkers(startedIds);
+      }
       printSummary(directory, settings, nodeIds.stream().anyMatch(launcher::isMemoryLimitEnforced));
     }
 
@@ -219,6 +223,16 @@ final class ClusterUpCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** The drain of a removed host does not apply to a new one that has its name. */
+  private void undrainWorkers(List<String> ids) throws IOException {
+    WillowClient client = cluster.createClient();
+    for (NodeStatus node : client.getClusterStatus().nodes()) {
+      if (ids.contains(node.id()) && node.load() != null && node.load().draining()) {
+        client.setDraining(node.id(), false);
+      }
+    }
   }
 
   /** A failure ends neither the round nor the supervisor, whose exit would stop the whole host. */

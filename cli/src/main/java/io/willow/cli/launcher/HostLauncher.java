@@ -82,6 +82,7 @@ public final class HostLauncher {
   /** If {@code isRestored}, the workers join even a catalog that does not know their files. */
   public List<String> startNodes(List<String> nodeIds, boolean isRestored)
       throws IOException, InterruptedException {
+    StrayNodes.adoptOwnNodes(directory);
     List<String> stoppedIds = listStoppedNodes(nodeIds);
     prepareStart(stoppedIds);
     for (String id : nodeIds) {

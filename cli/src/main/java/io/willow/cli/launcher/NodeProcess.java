@@ -133,6 +133,12 @@ public record NodeProcess(Path directory) {
     }
   }
 
+  void adoptProcess(ProcessHandle process) throws IOException {
+    if (findProcess().isEmpty()) {
+      ClusterDirectory.writeFile(getPidFile(), Long.toString(process.pid()));
+    }
+  }
+
   /** Tells a supervisor that the node is meant to be down. */
   void markStopped() {
     try {

@@ -16,6 +16,22 @@ public final class StrayNodes {
 
   private StrayNodes() {}
 
+  /** Writes the pid files that an interrupted start did not. */
+  static void adoptOwnNodes(ClusterDirectory directory) throws IOException {
+    for (ProcessHandle process : listProcesses(directory)) {
+      Path nodeDirectory;
+      try {
+        nodeDirectory = Path.of("/proc", Long.toString(process.pid()), "cwd").toRealPath();
+        if (!directory.getNodesDirectory().toRealPath().equals(nodeDirectory.getParent())) {
+          continue;
+        }
+      } catch (IOException _) {
+        continue; // It has exited, or its directory was deleted.
+      }
+      new NodeProcess(nodeDirectory).adoptProcess(process);
+    }
+  }
+
   /** Throws if such a node runs, since it would share its files with a new one. */
   static void checkNoneRuns(ClusterDirectory directory) {
     List<Long> pids = listProcesses(directory).stream().map(ProcessHandle::pid).toList();

@@ -333,6 +333,50 @@ class LauncherTest {
   }
 
   @Test
+  void startThatWasInterruptedBeforeAPidFileCanBeRepeated() throws IOException {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      Path pidFile = cluster.getDirectory().resolve("nodes/coordinator-1/pid");
+      String pid = Files.readString(pidFile);
+      Files.delete(pidFile);
+
+      cluster.runCommand("cluster", "up");
+
+      assertThat(pidFile).hasContent(pid);
+    }
+  }
+
+  @Test
+  void newHostDoesNotInheritTheDrainOfItsPredecessor() throws IOException {
+    try (TestCluster cluster = startCluster("--workers=0")) {
+      for (String name : List.of("removed", "replacement")) {
+        Path host = Files.createDirectory(directory.resolve(name));
+        for (String file : List.of("token", "coordinators", "coordinator-urls")) {
+          Files.copy(cluster.getDirectory().resolve(file), host.resolve(file));
+        }
+        try {
+          cluster.runCommand(
+              "cluster",
+              "up",
+              "--cluster",
+              host,
+              "--host=127.0.0.2",
+              "--workers=1",
+              "--worker-memory=256m",
+              "--aot-cache=off",
+              "--allow-path",
+              cluster.getFilesDirectory());
+          assertThat(cluster.tryCommand("cluster", "status").output())
+              .contains("worker-127.0.0.2-1")
+              .doesNotContain("drain");
+          cluster.runCommand("cluster", "drain", "worker-127.0.0.2-1", "--force");
+        } finally {
+          cluster.runCommand("cluster", "down", "--cluster", host);
+        }
+      }
+    }
+  }
+
+  @Test
   void firstStartThatIsStoppedAtOnceCanBeRepeated() {
     try (TestCluster cluster = startCluster("--workers=1")) {
       try {

@@ -70,7 +70,7 @@ record JsonWriter(ValueText valueText, boolean omitsNullFields, @Nullable JsonPa
     if (type.kind() == TypeKind.VARCHAR) {
       long data = StringView.dataAddress(address);
       int length = StringView.length(address);
-      if (patterns == null || Utf8.isValid(data, length)) {
+      if (Utf8.isValid(data, length)) {
         writeEscaped(data, length, writer);
       } else {
         writeMalformed(data, length, writer);

@@ -6,6 +6,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
+import io.willow.columnar.WillowException;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.format.InferredSchema;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,9 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
   private static final int SHAPE_BYTES = 320;
 
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  /** Each reduction visits all shapes. */
+  private static final int MAX_REDUCTION_COUNT = 64;
 
   /** No longer value has a second plausible type. */
   private static final int MAX_EXAMPLE_CHARS = 64;
@@ -132,14 +137,41 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
     /** In a root, the heap of all shapes beneath it. */
     private long heapBytes;
 
+    private int reductionCount;
+
+    /** The values of the members are unknown, so the only possible type is JSON text. */
+    private boolean hasOnlyKeys;
+
     Shape(String name, @Nullable Shape parent) {
       this.name = name;
       root = parent == null ? this : parent.root;
       isColumn = root.equals(parent);
       root.heapBytes += SHAPE_BYTES + (long) name.length();
-      if (root.heapBytes > MAX_HEAP_BYTES) {
-        throw InferredSchema.newSizeError("the nested JSON keys", MAX_HEAP_BYTES);
+    }
+
+    /**
+     * Makes the objects with the most keys, which may yet become JSON text, keep only those keys.
+     */
+    private void reduceHeap() {
+      while (heapBytes > MAX_HEAP_BYTES) {
+        if (++reductionCount > MAX_REDUCTION_COUNT) {
+          throw newSizeError();
+        }
+        Shape widest =
+            streamDescendants()
+                .filter(
+                    shape ->
+                        shape.fields.values().stream().anyMatch(field -> !field.fields.isEmpty()))
+                .max(Comparator.comparingInt(shape -> shape.fields.size()))
+                .orElseThrow(JsonSchemaBuilder::newSizeError);
+        widest.hasOnlyKeys = true;
+        widest.fields.values().forEach(Shape::removeFields);
       }
+    }
+
+    private Stream<Shape> streamDescendants() {
+      return fields.values().stream()
+          .flatMap(field -> Stream.concat(Stream.of(field), field.streamDescendants()));
     }
 
     void addValue(JsonRecords parser) throws IOException {
@@ -150,6 +182,9 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
           String key = parser.currentName();
           parser.nextToken();
           if (fields.size() > MAX_FIELDS) {
+            parser.skipChildren();
+          } else if (hasOnlyKeys) {
+            var _ = getOrAddField(key);
             parser.skipChildren();
           } else {
             getOrAddField(key).addValue(parser);
@@ -196,7 +231,13 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
             .forEach(examples::add);
       }
       if (!kinds.contains(TypeKind.VARCHAR)) {
-        other.fields.values().forEach(field -> getOrAddField(field.name).merge(field));
+        hasOnlyKeys |= other.hasOnlyKeys;
+        for (Shape field : other.fields.values()) {
+          Shape merged = getOrAddField(field.name);
+          if (!hasOnlyKeys) {
+            merged.merge(field);
+          }
+        }
       }
       if (fields.size() > MAX_FIELDS) {
         kinds.add(TypeKind.VARCHAR);
@@ -215,6 +256,7 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
     private Shape getOrAddField(String fieldName) {
       Shape field =
           fields.computeIfAbsent(HivePartitions.toKey(fieldName), _ -> new Shape(fieldName, this));
+      root.reduceHeap();
       // A scan that matches keys with their case would find only one of the spellings.
       if (!field.name.equals(fieldName) && !JsonRecordReader.ignoresKeyCase(options)) {
         throw newKeyCaseError(field.name, fieldName);
@@ -253,6 +295,9 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
         return DataType.decimal(Math.max(maxDigitCount, kinds.size() > 1 ? BIGINT_DIGITS : 0), 0);
       }
       TypeKind kind = kinds.size() == 1 ? kinds.iterator().next() : TypeKind.VARCHAR;
+      if (hasOnlyKeys && kind != TypeKind.VARCHAR) {
+        throw newSizeError();
+      }
       return switch (kind) {
         case ARRAY ->
             getOrAddField("").inferType() instanceof DataType element
@@ -265,6 +310,10 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
         default -> DataType.of(kind);
       };
     }
+  }
+
+  private static WillowException newSizeError() {
+    return InferredSchema.newSizeError("the nested JSON keys", MAX_HEAP_BYTES);
   }
 
   static MalformedDataException newKeyCaseError(String first, String second) {

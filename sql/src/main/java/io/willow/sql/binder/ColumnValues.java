@@ -106,11 +106,13 @@ public final class ColumnValues {
         columns.add(column);
         continue;
       }
-      // Hive's text reader cuts off a longer value.
+      // Hive's text reader decodes the value, and cuts off a longer one.
       Expression stored =
           "textfile".equals(properties.get("provider"))
               ? createCall(
-                  ScalarFunction.LEFT, column.value(), createInteger(length.characterCount()))
+                  ScalarFunction.LEFT,
+                  createCall(ScalarFunction.MAKE_VALID_UTF8, column.value()),
+                  createInteger(length.characterCount()))
               : column.value();
       ColumnReference value =
           allocator.assignColumn(

@@ -1,8 +1,11 @@
 package io.willow.tests.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.api.QueryResult;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -750,5 +753,25 @@ class DirectoryTableTest {
         SELECT p, id FROM $table_copy
         """))
         .isEqualTo("[[1, 2]]");
+  }
+
+  @Test
+  void resultOfHiveTextIsValidUtf8() throws IOException {
+    Files.write(Files.createDirectories(root).resolve("000000_0"), "café\n".getBytes(ISO_8859_1));
+    queryText("CREATE TABLE $table (s STRING) STORED AS TEXTFILE LOCATION '$root'");
+
+    try (QueryResult result = cluster.getClient().executeQuery("TABLE " + table)) {
+      assertThat(result.rows().readAllBytes()).containsSequence("caf\uFFFD".getBytes(UTF_8));
+    }
+  }
+
+  @Test
+  void hiveTextDecodesAStringWithALength() throws IOException {
+    Files.write(
+        Files.createDirectories(root).resolve("000000_0"),
+        "café au lait\1été\n".getBytes(ISO_8859_1));
+    queryText("CREATE TABLE $table (v VARCHAR(7), c CHAR(5)) STORED AS TEXTFILE LOCATION '$root'");
+
+    assertThat(queryText("TABLE $table")).isEqualTo("[[caf\uFFFD au, \uFFFDt\uFFFD  ]]");
   }
 }

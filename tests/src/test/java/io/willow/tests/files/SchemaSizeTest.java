@@ -54,6 +54,19 @@ class SchemaSizeTest {
         .hasToString("[[20]]");
   }
 
+  @Test
+  void recordsOfAnObjectThatBecomesJsonTextDoNotCount() throws IOException {
+    String record = "{" + joinItems(30, index -> "\"n" + index + "\":1", ",") + "}";
+    IntFunction<String> row =
+        index -> "{\"user\":{\"home\":{\"id\":1}},\"items\":{\"sku" + index + "\":" + record + "}}";
+    String query = "SELECT sum(user.home.id), typeof(max(items)) FROM json.`%s`";
+    Path map = Files.writeString(getFile("records"), joinItems(2100, row, "\n"));
+    Path struct = Files.writeString(getFile("fewer-records"), joinItems(1900, row, "\n"));
+
+    assertThat(cluster.queryRows(query.formatted(map))).hasToString("[[2100, string]]");
+    assertRefused(query.formatted(struct));
+  }
+
   private static void assertRefused(String sql) {
     assertThatThrownBy(() -> cluster.queryRows(sql)).hasMessageContaining("Declare the columns");
   }

@@ -40,6 +40,7 @@ A deliberate access after an unpin in `PagedBytes` was reported in every run.
 | The Parquet tests: 1.1 billion checks | None |
 | 20,000 fuzz seeds for each Parquet and text case | None |
 | The nightly workload at scale 0.08 on two 256 MB workers, with 1,179 retries: 50 billion checks | None |
+| `TextFuzzTest` with 15,000 cases on a 256 MB worker, and 5,000 seeds of the Parquet and text cases | None |
 
 That excludes the 1.5 GB views that `RangeChecksum` caches, which the patch now exempts. Reading the code agrees:
 `PagedBytes` clamps each copy to one page that it has just pinned, and the writer's other operands are pinned for its lifetime.

@@ -20,10 +20,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * P1 and P4 on 256 MB workers while the counts of files, partitions, columns and jobs and the size
- * of groups each vary over three orders of magnitude (jobs from scale 4 on). A job commits the
- * right rows or is refused before it starts, and no worker exits. {@code -Dwillow.fuzz.seeds=N}
- * sets the number of cases, {@code -Dwillow.fuzz.first-seed=S} replays one, and {@code
- * -Dwillow.fuzz.scale=X} multiplies the work that a case may have.
+ * of groups each vary over three orders of magnitude. A job commits the right rows or is refused
+ * before it starts, and no worker exits. {@code -Dwillow.fuzz.seeds=N} sets the number of cases,
+ * {@code -Dwillow.fuzz.first-seed=S} replays one, and {@code -Dwillow.fuzz.scale=X} multiplies the
+ * work that a case may have.
  */
 class MemoryFuzzTest {
   private static final long SCALE = Long.getLong("willow.fuzz.scale", 1);
@@ -43,9 +43,7 @@ class MemoryFuzzTest {
     /** Each seed takes one dimension to its limit, and the others as far as the work allows. */
     static Shape draw(long seed) {
       SplittableRandom random = new SplittableRandom(seed);
-      int[] limits = {
-        (int) (1_000 * SCALE), 1_000, 1_000, (int) (250 * SCALE), (int) (300_000 * SCALE)
-      };
+      int[] limits = {(int) (2_000 * SCALE), 1_000, 1_000, 1_000, (int) (300_000 * SCALE)};
       while (true) {
         int[] counts =
             Arrays.stream(limits)
@@ -70,7 +68,7 @@ class MemoryFuzzTest {
     double estimateWork() {
       return (jobCount + 2.0)
           * (partitionCount * getFilesPerPartition() + 2.0)
-          * (600 + (getRowsPerFile() + 20.0) * columnCount);
+          * (200 + (getRowsPerFile() + 20.0) * columnCount);
     }
   }
 

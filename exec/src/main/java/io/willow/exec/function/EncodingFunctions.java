@@ -89,8 +89,16 @@ final class EncodingFunctions {
     };
   }
 
+  private static Charset findCharset(String name) {
+    try {
+      return Charset.forName(name);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("Unknown character set", e);
+    }
+  }
+
   private static RowFunction createTranscoder(boolean encodes) {
-    ParsedArgument<Charset> charset = new ParsedArgument<>(1, Charset::forName);
+    ParsedArgument<Charset> charset = new ParsedArgument<>(1, EncodingFunctions::findCharset);
     return call -> {
       try {
         if (encodes) {

@@ -29,6 +29,10 @@ interface RowFunction extends Kernel {
     } catch (DateTimeException | IllegalArgumentException e) {
       throw new RowException(
           ErrorCode.INVALID_ARGUMENT, call.getRow(), String.valueOf(e.getMessage()));
+    } catch (StackOverflowError _) {
+      // Libraries parse date patterns and XPath expressions recursively.
+      throw new RowException(
+          ErrorCode.LIMIT_EXCEEDED, call.getRow(), "An argument is nested too deeply");
     }
   }
 

@@ -10,6 +10,7 @@ import java.text.NumberFormat;
 import java.util.Arrays;
 import java.util.Formatter;
 import java.util.HashMap;
+import java.util.IllegalFormatException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -431,7 +432,12 @@ final class StringFunctions {
             isLarge ? new LargeFormatArgument(call, index) : readFormatArgument(call, index);
       }
     }
-    new Formatter(new OffHeapText(call.getWriter()), Locale.US).format(format, values).flush();
+    try {
+      new Formatter(new OffHeapText(call.getWriter()), Locale.US).format(format, values).flush();
+    } catch (IllegalFormatException e) {
+      throw new IllegalArgumentException(
+          "The format is invalid or does not fit its arguments (" + e.getMessage() + ")", e);
+    }
     call.setWritten();
   }
 }

@@ -53,7 +53,11 @@ final class DeclaredCsvRecords {
     parser = new CsvParser(settings);
     lines = isMultiLine ? null : new LineReader(input, options.get("linesep").orElse(""));
     if (isMultiLine) {
-      parser.beginParsing(input);
+      try {
+        parser.beginParsing(input);
+      } catch (TextParsingException e) {
+        throw convertFailure(e);
+      }
     }
   }
 
@@ -98,19 +102,25 @@ final class DeclaredCsvRecords {
       }
       return null;
     } catch (TextParsingException e) {
-      for (Throwable cause = e.getCause(); cause != null; cause = cause.getCause()) {
-        if (cause instanceof MalformedDataException
-            || cause instanceof UncheckedIOException
-            || cause instanceof WillowException) {
-          throw (RuntimeException) cause;
-        }
-      }
-      throw new MalformedDataException(
-          "invalid CSV in line %d: %s"
-              .formatted(
-                  getLineNumber(), String.valueOf(e.getMessage()).lines().findFirst().orElse("")),
-          e);
+      throw convertFailure(e);
     }
+  }
+
+  /** The library wraps every failure, also one of its input. */
+  private RuntimeException convertFailure(TextParsingException failure) {
+    for (Throwable cause = failure.getCause(); cause != null; cause = cause.getCause()) {
+      if (cause instanceof MalformedDataException
+          || cause instanceof UncheckedIOException
+          || cause instanceof WillowException) {
+        return (RuntimeException) cause;
+      }
+    }
+    String reason =
+        failure.getColumnIndex() >= MAX_COLUMNS
+            ? "it has more than " + MAX_COLUMNS + " fields"
+            : String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+    return new MalformedDataException(
+        "invalid CSV in line %d: %s".formatted(getLineNumber(), reason), failure);
   }
 
   long getLineNumber() {

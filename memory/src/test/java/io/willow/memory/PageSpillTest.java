@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +19,7 @@ class PageSpillTest extends ManagerTestBase {
   private static final int POOL_PAGE_COUNT = (int) (POOL_BYTES / PAGE_BYTES);
 
   /** Compresses the pages of this test, which repeat one byte. */
-  private static final class RepeatedByteCodec implements SpillCodec {
+  private static class RepeatedByteCodec implements SpillCodec {
     @Override
     public int getMaxCompressedBytes(int inputBytes) {
       return inputBytes + 1;
@@ -32,6 +34,47 @@ class PageSpillTest extends ManagerTestBase {
     @Override
     public void decompress(MemorySegment input, MemorySegment output) {
       output.fill(NativeMemory.getByte(input.address()));
+    }
+  }
+
+  /** Blocks the I/O threads inside their operations, as a hung disk does. */
+  private static final class HangingDisk extends RepeatedByteCodec
+      implements DiskHealth, AutoCloseable {
+    private final CompletableFuture<Boolean> recovery = new CompletableFuture<>();
+    private volatile boolean blocksReads;
+    private volatile boolean blocksWrites;
+    private volatile boolean hasBlocked;
+
+    private void blockIf(boolean condition) {
+      if (condition) {
+        hasBlocked = true;
+        recovery.join();
+      }
+    }
+
+    @Override
+    public int compress(MemorySegment input, MemorySegment output) {
+      blockIf(blocksWrites);
+      return super.compress(input, output);
+    }
+
+    @Override
+    public void decompress(MemorySegment input, MemorySegment output) {
+      blockIf(blocksReads);
+      super.decompress(input, output);
+    }
+
+    @Override
+    public boolean isUsable(Path spillDirectory) {
+      return !hasBlocked || recovery.isDone();
+    }
+
+    @Override
+    public void reportError(Path spillDirectory) {}
+
+    @Override
+    public void close() {
+      recovery.complete(true);
     }
   }
 
@@ -207,6 +250,51 @@ class PageSpillTest extends ManagerTestBase {
     MemoryStatistics.Spill spill = manager.getStatistics().spill();
     assertThat(spill.writtenBytes()).isLessThan(spill.spilledBytes());
     pages.forEach(page -> page.verify(reservation));
+  }
+
+  private HangingDisk startWithHangingDisk() {
+    HangingDisk disk = new HangingDisk();
+    start(newConfig().spillCodec(disk).diskHealth(disk).spillBytesPerSecond(10 << 20));
+    return disk;
+  }
+
+  @Test
+  void allocationStopsWaitingForAHungDiskAndLosesNothing() {
+    try (HangingDisk disk = startWithHangingDisk()) {
+      disk.blocksWrites = true;
+      assertThat(CompletableFuture.runAsync(() -> addPages(Integer.MAX_VALUE)))
+          .failsWithin(Duration.ofMinutes(1))
+          .withThrowableThat()
+          .withCauseInstanceOf(SpillDiskFullException.class);
+    }
+    waitUntil(this::arePagesReadable);
+  }
+
+  private boolean arePagesReadable() {
+    try {
+      pages.forEach(page -> page.verify(reservation));
+      return true;
+    } catch (SpillDiskFullException | PageLostException _) {
+      return false;
+    }
+  }
+
+  @Test
+  void pinStopsWaitingForAHungDiskWhoseLateReadOverwritesNoOtherPage() {
+    try (HangingDisk disk = startWithHangingDisk()) {
+      disk.blocksReads = true;
+      assertThat(
+              CompletableFuture.runAsync(
+                  () -> {
+                    // Only a compressed page reaches the codec.
+                    while (arePagesReadable()) {
+                      addPages(POOL_PAGE_COUNT);
+                    }
+                  }))
+          .succeedsWithin(Duration.ofMinutes(1));
+      addPages(POOL_PAGE_COUNT / 2);
+    }
+    waitUntil(this::arePagesReadable);
   }
 
   @Test

@@ -238,6 +238,7 @@ public final class PooledMemoryManager implements MemoryManager {
       if (nowNanos - lastReclaimNanos >= RECLAIM_INTERVAL_NANOS) {
         lastReclaimNanos = nowNanos;
         pool.reclaimScarceDiskSpace();
+        pool.abandonStalledIo();
       }
       if (nowNanos - lastTrimNanos >= TRIM_INTERVAL_NANOS) {
         lastTrimNanos = nowNanos;

@@ -8,6 +8,7 @@ import io.willow.memory.PageLostException;
 import io.willow.memory.SpillDiskFullException;
 import io.willow.memory.pool.EvictionQueues.LastUse;
 import io.willow.memory.pool.PagePool.Retention;
+import io.willow.memory.spill.DiskRead;
 import io.willow.memory.spill.SpillBuffers;
 import io.willow.memory.spill.SpillStore;
 import java.util.List;
@@ -324,14 +325,53 @@ final class FrameTable {
     if (page.isOnDisk()) {
       readingBytes += frame.sizeBytes();
       spillStore.read(
-          page.createRead(frame.address, failure -> lock.run(() -> finishRead(frame, failure))),
-          /* urgent= */ frame.pinCount > 0);
+          page.createRead(frame.address, new FrameRead(frame)), /* urgent= */ frame.pinCount > 0);
     } else {
       completeLoad(frame);
     }
   }
 
-  private void finishRead(Frame frame, @Nullable Throwable failure) {
+  private final class FrameRead implements DiskRead.Callback {
+    private final Frame frame;
+    private final long address;
+    private boolean hasOutcome;
+
+    FrameRead(Frame frame) {
+      this.frame = frame;
+      this.address = frame.address;
+    }
+
+    @Override
+    public void finishRead(@Nullable Throwable failure) {
+      lock.run(
+          () -> {
+            if (hasOutcome) {
+              permanentBytes -= frame.sizeBytes();
+              allocator.free(address, frame.sizeBytes());
+              serveWaitingFrames();
+            } else {
+              hasOutcome = true;
+              applyReadOutcome(frame, failure);
+            }
+          });
+    }
+
+    @Override
+    public void abandonRead(Throwable failure) {
+      lock.run(
+          () -> {
+            if (!hasOutcome) {
+              hasOutcome = true;
+              // The span stays allocated until the read finishes.
+              frame.address = 0;
+              permanentBytes += frame.sizeBytes();
+              applyReadOutcome(frame, failure);
+            }
+          });
+    }
+  }
+
+  private void applyReadOutcome(Frame frame, @Nullable Throwable failure) {
     readingBytes -= frame.sizeBytes();
     if (frame.page.isDiskSpaceReleased()) {
       failLoad(frame, new IllegalStateException("A source of the gather page was freed"));

@@ -243,6 +243,11 @@ public final class PagePool implements AutoCloseable {
     spillStore.reclaimScarceSpace();
   }
 
+  /** See {@link SpillStore#abandonStalledIo}. */
+  public void abandonStalledIo() {
+    spillStore.abandonStalledIo();
+  }
+
   /** Deletes the spill files and, unless a page is still pinned and so in use, unmaps the pool. */
   @Override
   public void close() {

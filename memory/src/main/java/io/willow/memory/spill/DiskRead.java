@@ -5,10 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A request to fill the page at {@link #address()} from one disk. */
 public sealed interface DiskRead {
-  /** Receives the outcome on a reader thread. */
-  @FunctionalInterface
   interface Callback {
+    /** Receives the outcome, also after {@link #abandonRead}. */
     void finishRead(@Nullable Throwable failure);
+
+    /** Fails a read that has not finished. Until it does, it can still write to its address. */
+    void abandonRead(Throwable failure);
   }
 
   int diskIndex();

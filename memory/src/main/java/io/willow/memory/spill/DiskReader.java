@@ -21,6 +21,7 @@ final class DiskReader {
   private final int bufferBytes;
   private final Runnable errorListener;
   private final @Nullable SpillCodec codec;
+  private final ActiveOperations activeReads = new ActiveOperations();
   private final ArrayDeque<DiskRead> urgentReads = new ArrayDeque<>();
   private final ArrayDeque<DiskRead> prefetches = new ArrayDeque<>();
 
@@ -41,9 +42,28 @@ final class DiskReader {
   boolean readBatch(long bufferAddress) {
     List<StagedRead> batch = takeBatch(bufferAddress);
     if (!batch.isEmpty()) {
+      ActiveOperations.Operation operation =
+          activeReads.startOperation(
+              failure -> batch.forEach(staged -> staged.read.callback().abandonRead(failure)));
       performReads(batch);
+      operation.finishOperation();
     }
     return !batch.isEmpty();
+  }
+
+  /** Fails the stalled reads, and those that are queued behind them. */
+  void abandonStalledReads(IOException failure) {
+    if (activeReads.abandonStalled(failure)) {
+      takeQueuedReads().forEach(read -> read.callback().finishRead(failure));
+    }
+  }
+
+  private synchronized List<DiskRead> takeQueuedReads() {
+    List<DiskRead> reads = new ArrayList<>(urgentReads);
+    reads.addAll(prefetches);
+    urgentReads.clear();
+    prefetches.clear();
+    return reads;
   }
 
   private void performReads(List<StagedRead> batch) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 
@@ -92,14 +93,42 @@ public final class SpillStore<T> implements AutoCloseable {
     for (Disk disk : disks) {
       long writtenBytes = disk.file.getWrittenBytes();
       if (disk.writtenBytesAtLastTrim.getAndSet(writtenBytes) == writtenBytes && writtenBytes > 0) {
-        executor.execute(disk::trimFile);
+        executeUnlessRunning(disk.isTrimming, disk::trimFile);
       }
     }
   }
 
   /** Releases, in the background, the free ranges of each file whose file system is nearly full. */
   public void reclaimScarceSpace() {
-    disks.forEach(disk -> executor.execute(disk::reclaimScarceSpace));
+    disks.forEach(disk -> executeUnlessRunning(disk.isReclaiming, disk::reclaimScarceSpace));
+  }
+
+  /** On a hung disk, each further call would take another thread. */
+  private void executeUnlessRunning(AtomicBoolean isRunning, Runnable action) {
+    if (!isRunning.getAndSet(true)) {
+      executor.execute(
+          () -> {
+            try {
+              action.run();
+            } finally {
+              isRunning.set(false);
+            }
+          });
+    }
+  }
+
+  /** Fails the stalled I/O of each disk that is out of use. Its callers would wait without end. */
+  public void abandonStalledIo() {
+    for (Disk disk : disks) {
+      if (!health.isUsable(disk.directory)) {
+        IOException failure = new IOException("The disk of " + disk.directory + " does not answer");
+        disk.reader.abandonStalledReads(failure);
+        // No writer may be left to fail the next batch.
+        if (disk.activeWrites.abandonStalled(failure) && haveAllDisksFailed()) {
+          source.finishBatch(List.of(), List.of(), failure);
+        }
+      }
+    }
   }
 
   /** Runs on every tick and before every map task, mostly in code that is not yet optimized. */
@@ -154,6 +183,9 @@ public final class SpillStore<T> implements AutoCloseable {
     final IoThreadGroup writerThreads;
     final int batchBytes;
     final AtomicLong writtenBytesAtLastTrim = new AtomicLong();
+    final ActiveOperations activeWrites = new ActiveOperations();
+    final AtomicBoolean isTrimming = new AtomicBoolean();
+    final AtomicBoolean isReclaiming = new AtomicBoolean();
     volatile boolean failed;
 
     Disk(
@@ -200,11 +232,19 @@ public final class SpillStore<T> implements AutoCloseable {
       }
       List<DiskCopy> copies = new ArrayList<>(batch.size());
       Throwable failure = null;
+      // An abandoned write only reads its pages, and its copies are discarded.
+      ActiveOperations.Operation operation =
+          activeWrites.startOperation(_ -> source.finishBatch(batch, List.of(), null));
       try {
         writer.writeBatch(batch, bufferAddress, source.pollCallersWaited(), copies);
       } catch (IOException | RuntimeException | LinkageError e) {
         failure = e;
         health.reportError(directory);
+      }
+      if (!operation.finishOperation()) {
+        copies.forEach(SpillStore.this::free);
+        source.finishBatch(List.of(), List.of(), null);
+        return true;
       }
       failed = failure != null;
       for (int index = 0; index < copies.size(); index++) {

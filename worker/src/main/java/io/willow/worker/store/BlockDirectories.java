@@ -6,13 +6,13 @@ import io.willow.rpc.control.DiskReport;
 import io.willow.worker.disk.DataDisk;
 import io.willow.worker.disk.DataDisks;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,30 +97,24 @@ final class BlockDirectories {
     return findDirectory(blockId).readBlock(blockId, read);
   }
 
-  BlockDirectory findDirectory(BlockId blockId) throws NoSuchFileException {
-    for (BlockDirectory directory : directories) {
-      if (directory.getDisk().isUsable()
-          && (directories.size() == 1 || directory.hasBlock(blockId))) {
-        return directory;
-      }
-    }
-    // The read then finds and reports the damage.
-    for (BlockDirectory directory : listUsable()) {
-      if (directory.mayHaveBlock(blockId)) {
-        return directory;
+  BlockDirectory findDirectory(BlockId blockId) throws IOException {
+    // With the second condition, the read finds and reports the damage.
+    for (Predicate<BlockDirectory> condition :
+        List.<Predicate<BlockDirectory>>of(
+            candidate -> candidate.hasBlock(blockId),
+            candidate -> candidate.mayHaveBlock(blockId))) {
+      for (BlockDirectory directory : listUsable()) {
+        try {
+          if (directories.size() == 1
+              || directory.callWhileUsable(() -> condition.test(directory))) {
+            return directory;
+          }
+        } catch (DiskFaultException _) {
+          // The disk has dropped out.
+        }
       }
     }
     throw new NoSuchFileException(blockId.toString());
-  }
-
-  /** Fills {@code target} from a block, and keeps its position. */
-  void readRange(BlockId blockId, long offset, ByteBuffer target) throws IOException {
-    readBlock(
-        blockId,
-        reader -> {
-          reader.read(offset, target);
-          return target;
-        });
   }
 
   void deleteQuarantinedBefore(Instant limit) throws IOException {

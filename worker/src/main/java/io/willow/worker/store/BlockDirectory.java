@@ -1,6 +1,7 @@
 package io.willow.worker.store;
 
 import io.willow.memory.DirectIo;
+import io.willow.memory.TaskContext;
 import io.willow.rpc.BlockId;
 import io.willow.worker.disk.DataDisk;
 import java.io.EOFException;
@@ -52,6 +53,8 @@ final class BlockDirectory {
   /** Separate from {@link #writeExecutor}, so that no task waits for the sync of other blocks. */
   private final Executor appendExecutor;
 
+  private final Executor readExecutor;
+
   /** Starts at a random value, because a disk that was out at startup keeps its old files. */
   private final AtomicLong temporaryFileCount =
       new AtomicLong(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE / 2));
@@ -63,6 +66,7 @@ final class BlockDirectory {
       throws IOException {
     this.writeExecutor = BlockingIo.createExecutor("block-write-", threadCount);
     this.appendExecutor = BlockingIo.createExecutor("block-append-", threadCount);
+    this.readExecutor = BlockingIo.createExecutor("block-read-", threadCount);
     this.disk = disk;
     this.blockDirectory = disk.getBlockDirectory();
     this.corruptDirectory = disk.getCorruptDirectory();
@@ -251,11 +255,20 @@ final class BlockDirectory {
     T apply(BlockFileReader reader) throws IOException;
   }
 
+  /** Runs {@code call} on a thread of this disk, and abandons it once the disk is out of use. */
+  <T> T callWhileUsable(TaskContext.BlockingCall<T> call) throws IOException {
+    return BlockingIo.awaitWhileUsable(disk, BlockingIo.startCall(readExecutor, call));
+  }
+
+  <T> T readBlock(BlockId blockId, BlockRead<T> read) throws IOException {
+    return callWhileUsable(() -> readOrQuarantine(blockId, read));
+  }
+
   /**
    * Runs {@code read} on a block, and once more if that fails. A block that is still unreadable on
    * a working disk is quarantined and reported before the throw.
    */
-  <T> T readBlock(BlockId blockId, BlockRead<T> read) throws IOException {
+  private <T> T readOrQuarantine(BlockId blockId, BlockRead<T> read) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try (BlockFileReader reader = new BlockFileReader(getFile(blockId))) {
         return read.apply(reader);

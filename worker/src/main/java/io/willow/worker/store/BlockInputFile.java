@@ -18,11 +18,13 @@ final class BlockInputFile implements InputFile {
   private final BlockStore store;
   private final BlockId blockId;
   private final List<WorkerAddress> replicas;
+  private final LocalBlockReader localReader;
   private volatile int firstIndex;
 
   BlockInputFile(BlockStore store, BlockId blockId, List<WorkerAddress> replicas) {
     this.store = store;
     this.blockId = blockId;
+    this.localReader = new LocalBlockReader(store.getDirectory(), blockId);
     this.replicas = new ArrayList<>(replicas);
     this.replicas.sort(Comparator.comparing(replica -> !isLocal(replica)));
   }
@@ -40,7 +42,7 @@ final class BlockInputFile implements InputFile {
       WorkerAddress replica = replicas.get(index);
       try {
         if (isLocal(replica)) {
-          store.getDirectory().readRange(blockId, position, target);
+          localReader.readRange(position, target);
         } else {
           readRemote(replica, position, target.slice());
         }

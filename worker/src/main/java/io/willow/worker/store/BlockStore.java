@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,6 @@ public final class BlockStore implements AutoCloseable {
   private final ConnectionPool connections;
   private final String host;
   private final DataDisks disks;
-  private final Executor diskExecutor;
   private final Set<Long> storedJobIds = ConcurrentHashMap.newKeySet();
 
   // Senders wait for receivers while they hold a buffer, so the two must not share buffers.
@@ -69,8 +67,6 @@ public final class BlockStore implements AutoCloseable {
     this.pageBytes = memory.pageBytes();
     this.sendBuffers = new TransferBuffers(memory, "block sending", Math.max(2, cores));
     this.receiveBuffers = new TransferBuffers(memory, "block receiving", Math.max(2, cores));
-    this.diskExecutor =
-        BlockingIo.createExecutor("block-io-", 2 * cores + 2 * disks.listDisks().size());
   }
 
   String getWorkerId() {
@@ -129,6 +125,7 @@ public final class BlockStore implements AutoCloseable {
   private void readChunks(
       String peerId, BlockId blockId, long offset, long length, ChunkConsumer consumer)
       throws IOException {
+    LocalBlockReader reader = new LocalBlockReader(directory, blockId);
     for (long done = 0; done < length; done += TransferBuffers.BUFFER_BYTES) {
       long position = offset + done;
       int count = (int) Math.min(length - done, TransferBuffers.BUFFER_BYTES);
@@ -136,41 +133,29 @@ public final class BlockStore implements AutoCloseable {
           peerId,
           address -> {
             ByteBuffer chunk = NativeMemory.asByteBuffer(address, count);
-            BlockingIo.runOperation(
-                diskExecutor, () -> directory.readRange(blockId, position, chunk));
+            reader.readRange(position, chunk);
             consumer.accept(chunk);
           });
     }
   }
 
   private BlockSummary readSummary(BlockId blockId) throws IOException {
-    return BlockingIo.awaitResult(
-        BlockingIo.startCall(
-            diskExecutor,
-            () ->
-                directory.readBlock(
-                    blockId,
-                    reader ->
-                        new BlockSummary(reader.getDataBytes(), reader.readBlockChecksum()))));
+    return directory.readBlock(
+        blockId, reader -> new BlockSummary(reader.getDataBytes(), reader.readBlockChecksum()));
   }
 
   /** Copies the local block to {@code target}, and returns once it is synced there. */
   public void copyBlock(BlockId blockId, WorkerAddress target) throws IOException {
     BlockSummary summary = readSummary(blockId);
-    try (ReplicaUpload upload = newUpload(blockId, findDirectory(blockId), target)) {
+    try (ReplicaUpload upload = newUpload(blockId, directory.findDirectory(blockId), target)) {
       readChunks(target.id(), blockId, 0, summary.dataBytes, upload::sendChunk);
       upload.finish(summary.checksum);
     }
   }
 
-  private BlockDirectory findDirectory(BlockId blockId) throws IOException {
-    return BlockingIo.awaitResult(
-        BlockingIo.startCall(diskExecutor, () -> directory.findDirectory(blockId)));
-  }
-
   /** Moves a block from {@code sourceDisk} to a separate disk, if there is one with free space. */
   void moveBlock(BlockId blockId, DiskId sourceDisk) throws IOException {
-    BlockDirectory source = findDirectory(blockId);
+    BlockDirectory source = directory.findDirectory(blockId);
     if (!source.getDisk().getId().equals(sourceDisk)) {
       return;
     }

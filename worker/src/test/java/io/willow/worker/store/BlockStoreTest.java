@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockStoreTest {
   private static final BlockId BLOCK_ID = new BlockId(new TaskAttemptId(7, 1, 2, 3), 0);
@@ -333,7 +332,6 @@ class BlockStoreTest {
   }
 
   @Test
-  @ExpectedToFail("a read fills its caller's buffer, so it cannot be abandoned")
   void readStopsWaitingForAHungDiskOnceItIsOutOfUse() throws Exception {
     writeBlock(generateBytes(100), () -> {});
     // Opening a named pipe blocks until it has a writer.
@@ -341,13 +339,14 @@ class BlockStoreTest {
     assertThat(new ProcessBuilder("mkfifo", getBlockFile(0).toString()).start().waitFor()).isZero();
     FutureTask<byte[]> read = new FutureTask<>(() -> readRange(0, getAddresses(0, 1), 0, 100));
     Thread reader = Thread.ofPlatform().daemon().start(read);
-    while (Arrays.stream(reader.getStackTrace())
+    while (Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
         .noneMatch(frame -> frame.getClassName().equals(BlockFileReader.class.getName()))) {
       Thread.sleep(10);
     }
     failDisk(nodes.getFirst());
     try {
-      assertThat(read).succeedsWithin(Duration.ofSeconds(5));
+      assertThat(read).succeedsWithin(Duration.ofMinutes(1));
     } finally {
       try (var _ = new RandomAccessFile(getBlockFile(0).toFile(), "rw")) {
         reader.join();

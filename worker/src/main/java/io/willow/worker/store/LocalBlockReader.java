@@ -1,0 +1,85 @@
+package io.willow.worker.store;
+
+import io.willow.rpc.BlockId;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads ranges of one of this worker's blocks, and remembers its disk. Thread-safe. */
+final class LocalBlockReader {
+  private static final int BUFFER_BYTES = 2 * BlockFileFormat.CHUNK_BYTES;
+
+  private final BlockDirectories directories;
+  private final BlockId blockId;
+  private volatile @Nullable BlockDirectory lastDirectory;
+
+  LocalBlockReader(BlockDirectories directories, BlockId blockId) {
+    this.directories = directories;
+    this.blockId = blockId;
+  }
+
+  /** Fills {@code target} from {@code offset}, and keeps its position. */
+  void readRange(long offset, ByteBuffer target) throws IOException {
+    try (RangeCopy copy = new RangeCopy(offset, target.slice())) {
+      if (lastDirectory instanceof BlockDirectory directory && directory.getDisk().isUsable()) {
+        try {
+          directory.readBlock(blockId, copy);
+          return;
+        } catch (NoSuchFileException _) {
+          // The block may have moved to another disk.
+        }
+      }
+      BlockDirectory directory = directories.findDirectory(blockId);
+      lastDirectory = directory;
+      directory.readBlock(blockId, copy);
+    }
+  }
+
+  /**
+   * Reads through a buffer of its own, because a read from a hung disk can complete after it was
+   * abandoned, when {@code target} has another owner.
+   */
+  private static final class RangeCopy
+      implements BlockDirectory.BlockRead<ByteBuffer>, AutoCloseable {
+    private final long offset;
+    private final ByteBuffer target;
+    private boolean isClosed;
+
+    RangeCopy(long offset, ByteBuffer target) {
+      this.offset = offset;
+      this.target = target;
+    }
+
+    @Override
+    public ByteBuffer apply(BlockFileReader reader) throws IOException {
+      try (Arena arena = Arena.ofConfined()) {
+        ByteBuffer buffer =
+            arena.allocate(Math.min(BUFFER_BYTES, target.capacity())).asByteBuffer();
+        int index = 0;
+        do {
+          int length =
+              Math.min(
+                  target.capacity() - index,
+                  BUFFER_BYTES - Math.floorMod(offset + index, BUFFER_BYTES));
+          reader.read(offset + index, buffer.limit(length));
+          copyUnlessClosed(index, buffer);
+          index += length;
+        } while (index < target.capacity());
+        return target;
+      }
+    }
+
+    private synchronized void copyUnlessClosed(int index, ByteBuffer source) {
+      if (!isClosed) {
+        target.put(index, source, 0, source.limit());
+      }
+    }
+
+    @Override
+    public synchronized void close() {
+      isClosed = true;
+    }
+  }
+}

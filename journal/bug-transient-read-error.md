@@ -6,7 +6,8 @@ Found by a model that did not write the code.
   later.
 - **Cause:** One failed read quarantined a copy, and nothing verified it again.
 - **Fix:** A failed read is repeated, and quarantines nothing if the whole disk is out. Each listing verifies the quarantined blocks and restores
-  those that pass, also those of earlier releases.
-- **Test:** `BlockStoreTest.repeatsAReadThatFailsOnce`, `listsAnIntactCopyAfterATransientReadError` and `listsAQuarantinedCopyOnlyOnceAllOfItIsIntact`
-- **Cost:** Each listing spends about 1 s at most on blocks that are still damaged. If both reads of every copy fail on disks that accept writes, jobs
-  fail until the next listing, within a minute in a small catalog.
+  those that pass, also those of earlier releases. The leader lists a worker 10 s after it reports a copy, and readers wait 20 s for that.
+- **Test:** `BlockStoreTest.repeatsAReadThatFailsOnce`, `listsAnIntactCopyAfterATransientReadError` and `listsAQuarantinedCopyOnlyOnceAllOfItIsIntact`;
+  `ClusterSimulationTest.readerWaitsForCopiesWhoseReadErrorsAreTransient`
+- **Cost:** Each listing spends about 1 s at most on blocks that are still damaged. The reader of a file that is really lost fails 20 s later.
+  An error that outlasts 10 s on every copy, on disks that accept writes, counts as a loss until a later listing.

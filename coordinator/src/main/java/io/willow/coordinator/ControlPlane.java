@@ -358,6 +358,7 @@ public final class ControlPlane {
         runIfLeader(role -> role.repairer().onBlockReplicated(replicated));
       }
       case WorkerEvent.BlockCorrupt corrupt -> {
+        workers.recordCorruptBlock();
         drivers.onJobEvent(corrupt.blockId().getJobId(), worker, event);
         runIfLeader(role -> role.inventory().onBlockCorrupt(worker, corrupt.blockId()));
       }

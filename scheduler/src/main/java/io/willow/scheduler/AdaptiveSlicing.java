@@ -81,7 +81,7 @@ public final class AdaptiveSlicing {
           && totals.length > 1
           && totalBytes - inputBytes
               <= Math.min(MAX_BROADCAST_BYTES, inputBytes / MIN_BROADCAST_RATIO)
-          && inputBytes / input.mapCount >= taskBytes / 8
+          && inputBytes / input.mapCount >= Math.max(taskBytes / 8, sizing.getMinTaskBytes())
           && inputBytes / input.mapCount <= taskBytes * 2) {
         return splitByMaps(
             input, new TaskSlice.Partitions(0, totals.length, inputBytes), input.mapCount, 0, true);

@@ -123,11 +123,28 @@ public final class StageSizing {
    * task's output has an entry on its worker's heap until the job ends, which bounds their number.
    */
   public StageSizing withJobScanBytes(long jobScanBytes) {
+    return withOutputLimit(jobScanBytes);
+  }
+
+  /**
+   * Like {@link #withJobScanBytes}, for one of a job's {@code stageCount} stages that read
+   * shuffles. The later sizes are unknown, so each stage gets an equal part of half as many
+   * outputs.
+   */
+  public StageSizing withShuffleBytes(long stageInputBytes, long stageCount) {
+    return withOutputLimit(2 * stageInputBytes * stageCount);
+  }
+
+  long getMinTaskBytes() {
+    return minTaskBytes;
+  }
+
+  private StageSizing withOutputLimit(long inputBytes) {
     int workerCount = Math.max(1, capacity.workerCount());
     long poolBytes = capacity.poolBytes() / workerCount;
     // A lower bound of the heap that the launcher gives a worker with this pool.
     long heapBytes = Math.min((32L << 20) + poolBytes / 16, (140L << 20) + poolBytes / 40);
-    long minBytes = jobScanBytes / (workerCount * heapBytes / HEAP_BYTES_PER_SCAN_TASK);
+    long minBytes = inputBytes / (workerCount * heapBytes / HEAP_BYTES_PER_SCAN_TASK);
     return new StageSizing(
         capacity,
         Math.max(taskBytesLimit, minBytes),

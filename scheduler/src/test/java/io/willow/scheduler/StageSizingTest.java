@@ -36,6 +36,17 @@ class StageSizingTest {
   }
 
   @Test
+  void shufflesOfOneJobHaveNoMoreOutputsThanASmallWorkersHeapHolds() {
+    long[] partitionBytes = LongStream.generate(() -> 1L << 20).limit(4_000).toArray();
+    StageSizing small = new StageSizing(new ClusterCapacity(1, 4, 100L << 20), 1);
+
+    assertThat(small.withShuffleBytes(4_000L << 20, 3).mergePartitions(partitionBytes))
+        .hasSize(4_000);
+    assertThat(small.withShuffleBytes(4_000L << 20, 30).mergePartitions(partitionBytes))
+        .hasSizeBetween(300, 500);
+  }
+
+  @Test
   void largeTableIsWrittenByFewerTasks() {
     long[] splitBytes = LongStream.generate(() -> 64L << 20).limit(1600).toArray();
 

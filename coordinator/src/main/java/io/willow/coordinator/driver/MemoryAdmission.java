@@ -22,6 +22,9 @@ final class MemoryAdmission {
   /** Gives the entries of outputs about a tenth of a small worker's heap. */
   private static final int POOL_BYTES_PER_OUTPUT = 12 << 10;
 
+  /** Lets an urgent job start beside the largest other job, within a third of that heap. */
+  private static final int EXEMPT_OUTPUT_FACTOR = 4;
+
   private final EventLoop loop;
   private final ClusterState state;
   private final WorkerRegistry workers;
@@ -51,22 +54,23 @@ final class MemoryAdmission {
     if (loop.getElapsedMillis() - updatedAtMillis > drivers.size() / DRIVERS_PER_CACHE_MILLI) {
       updateClaims();
     }
-    return isExempt(driver) || (fitsHeaps(driver) && shuffles.admitsTask(driver));
+    return fitsHeaps(driver) && (isExempt(driver) || shuffles.admitsTask(driver));
   }
 
   boolean admitsBackfill(JobDriver driver) {
-    return isExempt(driver) || (fitsHeaps(driver) && shuffles.admitsBackfill(driver));
+    return fitsHeaps(driver) && (isExempt(driver) || shuffles.admitsBackfill(driver));
   }
 
   /**
    * Every task output has an entry on its worker's heap until its job ends, however small it is.
    */
   private boolean fitsHeaps(JobDriver driver) {
-    if (driver.isActive() || heldOutputCount <= maxOutputCount / 2) {
+    long maxCount = isExempt(driver) ? EXEMPT_OUTPUT_FACTOR * maxOutputCount : maxOutputCount;
+    if (driver.isActive() || heldOutputCount <= maxCount / 2) {
       return true;
     }
     int outputCount = driver.countOutputs();
-    return heldOutputCount + outputCount <= maxOutputCount
+    return heldOutputCount + outputCount <= maxCount
         || outputCount <= workers.getCapacity().coreCount();
   }
 

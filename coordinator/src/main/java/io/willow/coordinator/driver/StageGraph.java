@@ -14,6 +14,7 @@ import io.willow.scheduler.StageShape;
 import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -210,7 +211,9 @@ final class StageGraph {
     StageSizing broadcastSizing = jobSizing.withBroadcastBytes(findLargestBroadcastBytes(stage));
     StageSizing sizing =
         stage.scanCostBytes == 0
-            ? broadcastSizing
+            ? broadcastSizing.withShuffleBytes(
+                inputs.stream().flatMapToLong(input -> Arrays.stream(input.partitionBytes())).sum(),
+                streamAllStages().filter(other -> other.scanCostBytes == 0).count())
             : broadcastSizing.withJobScanBytes(
                 streamAllStages().mapToLong(other -> other.scanCostBytes).sum());
     int count = isPartitioned(stage) ? choosePartitionCount(jobSizing) : 1;

@@ -35,6 +35,9 @@ public final class BlockInventory {
   private static final long INTERVAL_MILLIS = 60_000;
   private static final int MAX_BLOCKS_PER_MESSAGE = 10_000;
 
+  /** A listing verifies quarantined copies again. Readers wait twice this long for it. */
+  private static final long QUARANTINE_RECHECK_MILLIS = 10_000;
+
   /** A listing takes a bit per stored file. This bounds the heap of all concurrent listings. */
   private static final long MAX_LISTING_BITS = 1L << 29;
 
@@ -140,6 +143,7 @@ public final class BlockInventory {
   public void onBlockCorrupt(WorkerSession worker, BlockId blockId) {
     // A commit that is already proposed may still name this copy; a listing then follows it.
     firstTrustedJobIds.merge(worker.getId(), blockId.getJobId() + 1, Math::max);
+    loop.schedule(QUARANTINE_RECHECK_MILLIS, () -> dueTimes.remove(worker.getId()));
     proposer.propose(new Command.UpdateReplicas(worker.getId(), List.of(), List.of(blockId)));
   }
 

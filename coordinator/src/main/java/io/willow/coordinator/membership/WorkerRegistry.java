@@ -110,6 +110,11 @@ public final class WorkerRegistry {
                         : members.isDraining(worker.id()));
   }
 
+  /** The read error may be transient, so {@link #isCompleteFor} starts again. */
+  public void recordCorruptBlock() {
+    lastChangeMillis = loop.getElapsedMillis();
+  }
+
   /** Returns how many active workers are on time. Others may not be suspected yet. */
   public int countResponsiveWorkers() {
     long nowMillis = loop.getElapsedMillis();

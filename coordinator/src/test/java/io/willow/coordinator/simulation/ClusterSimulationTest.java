@@ -90,6 +90,51 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void readerWaitsForCopiesWhoseReadErrorsAreTransient() {
+    SimulatedCluster cluster = startReplacement();
+    cluster.checkConvergence();
+    cluster.time.runFor(30_000);
+    for (SimulatedWorker worker : cluster.workers) {
+      worker.disk.keySet().forEach(worker::reportReadError);
+    }
+    cluster.time.runFor(1_000);
+    cluster.submitRun(REPLACE_TABLE);
+    cluster.waitForJobs();
+    assertThat(cluster.checker.state.getJobs().getJob(3).getState()).isEqualTo(JobState.COMMITTED);
+  }
+
+  @Test
+  void jobsOfRaisedPriorityWaitWhileTaskOutputsFillTheHeaps() {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    for (SimulatedWorker worker : cluster.workers) {
+      worker.maxPoolBytes = 1 << 10;
+      // A job with at most one task per core is always admitted.
+      worker.crash(cluster.workers.indexOf(worker) < 2 ? 1 : 3_600_000);
+    }
+    cluster.time.runFor(10_000);
+    int oneJobOutputCount = measurePeakOutputCount(cluster, 1);
+
+    // Each coordinator admits one job.
+    assertThat(measurePeakOutputCount(cluster, 30))
+        .isLessThan((cluster.coordinators.size() + 1) * oneJobOutputCount);
+  }
+
+  private static int measurePeakOutputCount(SimulatedCluster cluster, int jobCount) {
+    int endJobCount = cluster.checker.state.getJobs().getJobs().size() + jobCount;
+    cluster.submitRun(createIndependentJobs(jobCount), /* priority= */ 1);
+    int peakCount = 0;
+    while (cluster.checker.state.getJobs().getJobs().size() < endJobCount
+        || cluster.checker.state.getJobs().getUnfinishedJobCount() > 0) {
+      cluster.time.runNextEvent();
+      assertThat(cluster.time.getMillis()).isLessThan(3_600_000);
+      peakCount =
+          Math.max(
+              peakCount, cluster.workers.stream().mapToInt(SimulatedWorker::countOutputs).sum());
+    }
+    return peakCount;
+  }
+
+  @Test
   void readerWaitsForCopiesThatAreMissingFromTheCatalog() {
     SimulatedCluster cluster = startReplacement();
     cluster.checkConvergence();

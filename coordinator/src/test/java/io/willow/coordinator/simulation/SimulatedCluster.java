@@ -12,6 +12,7 @@ import io.willow.scheduler.PushMergePolicy;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -130,20 +131,27 @@ final class SimulatedCluster {
 
   /** Submits like a client: to any coordinator, again and again until one acknowledges. */
   void submitRun(List<JobSpec> jobs) {
+    submitRun(jobs, 0);
+  }
+
+  void submitRun(List<JobSpec> jobs, int priority) {
     String runId = "run-" + submittedJobCount;
     submittedJobCount += jobs.size();
     unacknowledgedRunIds.add(runId);
-    sendRun(runId, jobs);
+    sendRun(runId, jobs, priority);
   }
 
-  private void sendRun(String runId, List<JobSpec> jobs) {
+  private void sendRun(String runId, List<JobSpec> jobs, int priority) {
     if (unacknowledgedRunIds.contains(runId)) {
       String key =
           bug == ProtocolBug.IGNORE_IDEMPOTENCY_KEY ? runId + "@" + time.getMillis() : runId;
       propose(
-          new Command.SubmitRun(RunSpec.createDefault(key), jobs),
+          new Command.SubmitRun(
+              new RunSpec(
+                  key, 0, 0, priority, Map.of(), RunSpec.NO_OWNER, RunSpec.Scheduling.DEFAULT),
+              jobs),
           () -> unacknowledgedRunIds.remove(runId));
-      time.schedule(2_000, () -> sendRun(runId, jobs));
+      time.schedule(2_000, () -> sendRun(runId, jobs, priority));
     }
   }
 

@@ -77,6 +77,7 @@ final class SimulatedWorker extends SimulatedNode {
   boolean isHostOverloaded;
   long spillBudgetBytes = 1L << 40;
   long diskBytes = 1L << 40;
+  long maxPoolBytes = Long.MAX_VALUE;
 
   SimulatedWorker(SimulatedCluster cluster, String id, String failureDomain) {
     super(cluster, id);
@@ -85,9 +86,21 @@ final class SimulatedWorker extends SimulatedNode {
 
   @Override
   void onStart() {
-    WorkerInfo info =
+    WorkerInfo stub =
         StubMessages.createWorkerInfo(
             id, failureDomain, cluster.random.nextLong(), cluster.workerCoreCount, 4);
+    WorkerInfo info =
+        new WorkerInfo(
+            stub.address(),
+            stub.incarnation(),
+            stub.pid(),
+            stub.dataDirectory(),
+            stub.cores(),
+            stub.taskSlots(),
+            stub.memoryBytes(),
+            Math.min(stub.poolBytes(), maxPoolBytes),
+            stub.pageBytes(),
+            stub.maxMinimumBytes());
     process.repeat(700, () -> maintainChannels(info));
   }
 
@@ -104,6 +117,10 @@ final class SimulatedWorker extends SimulatedNode {
   }
 
   /** As on a real worker, table files take disk space but none of the spill budget. */
+  int countOutputs() {
+    return jobs.values().stream().mapToInt(job -> job.outputs.size()).sum();
+  }
+
   private long getSpillBytes() {
     return ROW_BYTES
         * jobs.values().stream()
@@ -168,8 +185,12 @@ final class SimulatedWorker extends SimulatedNode {
 
   void corruptBlock(BlockId blockId) {
     if (disk.remove(blockId) != null) {
-      channels.values().forEach(channel -> channel.send(new WorkerEvent.BlockCorrupt(blockId)));
+      reportReadError(blockId);
     }
+  }
+
+  void reportReadError(BlockId blockId) {
+    channels.values().forEach(channel -> channel.send(new WorkerEvent.BlockCorrupt(blockId)));
   }
 
   private Map<Long, Long> getJobEpochs(Predicate<HeldJob> filter) {

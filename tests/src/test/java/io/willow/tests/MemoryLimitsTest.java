@@ -263,6 +263,8 @@ class MemoryLimitsTest {
             "minimum reservation"),
         Arguments.of("url RLIKE '(?U)" + "\\\\w{900}".repeat(8) + "'", 200, null),
         Arguments.of("url RLIKE id || '.*f' || repeat('(a|b)?', 13)", 30_000, null),
+        Arguments.of(
+            "regexp_extract(repeat(md5(url) || ' ', 60), r'(\\w+\\s?)+!', 0)", 20_000, null),
         Arguments.of("url RLIKE repeat('a?', 100000 + id)", 3, "the limit"),
         Arguments.of(
             "url RLIKE '"

@@ -22,6 +22,7 @@ final class BacktrackingRegex implements Regex {
   private static final int MAX_STACK_DEPTH = 4000;
 
   private static final int READS_PER_DEPTH_CHECK = 256;
+  static final int MAX_SHORT_TEXT_LENGTH = READS_PER_DEPTH_CHECK;
   static final Pattern REPEATED_GROUP = Pattern.compile("\\)[*+{]");
 
   private final Pattern pattern;
@@ -39,6 +40,10 @@ final class BacktrackingRegex implements Regex {
       throw new IllegalArgumentException(
           "Invalid regular expression (" + e.getDescription() + ")", e);
     }
+  }
+
+  boolean checksDepth(int textBytes) {
+    return repeatedGroupCount > 0 && textBytes > MAX_SHORT_TEXT_LENGTH;
   }
 
   long computeHeapBytes(int textBytes) {
@@ -62,7 +67,7 @@ final class BacktrackingRegex implements Regex {
     call.reserveHeap(computeHeapBytes(end - start));
     CountingText text =
         new CountingText(
-            repeatedGroupCount > 0,
+            checksDepth(end - start),
             call.getData(0) + start,
             end - start,
             call.getRow(),
@@ -80,7 +85,7 @@ final class BacktrackingRegex implements Regex {
     private int length;
     private long readCount;
 
-    CountingText(boolean hasRepeatedGroup, long data, int byteCount, int row, long maxReadCount) {
+    CountingText(boolean checksDepth, long data, int byteCount, int row, long maxReadCount) {
       this.row = row;
       this.maxReadCount = maxReadCount;
       characters = new char[byteCount];
@@ -97,7 +102,7 @@ final class BacktrackingRegex implements Regex {
         offset = next;
       }
       offsets[length] = byteCount;
-      checksDepth = length > READS_PER_DEPTH_CHECK && hasRepeatedGroup;
+      this.checksDepth = checksDepth;
     }
 
     private void checkLimits() {

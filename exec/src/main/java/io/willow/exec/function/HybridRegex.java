@@ -17,7 +17,10 @@ import org.safere.Utf8Input;
 final class HybridRegex implements Regex {
   private static final Pattern END_ANCHOR = Pattern.compile("\\$|\\\\Z");
   private static final Pattern WORD_BOUNDARY = Pattern.compile("\\\\[bB]");
-  private static final int MIN_READS_PER_BYTE = 256;
+  private static final int MIN_READS_PER_BYTE = 16;
+
+  /** Applies where SafeRE's result can differ from Spark's. */
+  private static final int MIN_READS_PER_BYTE_AT_BOUNDARY = 256;
 
   /** Fits the lease of every worker, so that all of them choose the same engine. */
   private static final int MAX_BACKTRACKING_HEAP_BYTES = 8 << 20;
@@ -62,7 +65,7 @@ final class HybridRegex implements Regex {
 
   private final ParsedArgument<BoundedPattern> linear;
   private final @Nullable BacktrackingRegex backtracking;
-  private final int readsPerByte;
+  private final int patternLength;
   private final boolean alwaysPrefersBacktracking;
   private final boolean hasEndAnchor;
   private final boolean hasWordBoundary;
@@ -87,7 +90,7 @@ final class HybridRegex implements Regex {
                   programBytes);
             });
     backtracking = tryCompileBacktracking(pattern);
-    readsPerByte = MIN_READS_PER_BYTE + pattern.length();
+    patternLength = pattern.length();
     hasEndAnchor = END_ANCHOR.matcher(pattern).find();
     hasWordBoundary = WORD_BOUNDARY.matcher(pattern).find();
   }
@@ -105,48 +108,66 @@ final class HybridRegex implements Regex {
 
   @Override
   public RegexMatcher createMatcher(Invocation call, byte[] text, int start, int end) {
-    int length = end - start;
+    Utf8Input input = Utf8Input.trusted(text, start, end - start);
     Supplier<RegexMatcher> linearFactory =
         () -> {
           BoundedPattern pattern = linear.get(call);
-          return new LinearMatcher(
-              pattern,
-              pattern.startSearch(Utf8Input.trusted(text, start, length), call::reserveHeap));
+          return new LinearMatcher(pattern, pattern.startSearch(input, call::reserveHeap));
         };
-    BacktrackingRegex regex = getBacktrackingRegex(length);
-    return regex == null
-        ? linearFactory.get()
-        : new FallbackMatcher(
-            regex.createMatcher(call, start, end, readsPerByte * (length + 1L)), linearFactory);
+    boolean hasDisputedBoundary = hasDisputedBoundary(call.getData(0) + start, input.length());
+    BacktrackingRegex regex = getBacktrackingRegex(input.length(), hasDisputedBoundary);
+    // The JDK is slowest on a long text without a match, which the DFA rejects at once.
+    if (regex == null
+        || !(hasDisputedBoundary
+            || prefersBacktracking()
+            || input.length() <= BacktrackingRegex.MAX_SHORT_TEXT_LENGTH
+            || occursInLinearTime(call, input))) {
+      return linearFactory.get();
+    }
+    remainingBacktrackedTextCount = Math.max(0, remainingBacktrackedTextCount - 1);
+    int readsPerByte =
+        patternLength + (hasDisputedBoundary ? MIN_READS_PER_BYTE_AT_BOUNDARY : MIN_READS_PER_BYTE);
+    return new FallbackMatcher(
+        regex.createMatcher(call, start, end, readsPerByte * (input.length() + 1L)), linearFactory);
   }
 
   @Override
   public boolean occursIn(Invocation call, byte[] text) {
-    if (getBacktrackingRegex(text.length) != null
-        && prefersBacktracking(call.getData(0), text.length)) {
-      remainingBacktrackedTextCount = Math.max(0, remainingBacktrackedTextCount - 1);
-      return createMatcher(call, text).find();
-    }
+    boolean hasDisputedBoundary = hasDisputedBoundary(call.getData(0), text.length);
+    boolean backtracks =
+        (hasDisputedBoundary || prefersBacktracking())
+            && getBacktrackingRegex(text.length, hasDisputedBoundary) != null;
+    return backtracks
+        ? createMatcher(call, text).find()
+        : occursInLinearTime(call, Utf8Input.trusted(text));
+  }
+
+  private boolean occursInLinearTime(Invocation call, Utf8Input input) {
     return linear
         .get(call)
         .occursIn(
-            Utf8Input.trusted(text),
+            input,
             call::reserveHeap,
             () -> remainingBacktrackedTextCount = BACKTRACKED_TEXTS_PER_DFA_FAILURE);
   }
 
-  private @Nullable BacktrackingRegex getBacktrackingRegex(int textBytes) {
+  /** Checks of the stack depth make the JDK far slower than the NFA. */
+  private @Nullable BacktrackingRegex getBacktrackingRegex(
+      int textBytes, boolean allowsDepthChecks) {
     return backtracking != null
             && backtracking.computeHeapBytes(textBytes) <= MAX_BACKTRACKING_HEAP_BYTES
+            && (allowsDepthChecks || !backtracking.checksDepth(textBytes))
         ? backtracking
         : null;
   }
 
+  private boolean prefersBacktracking() {
+    return alwaysPrefersBacktracking || remainingBacktrackedTextCount > 0;
+  }
+
   /** The libraries disagree about {@code $} before a line terminator, and {@code \b} at a mark. */
-  private boolean prefersBacktracking(long data, int length) {
-    return alwaysPrefersBacktracking
-        || remainingBacktrackedTextCount > 0
-        || (hasEndAnchor && length > 0 && endsWithLineTerminator(data, length))
+  private boolean hasDisputedBoundary(long data, int length) {
+    return (hasEndAnchor && length > 0 && endsWithLineTerminator(data, length))
         || (hasWordBoundary && containsCombiningMark(data, length));
   }
 

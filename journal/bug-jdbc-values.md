@@ -14,3 +14,5 @@ A later test (ysql-6) found that a parameter inside a struct, or assigned to a s
 
 `PARTITION (time = ?)` refused a `Timestamp` or an `Instant` (vlake-14), because a cast of a text with an offset is not folded. `InsertMapping` now parses
 both; `JdbcTest.timestampParameterNamesAPartition` shows it.
+
+`to_date(time) = to_date(?)` compared the session's day with the caller's (wlake-4). A `DATE` no longer counts in a statement that takes the day of a stored instant.

@@ -371,6 +371,7 @@ class JdbcTest {
         "SELECT x > DATE '2020-01-01' AND hour(x) = 11 FROM (SELECT ? AS x)",
         "SELECT x > DATE '2020-01-01' AND to_json(struct(*)) LIKE '%T11:00%' FROM (SELECT ? AS x)",
         "SELECT x > DATE '2020-01-01' AND exists(array(x), t -> hour(t) = 11) FROM (SELECT ? AS x)",
+        "SELECT to_date(time) = to_date(? - INTERVAL 12 HOURS) FROM (SELECT timestamp_seconds(1772319600 + id) AS time FROM range(1))",
         "SELECT ? BETWEEN DATE '2020-01-01' AND TIMESTAMP '2026-03-01 11:30:00Z'",
         "SELECT unix_seconds(coalesce(?, current_date())) = 1772362800",
         "SELECT CAST(? - INTERVAL 12 HOURS AS DATE) = DATE '2026-03-01'",

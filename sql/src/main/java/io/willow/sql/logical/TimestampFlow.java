@@ -191,6 +191,13 @@ public final class TimestampFlow {
         use -> !use.parameters().isEmpty());
   }
 
+  /** Returns whether the statement takes days of stored instants, which are the session's days. */
+  boolean usesSessionDays() {
+    return combinations.stream()
+        .map(this::createUse)
+        .anyMatch(use -> use.partners().containsAll(Set.of(Partner.STORED_INSTANT, Partner.DATE)));
+  }
+
   private Use createUse(List<Operand> operands) {
     Use use = new Use(new LinkedHashSet<>(), EnumSet.noneOf(Partner.class));
     for (Operand operand : operands) {

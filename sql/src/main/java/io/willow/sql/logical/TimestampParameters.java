@@ -54,7 +54,7 @@ public final class TimestampParameters {
     }
     TimestampFlow flow = new TimestampFlow();
     T plan = new TimestampParameters(Set.of(), flow).runInScope(planner);
-    Set<Parameter> localParameters = selectLocalParameters(flow.listUses());
+    Set<Parameter> localParameters = selectLocalParameters(flow.listUses(), flow.usesSessionDays());
     return localParameters.isEmpty()
         ? plan
         : new TimestampParameters(localParameters, null).runInScope(planner);
@@ -129,7 +129,8 @@ public final class TimestampParameters {
   }
 
   /** Parameters that are combined with each other get the same type. */
-  private static Set<Parameter> selectLocalParameters(List<TimestampFlow.Use> uses) {
+  private static Set<Parameter> selectLocalParameters(
+      List<TimestampFlow.Use> uses, boolean usesSessionDays) {
     List<TimestampFlow.Use> groups = new ArrayList<>();
     for (TimestampFlow.Use use : uses) {
       for (int index = groups.size() - 1; index >= 0; index--) {
@@ -150,7 +151,8 @@ public final class TimestampParameters {
             "The Timestamp parameter %s is ambiguous: it is combined with both a TIMESTAMP and a TIMESTAMP_NTZ. Pass an Instant or a LocalDateTime"
                 .formatted(group.parameters().iterator().next().text()));
       }
-      if (partners.contains(Partner.LOCAL_TIME) || partners.equals(Set.of(Partner.DATE))) {
+      if (partners.contains(Partner.LOCAL_TIME)
+          || (!usesSessionDays && partners.equals(Set.of(Partner.DATE)))) {
         localParameters.addAll(group.parameters());
       }
     }

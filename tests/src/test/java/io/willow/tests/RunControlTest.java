@@ -246,4 +246,20 @@ class RunControlTest {
                 "CREATE TABLE linked_report AS TABLE parquet.`" + published + "`"));
     assertThat(cluster.awaitRun(runId).jobs().getLast().state()).isEqualTo(JobState.SKIPPED);
   }
+
+  @ParameterizedTest
+  @CsvSource({"INTO, SKIPPED", "OVERWRITE, COMMITTED"})
+  void readerOfACancelledWriterRunsOnlyIfTheRowsAreReplacedBeforeIt(
+      String mode, JobState expected) {
+    String table = "intervening_" + mode;
+    cluster.queryRows("CREATE TABLE " + table + " (v STRING)");
+    String writerId =
+        cluster.submitJobs(
+            List.of(TestCluster.ENDLESS_QUERY + "; INSERT INTO " + table + " VALUES ('a')"));
+    cluster.submitJobs(List.of("INSERT " + mode + " " + table + " VALUES ('b')"));
+    String readerId =
+        cluster.submitJobs(List.of("CREATE TABLE %s_report AS TABLE %<s".formatted(table)));
+    cluster.getClient().cancelRun(writerId);
+    assertThat(cluster.awaitRun(readerId).jobs().getFirst().state()).isEqualTo(expected);
+  }
 }

@@ -78,7 +78,9 @@ public final class JobOrdering {
     /** An earlier attempt has committed the job, so the loaded definitions include its changes. */
     boolean isCommitted;
 
-    /** The inputs whose files have a writer, under any name, before the job or in its file. */
+    /**
+     * The inputs whose exact location has a writer, under any name, before the job or in its file.
+     */
     final Set<String> writtenInputs = new HashSet<>();
 
     /** The inputs whose first writer is in a later file and is no INSERT, so it may create them. */
@@ -118,7 +120,11 @@ public final class JobOrdering {
           inputs,
           downstreamBytes,
           new JobSpec.Locks(
-              summary.readScopes(), summary.writeScope(), summary.newName(), locationLocks),
+              summary.readScopes(),
+              summary.writeScope(),
+              summary.newName(),
+              locationLocks,
+              summary.keepsRows()),
           new JobSpec.Origin(file.key(), statementHash, 0));
     }
 
@@ -213,12 +219,12 @@ public final class JobOrdering {
 
   /** Fills {@link Node#writtenInputs}, and returns whether any job has one. */
   private static boolean markWrittenInputs(List<Node> nodes) {
-    LocationIndex<NavigableMap<Integer, Node>> writers = indexLocationWriters(nodes);
+    LocationIndex<NavigableMap<Integer, Node>> writers = indexLocationWriters(nodes, Set.of());
     for (Node node : nodes) {
       for (LocationLock lock : node.locationLocks) {
         if (!lock.isWrite()
             && !node.redefinedInputs.contains(lock.name())
-            && writers.findOverlapping(lock, _ -> true).stream()
+            && writers.findOverlapping(lock, lock::hasSameLocation).stream()
                 .anyMatch(queue -> keepsPosition(node, queue))) {
           node.writtenInputs.add(lock.name());
         }
@@ -262,27 +268,71 @@ public final class JobOrdering {
     return files;
   }
 
-  private static LocationIndex<NavigableMap<Integer, Node>> indexLocationWriters(List<Node> nodes) {
+  private static LocationIndex<NavigableMap<Integer, Node>> indexLocationWriters(
+      List<Node> nodes, Set<LocationLock> ignoredLocks) {
     LocationIndex<NavigableMap<Integer, Node>> writers = new LocationIndex<>();
     for (Node node : nodes) {
       node.locationLocks.stream()
-          .filter(LocationLock::isWrite)
+          .filter(lock -> lock.isWrite() && !ignoredLocks.contains(lock))
           .forEach(lock -> writers.computeIfAbsent(lock, TreeMap::new).put(node.index, node));
     }
     return writers;
   }
 
-  private static void addLocationEdges(List<Node> nodes) {
-    LocationIndex<NavigableMap<Integer, Node>> writers = indexLocationWriters(nodes);
+  /** Returns the writes to a hidden subdirectory of a location that their file has read. */
+  private static Set<LocationLock> findHiddenOutputs(List<Node> nodes) {
+    Map<String, LocationIndex<LocationLock>> readsByFile = new HashMap<>();
+    Set<LocationLock> outputs = new HashSet<>();
     for (Node node : nodes) {
       for (LocationLock lock : node.locationLocks) {
-        for (NavigableMap<Integer, Node> alias : writers.findAliases(lock)) {
-          if (lock.isWrite() || alias.containsKey(node.index)) {
-            insertAmongWriters(node, node.index, alias);
-          } else {
-            addReader(node, lock.name(), alias);
-          }
+        LocationIndex<LocationLock> reads =
+            readsByFile.computeIfAbsent(node.file.key(), _ -> new LocationIndex<>());
+        if (!lock.isWrite()) {
+          reads.computeIfAbsent(lock, () -> lock);
+        } else if (!reads.findOverlapping(lock, lock::isHiddenIn).isEmpty()) {
+          outputs.add(lock);
         }
+      }
+    }
+    return outputs;
+  }
+
+  private static void addLocationEdges(List<Node> nodes) {
+    LocationIndex<NavigableMap<Integer, Node>> writers = indexLocationWriters(nodes, Set.of());
+    // Such a write follows its file's reader, which may move behind the parent's writers.
+    Set<LocationLock> hiddenOutputs = findHiddenOutputs(nodes);
+    LocationIndex<NavigableMap<Integer, Node>> orderedWriters =
+        indexLocationWriters(nodes, hiddenOutputs);
+    for (Node node : nodes) {
+      for (LocationLock lock : node.locationLocks) {
+        if (!lock.isWrite()) {
+          addLocationReader(node, lock, writers);
+        } else if (!hiddenOutputs.contains(lock)) {
+          orderedWriters
+              .findAliases(lock)
+              .forEach(alias -> insertAmongWriters(node, node.index, alias));
+        }
+      }
+    }
+  }
+
+  private static void addLocationReader(
+      Node reader, LocationLock lock, LocationIndex<NavigableMap<Integer, Node>> writers) {
+    // A later writer in the reader's file precedes those of later files, so the reader does too.
+    boolean precedesOwnWriter =
+        writers.findOverlapping(lock, lock::hasSameLocation).stream()
+            .map(queue -> queue.ceilingEntry(reader.index))
+            .anyMatch(next -> next != null && next.getValue().file.key().equals(reader.file.key()));
+    for (boolean isSameLocation : List.of(true, false)) {
+      for (NavigableMap<Integer, Node> alias :
+          writers.findOverlapping(
+              lock,
+              other ->
+                  !other.name().equals(lock.name())
+                      && lock.hasSameLocation(other) == isSameLocation)) {
+        boolean isFixed =
+            precedesOwnWriter || (isSameLocation && reader.writtenInputs.contains(lock.name()));
+        insertAmongWriters(reader, isFixed ? reader.index : findPosition(reader, alias), alias);
       }
     }
   }
@@ -441,7 +491,11 @@ public final class JobOrdering {
 
   /** Returns the index up to which {@code writers} precede {@code reader}. */
   private static int findPosition(Node reader, String input, NavigableMap<Integer, Node> writers) {
-    if (reader.writtenInputs.contains(input) || keepsPosition(reader, writers)) {
+    return reader.writtenInputs.contains(input) ? reader.index : findPosition(reader, writers);
+  }
+
+  private static int findPosition(Node reader, NavigableMap<Integer, Node> writers) {
+    if (keepsPosition(reader, writers)) {
       return reader.index;
     }
     return writers.descendingMap().values().stream()
@@ -525,7 +579,11 @@ public final class JobOrdering {
 
   public static JobSpec.Locks createLocks(StatementSummary summary) {
     return new JobSpec.Locks(
-        summary.readScopes(), summary.writeScope(), summary.newName(), List.of());
+        summary.readScopes(),
+        summary.writeScope(),
+        summary.newName(),
+        List.of(),
+        summary.keepsRows());
   }
 
   /** Returns the ordered jobs. A table that the run creates is assumed as large as its inputs. */

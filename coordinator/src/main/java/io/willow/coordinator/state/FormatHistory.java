@@ -53,6 +53,7 @@ final class FormatHistory {
               new RecordMigration<>(WorkerInfo.class, WorkerInfoV6.class, WorkerInfoV6::migrate),
               new RecordMigration<>(
                   TableVersion.Snapshot.class, VersionV6.class, VersionV6::migrate),
+              new RecordMigration<>(JobSpec.Locks.class, LocksV6.class, LocksV6::migrate),
               new RecordMigration<>(Run.class, RunV6.class, RunV6::migrate),
               new RecordMigration<>(JobSpec.class, JobSpecV6.class, JobSpecV6::migrate),
               new RecordMigration<>(Job.Execution.class, ExecutionV6.class, ExecutionV6::migrate),
@@ -315,6 +316,16 @@ final class FormatHistory {
     TableVersion.Snapshot migrate() {
       return new TableVersion.Snapshot(
           id, name, definition, segments, committedAtMillis, history, false);
+    }
+  }
+
+  private record LocksV6(
+      Map<String, RowScope> readScopes,
+      RowScope writeScope,
+      @Nullable String secondTarget,
+      List<LocationLock> locations) {
+    JobSpec.Locks migrate() {
+      return new JobSpec.Locks(readScopes, writeScope, secondTarget, locations);
     }
   }
 

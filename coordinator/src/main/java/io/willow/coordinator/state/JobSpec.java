@@ -45,13 +45,24 @@ public record JobSpec(
    * @param readScopes by input; the others are read whole
    * @param secondTarget the new name of a renamed table
    * @param locations the files outside the cluster behind the inputs and targets
+   * @param keepsRows the job leaves earlier writers' rows, so it does not make up for their
+   *     failure; false before format version 7
    */
   public record Locks(
       Map<String, RowScope> readScopes,
       RowScope writeScope,
       @Nullable String secondTarget,
-      List<LocationLock> locations) {
+      List<LocationLock> locations,
+      boolean keepsRows) {
     public static final Locks WHOLE_TABLES = new Locks(Map.of(), RowScope.ALL, null, List.of());
+
+    public Locks(
+        Map<String, RowScope> readScopes,
+        RowScope writeScope,
+        @Nullable String secondTarget,
+        List<LocationLock> locations) {
+      this(readScopes, writeScope, secondTarget, locations, false);
+    }
 
     RowScope getReadScope(String input) {
       return readScopes.getOrDefault(input, RowScope.ALL);
@@ -201,7 +212,8 @@ public record JobSpec(
         target,
         List.copyOf(Catalog.expandViews(inputs, viewInputs)),
         downstreamBytes,
-        new Locks(scopes, locks.writeScope(), locks.secondTarget(), locks.locations()),
+        new Locks(
+            scopes, locks.writeScope(), locks.secondTarget(), locks.locations(), locks.keepsRows()),
         origin,
         isFromFirstRelease);
   }
@@ -213,7 +225,12 @@ public record JobSpec(
         target,
         inputs,
         downstreamBytes,
-        new Locks(locks.readScopes(), locks.writeScope(), locks.secondTarget(), locations),
+        new Locks(
+            locks.readScopes(),
+            locks.writeScope(),
+            locks.secondTarget(),
+            locations,
+            locks.keepsRows()),
         origin,
         isFromFirstRelease);
   }

@@ -20,6 +20,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -414,7 +415,11 @@ public final class JobTable {
         String reason =
             "It depends on %s, whose job %d ended as %s"
                 .formatted(job.spec().target(), job.id(), state.name().toLowerCase(Locale.ROOT));
-        for (long successorId : locks.findSuccessors(job)) {
+        // A dependent writer passes the failure on when it is skipped.
+        LongPredicate endsDependency =
+            writerId ->
+                !getJob(writerId).spec().locks().keepsRows() || isDependent(getJob(writerId), job);
+        for (long successorId : locks.findSuccessors(job, endsDependency)) {
           if (isDependent(getJob(successorId), job)) {
             ending.putIfAbsent(successorId, JobOutcome.ofError(JobState.SKIPPED, reason));
           }

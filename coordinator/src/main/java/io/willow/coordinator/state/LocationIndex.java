@@ -30,11 +30,11 @@ public final class LocationIndex<V> {
 
   /** Returns the values of the locks that may reach files of {@code lock} under another name. */
   public List<V> findAliases(LocationLock lock) {
-    return findOverlapping(lock, name -> !name.equals(lock.name()));
+    return findOverlapping(lock, other -> !other.name().equals(lock.name()));
   }
 
-  /** As above, under the names that {@code nameFilter} accepts. */
-  public List<V> findOverlapping(LocationLock lock, Predicate<String> nameFilter) {
+  /** As above, for the locks that {@code filter} accepts. */
+  public List<V> findOverlapping(LocationLock lock, Predicate<LocationLock> filter) {
     String prefix = LocationLock.getLiteralPrefix(lock.location());
     List<Map<LocationLock, V>> candidates =
         new ArrayList<>(valuesByPrefix.subMap(prefix, prefix + Character.MAX_VALUE).values());
@@ -45,7 +45,7 @@ public final class LocationIndex<V> {
     }
     return candidates.stream()
         .flatMap(values -> values.entrySet().stream())
-        .filter(entry -> nameFilter.test(entry.getKey().name()))
+        .filter(entry -> filter.test(entry.getKey()))
         .filter(entry -> LocationLock.mayOverlap(entry.getKey().location(), lock.location()))
         .map(Map.Entry::getValue)
         .toList();

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
  */
 public record LocationLock(String name, String location, boolean isWrite) {
   private static final Pattern WILDCARD = Pattern.compile("[*?\\[{\\\\]");
+  private static final Pattern HIDDEN_SEGMENT = Pattern.compile("/(\\.|_[^/=]*(/|$))");
   private static final Pattern UP_TO_LAST_WILDCARD = Pattern.compile("(?s).*[*?\\]}\\\\]");
 
   /** Returns the directory that contains every match of {@code location}, with a final slash. */
@@ -18,6 +19,16 @@ public record LocationLock(String name, String location, boolean isWrite) {
     Matcher wildcard = WILDCARD.matcher(location);
     String path = location.endsWith("/") ? location : location + "/";
     return wildcard.find() ? path.substring(0, path.lastIndexOf('/', wildcard.start()) + 1) : path;
+  }
+
+  public boolean hasSameLocation(LocationLock other) {
+    return location.equals(other.location);
+  }
+
+  /** Returns whether this location is beneath {@code parent}, whose listings skip it. */
+  public boolean isHiddenIn(LocationLock parent) {
+    return location.startsWith(parent.location + "/")
+        && HIDDEN_SEGMENT.matcher(location).find(parent.location.length());
   }
 
   /** Returns false only if no file can be at or below both locations. */

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,9 +142,9 @@ final class TableLocks {
 
   /**
    * Returns the file's next statement, and the later jobs that use rows of {@code job}, up to one
-   * that writes all of them.
+   * that writes all of them and for whose id {@code endsDependency} holds.
    */
-  List<Long> findSuccessors(Job job) {
+  List<Long> findSuccessors(Job job, LongPredicate endsDependency) {
     RowScope scope = job.spec().locks().writeScope();
     List<Long> successors = new ArrayList<>();
     Stream.ofNullable(nextStatementIds.get(job.id())).forEach(successors::add);
@@ -154,7 +155,7 @@ final class TableLocks {
         if (writer.getValue().mayOverlap(scope)) {
           successors.add(writer.getKey());
         }
-        if (writer.getValue().covers(scope)) {
+        if (writer.getValue().covers(scope) && endsDependency.test(writer.getKey())) {
           endId = writer.getKey();
           break;
         }

@@ -251,6 +251,22 @@ class JobOrderingTest {
     assertThat(jobs.getLast().name()).isEqualTo("r");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE r USING parquet LOCATION '/r' AS TABLE parquet.`/*/day=*`",
+        "CREATE TABLE r USING parquet LOCATION '/d/_audit' AS TABLE attached",
+        "CREATE TABLE r AS TABLE attached; INSERT OVERWRITE DIRECTORY '/d/_done' USING parquet SELECT 1",
+        "INSERT OVERWRITE DIRECTORY '/c' USING parquet SELECT 1 | CREATE TABLE r AS TABLE parquet.`/{d,e}`",
+        "INSERT OVERWRITE DIRECTORY '/d/_audit' USING parquet SELECT 1 | CREATE TABLE r AS TABLE attached"
+      })
+  void writerOfOtherFilesDoesNotKeepAReaderBeforeItsWriter(String files) {
+    assertThat(orderFiles((files + " | INSERT INTO attached SELECT 1").split("\\|")))
+        .allMatch(job -> job.statement() instanceof JobSpec.Sql)
+        .extracting(JobSpec::name)
+        .containsSubsequence("attached", "r");
+  }
+
   private static List<JobSpec> orderFiles(String... scripts) {
     return orderJobs(List.of(scripts), index -> "file" + index);
   }

@@ -6,8 +6,8 @@ Found by a model that did not write the code (vlake-1).
 - **Cause:** Each branch is a job with its own snapshot. Spark resolves the source once.
 - **Fix:** `MultiInserts.orderBranches` runs a branch after those that read the rows it writes, which also holds for a retry. Without such an
   order, the statement fails before it writes. A script is split without the catalog, so a branch other than the last one that reads its
-  target through a stored view or a location is refused when it is planned, before it commits.
+  target through a stored view or a location is refused when it is planned, before it commits. For that, it also has the later branches' inputs.
 - **Rejected:** One snapshot for all branches would have to outlive its job, and a directory keeps no replaced files.
-- **Limit:** A stored view that only a later branch's own subquery reads is not checked, and other clients can commit between two branches.
+- **Limit:** As between any two jobs, other clients can commit between two branches.
 - **Test:** `ScriptTest.branchesOfAMultiInsertReadTheRowsFromBeforeIt` and `multiInsertThatWouldReadItsOwnRowsIsRefusedBeforeItWrites`.
 - **Cost:** Each branch is parsed once more.

@@ -191,6 +191,10 @@ class ScriptTest {
     for (String statement :
         List.of(
             "FROM reread INSERT INTO reread SELECT id INSERT INTO reread SELECT -id",
+            "FROM range(1) INSERT INTO reread SELECT id INSERT INTO reread_copy SELECT (SELECT count(*) FROM reread_view)",
+            "FROM range(1) INSERT INTO reread SELECT id INSERT INTO reread_copy SELECT (SELECT count(*) FROM parquet.`"
+                + directory
+                + "/*`)",
             "FROM reread_view INSERT INTO reread SELECT id INSERT INTO reread_copy SELECT id",
             "FROM parquet.`"
                 + directory

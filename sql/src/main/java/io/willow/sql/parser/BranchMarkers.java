@@ -1,11 +1,16 @@
 package io.willow.sql.parser;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 
 /**
  * The comments at the end of a multi-insert's later jobs, by which they find the {@code now()} of
@@ -16,25 +21,43 @@ public final class BranchMarkers {
   private static final Pattern MARKER =
       Pattern.compile(" /\\*willow:(branch|start) (\\d{1,15})\\*/\\z");
 
-  private static final String CONTINUATION = " /*willow:continued*/";
+  private static final String CONTINUATION_PREFIX = " /*willow:continued";
+  private static final Pattern CONTINUATION =
+      Pattern.compile(
+          Pattern.quote(CONTINUATION_PREFIX) + "((?:[\\w .+-]|\\*(?!/)|%\\p{XDigit}{2})*+)\\*/");
   private static final int MAX_MARKER_LENGTH = 40;
 
   private BranchMarkers() {}
 
-  static List<Supplier<String>> appendMarkers(List<Supplier<String>> branches) {
-    return IntStream.range(0, branches.size())
-        .<Supplier<String>>mapToObj(
-            index ->
-                () ->
-                    branches.get(index).get()
-                        + (index < branches.size() - 1 ? CONTINUATION : "")
-                        + (index == 0 ? "" : " /*willow:branch " + index + "*/"))
-        .toList();
+  static String appendIndex(String sql, int branchIndex) {
+    return branchIndex == 0 ? sql : sql + " /*willow:branch " + branchIndex + "*/";
   }
 
-  /** Returns whether {@code sql} is a branch other than the last one. */
+  /** Marks a branch other than the last one with the names that only later branches read. */
+  static String appendContinuation(String sql, Collection<String> laterInputs) {
+    return laterInputs.stream()
+        .map(name -> " " + URLEncoder.encode(name, UTF_8))
+        .collect(Collectors.joining("", sql + CONTINUATION_PREFIX, " */"));
+  }
+
   public static boolean hasLaterBranch(String sql) {
-    return removeValue(sql).endsWith(CONTINUATION);
+    return matchContinuation(removeValue(sql)).matches();
+  }
+
+  public static List<String> listLaterInputs(String sql) {
+    Matcher marker = matchContinuation(removeValue(sql));
+    return marker.matches()
+        ? Arrays.stream(marker.group(1).split(" "))
+            .filter(name -> !name.isEmpty())
+            .map(name -> URLDecoder.decode(name, UTF_8))
+            .toList()
+        : List.of();
+  }
+
+  private static Matcher matchContinuation(String text) {
+    return CONTINUATION
+        .matcher(text)
+        .region(Math.max(0, text.lastIndexOf(CONTINUATION_PREFIX)), text.length());
   }
 
   /** Returns 0 for the first branch and for any other statement. */
@@ -52,9 +75,8 @@ public final class BranchMarkers {
 
   public static String removeMarker(String sql) {
     String text = removeValue(sql);
-    return text.endsWith(CONTINUATION)
-        ? text.substring(0, text.length() - CONTINUATION.length())
-        : text;
+    Matcher marker = matchContinuation(text);
+    return marker.matches() ? text.substring(0, marker.start()) : text;
   }
 
   private static String removeValue(String sql) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -84,18 +85,34 @@ final class MultiInserts {
       // The invalid branch fails before any other commits.
       List<Supplier<String>> invalidFirst = new ArrayList<>(texts);
       invalidFirst.addFirst(invalidFirst.remove(remaining.size()));
-      return BranchMarkers.appendMarkers(invalidFirst);
+      return invalidFirst;
     }
-    List<Supplier<String>> ordered = new ArrayList<>();
+    List<Branch> ordered = new ArrayList<>();
     for (int index = 0; index < remaining.size(); ) {
       if (canRunFirst(remaining, index)) {
-        ordered.add(remaining.remove(index).text);
+        ordered.add(remaining.remove(index));
         index = 0;
       } else {
         index++;
       }
     }
-    return remaining.isEmpty() ? BranchMarkers.appendMarkers(ordered) : List.of();
+    return remaining.isEmpty()
+        ? IntStream.range(0, ordered.size()).mapToObj(index -> markBranch(ordered, index)).toList()
+        : List.of();
+  }
+
+  /** A branch's job must know the views and paths through which later ones may read its target. */
+  private static Supplier<String> markBranch(List<Branch> branches, int index) {
+    Set<String> laterInputs = new TreeSet<>();
+    branches.subList(index + 1, branches.size()).forEach(later -> laterInputs.addAll(later.inputs));
+    branches.get(index).inputs.forEach(laterInputs::remove);
+    branches.forEach(branch -> laterInputs.remove(branch.target));
+    List<String> names = List.copyOf(laterInputs);
+    Supplier<String> text = branches.get(index).text;
+    boolean isLast = index == branches.size() - 1;
+    return () ->
+        BranchMarkers.appendIndex(
+            isLast ? text.get() : BranchMarkers.appendContinuation(text.get(), names), index);
   }
 
   private static Branch parseBranch(Supplier<String> text, Session session) {

@@ -12,7 +12,9 @@ import io.willow.sql.PlannedStatement.IfExists;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.TimestampParameters;
+import io.willow.sql.parser.BranchMarkers;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.RowScopes;
@@ -36,7 +38,7 @@ public final class SqlPlanner {
 
           return new StatementSummary(
               statement.target(),
-              statement.listInputs(),
+              Lists.union(statement.listInputs(), BranchMarkers.listLaterInputs(sql)),
               statement instanceof Statement.Drop,
               statement instanceof Statement.CreateView,
               statement instanceof Statement.ChangeTable(_, TableChange.Rename(String name))

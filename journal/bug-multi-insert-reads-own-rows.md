@@ -1,6 +1,6 @@
 # A branch of a multi-insert read what an earlier branch had written
 
-Found by a model that did not write the code (vlake-1).
+Found by a model that did not write the code (vlake-1, wsql-5, wsql-6).
 
 - **Symptom:** `FROM live INSERT OVERWRITE live ... INSERT INTO archive ...` left the old rows in neither table.
 - **Cause:** Each branch is a job with its own snapshot. Spark resolves the source once.
@@ -10,4 +10,5 @@ Found by a model that did not write the code (vlake-1).
 - **Rejected:** One snapshot for all branches would have to outlive its job, and a directory keeps no replaced files.
 - **Limit:** As between any two jobs, other clients can commit between two branches.
 - **Test:** `ScriptTest.branchesOfAMultiInsertReadTheRowsFromBeforeIt` and `multiInsertThatWouldReadItsOwnRowsIsRefusedBeforeItWrites`.
-- **Cost:** Each branch is parsed once more.
+- **Cost:** Each branch is parsed once more. Two harmless forms are refused: a stored view that reads other partitions of the target, and a cycle
+  through CTEs that a branch does not use.

@@ -5,7 +5,8 @@ Found by a model that did not write the code (ordering-6, xsql-3, xsql-6, vlake-
 - Symptom: After `ADD COLUMNS`, a view over a join lost a column of its other table. After its input was replaced, its columns changed their order.
 - Cause: Each job expands a star again. Added names were removed from the output of any view that mentions the table.
 - Fix: `ViewOutputs` binds the query once more over the views that it read at its creation, and without the added columns, and selects those names.
-- Second fix: No job binds a view at its creation, so the schema of a replaced, altered or dropped table was lost. The job that makes such a change now logs the former schema (`FormerSchemas`), under a key that `Script` passes to the later jobs. The log keeps about 1,000 of them; a view whose entry has expired fails with the remedy.
+- Second fix: No job binds a view at its creation, so the schema of a replaced, altered or dropped table was lost. The job that makes such a change now logs the former schema (`FormerSchemas`), under a key that `Script` passes to the later jobs. The log keeps about 500 of them; a view whose entry has expired fails with the remedy.
+- Regressions of the second fix (wsql-3, wsql-4): The key was part of a statement's identity in a retry, depended on whitespace, and was shared by two runs of one script (`retryKeepsTheColumnOrderOfItsOwnRunInAnotherLayout`).
 - Failed attempts: Refusing such scripts broke valid ones. Taking the schema from the catalog at submission fails for repeated requests and for tables that the run creates.
 - **Status:** open if another script or connection changes the table. Its job does not know the view, since the cluster keeps no sessions.
 - Regression of the fix: Binding each view twice doubled the work with each view of a chain. `ViewOrigin` now keeps the names (`chainOfTemporaryViewsOverAReplacedOneIsPlannedInTime`).

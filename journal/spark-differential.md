@@ -79,7 +79,8 @@ compare rows.
 |---|---|---|
 | 20,000 from seed 41,000,000 | 10 | Spark cannot negate 38 nines (6) or format a decimal with `%f` (1); both have a pattern now. Spark drops the sort below an `OFFSET` (2); both seeds agree since the oracle excludes `EliminateSorts`. Evaluation order (41,012,027) |
 | 20,000 from seed 51,000,000, at faf5e006 | 2 | Evaluation order (51,000,152 and 51,007,892). There was no internal error |
+| 20,000 from seed 61,000,000, at 0323fa72 | 2 | Willow's, fixed afterwards: `bit_get` accepted a position beyond an `INT`, and checked the position beside a NULL. `spark-functions.txt` has both |
 
-The three seeds reduce to `convert_timezone(zone, text)` (twice) and `timestamp = text`, on a row whose first operand is NULL and whose text
+The three seeds of evaluation order reduce to `convert_timezone(zone, text)` (twice) and `timestamp = text`, on a row whose first operand is NULL and whose text
 is no timestamp. Spark skips the implicit cast there, and Willow fails. The test now repeats such a query without the rows whose first operand
 is NULL, and accepts the difference only if the engines then agree.

@@ -8,6 +8,7 @@ import io.willow.api.JobState;
 import io.willow.api.QueryRequest;
 import io.willow.api.RunReport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -103,18 +104,18 @@ class ScriptTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE swapped ALTER COLUMN b FIRST",
-        "DROP TABLE swapped; CREATE TABLE swapped AS SELECT 3 AS c, 2 AS b, 1 AS a",
-        "ALTER TABLE swapped ADD COLUMNS (c INT); ALTER TABLE swapped ALTER COLUMN a AFTER c",
-        "CREATE OR REPLACE TEMP VIEW u AS SELECT 2 AS b, 1 AS a; DROP TABLE swapped",
-        "REPLACE TABLE swapped AS SELECT b, a FROM v; REPLACE TABLE swapped AS SELECT 3 AS c, b, a FROM v"
+        "ALTER TABLE swapped_columns ALTER COLUMN b FIRST",
+        "DROP TABLE swapped_columns; CREATE TABLE swapped_columns AS SELECT 3 AS c, 2 AS b, 1 AS a",
+        "ALTER TABLE swapped_columns ADD COLUMNS (c INT); ALTER TABLE swapped_columns ALTER COLUMN a AFTER c",
+        "CREATE OR REPLACE TEMP VIEW u AS SELECT 2 AS b, 1 AS a; DROP TABLE swapped_columns",
+        "REPLACE TABLE swapped_columns AS SELECT b, a FROM v; REPLACE TABLE swapped_columns AS SELECT 3 AS c, b, a FROM v"
       })
   void temporaryViewKeepsItsColumnOrderInARun(String change) {
-    cluster.queryRows("CREATE OR REPLACE TABLE swapped AS SELECT 1 AS a, 2 AS b");
+    cluster.queryRows("CREATE OR REPLACE TABLE swapped_columns AS SELECT 1 AS a, 2 AS b");
     assertThat(
             cluster
                 .runJobs(
-                    "CREATE TEMP VIEW u AS SELECT * FROM swapped; CREATE TEMP VIEW v AS SELECT * FROM u; "
+                    "CREATE TEMP VIEW u AS SELECT * FROM swapped_columns; CREATE TEMP VIEW v AS SELECT * FROM u; "
                         + change
                         + "; CREATE OR REPLACE TABLE unswapped AS TABLE v")
                 .jobs())
@@ -207,9 +208,75 @@ class ScriptTest {
 
   @Test
   void cachedQueryThatReadsTheClockIsRefused() {
-    assertThatThrownBy(
-            () -> queryText("CACHE TABLE batch AS SELECT current_timestamp AS t; TABLE batch"))
-        .hasMessageContaining("each statement would get another time");
+    cluster.queryRows(
+        "CREATE TABLE cache_loaded AS SELECT 1 AS id; CREATE VIEW load_time AS SELECT now() AS t");
+    for (String script :
+        List.of(
+            "CACHE TABLE batch AS SELECT current_timestamp AS t; TRUNCATE TABLE cache_loaded; TABLE batch",
+            "CACHE TABLE batch AS TABLE load_time; TABLE batch")) {
+      assertThatThrownBy(() -> queryText(script))
+          .hasMessageContaining("each statement would get another time");
+    }
+    assertThat(
+            queryText(
+                "CACHE TABLE batch AS SELECT id FROM cache_loaded WHERE to_date(now()) > '2000-01-01'; TABLE batch"))
+        .isEqualTo("[[1]]");
+  }
+
+  @Test
+  @ExpectedToFail("CACHE TABLE starts no job, so it cannot check a stored view")
+  void cachedStoredViewKeepsItsTime() {
+    assertThat(
+            queryText(
+                """
+  CREATE VIEW batch_time AS SELECT now() AS t; CACHE TABLE batch_time;
+  CREATE TABLE batch_copy AS TABLE batch_time; SELECT count(*) FROM batch_copy JOIN batch_time USING (t)
+  """))
+        .isEqualTo("[[1]]");
+  }
+
+  @Test
+  @ExpectedToFail("A query passes on only the declared length of a column")
+  void tableFromAQueryInheritsColumnDefaults() {
+    assertThat(
+            queryText(
+                """
+  CREATE TABLE default_source (id INT, s STRING DEFAULT 'x'); CREATE TABLE default_copy AS SELECT * FROM default_source;
+  INSERT INTO default_copy (id) VALUES (1); TABLE default_copy
+  """))
+        .isEqualTo("[[1, x]]");
+  }
+
+  @Test
+  void eachBranchOfAMultiInsertMayReadItsOwnTargetThroughAView() {
+    assertThat(
+            queryText(
+                """
+  CREATE TABLE own_a (id BIGINT); CREATE TABLE own_b (id BIGINT); CREATE VIEW own_view AS TABLE own_a;
+  FROM range(1) INSERT INTO own_a SELECT id WHERE id NOT IN (TABLE own_view) INSERT INTO own_b SELECT id;
+  TABLE own_a UNION ALL TABLE own_b
+  """))
+        .isEqualTo("[[0], [0]]");
+  }
+
+  @Test
+  void retryKeepsTheColumnOrderOfItsOwnRunInAnotherLayout() throws IOException {
+    String script =
+        """
+  CREATE TEMP VIEW v AS SELECT * FROM retried_order;
+  REPLACE TABLE retried_order AS SELECT 2 AS b, 1 AS a;
+  CREATE OR REPLACE TABLE retried_order_done AS SELECT 1 AS n;
+  CREATE TABLE retried_order_copy AS SELECT v.* FROM v, retried_order_input
+  """;
+    cluster.queryRows("CREATE TABLE retried_order AS SELECT 1 AS a, 2 AS b");
+    Path file = Files.writeString(cluster.getFilesDirectory().resolve("retried_order.sql"), script);
+    for (String runId : List.of("reordering-1", "reordering-2")) {
+      assertThat(cluster.tryCommand("run", file, "--id", runId).exitCode()).isNotZero();
+    }
+    cluster.queryRows("CREATE TABLE retried_order_input AS SELECT 1 AS n");
+    Files.writeString(file, script.replace(" FROM", "\n  FROM"));
+    cluster.runCommand("run", file, "--id", "reordering-1", "--retry-failed");
+    assertThat(queryText("TABLE retried_order_copy")).isEqualTo("[[1, 2]]");
   }
 
   @ParameterizedTest

@@ -10,6 +10,7 @@ import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.FormerSchemas;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
@@ -29,6 +30,7 @@ import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.TableScope;
 import io.willow.sql.statement.SqlPlanner;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,8 +99,9 @@ final class JobPreparation {
 
   private PreparedJob prepareSql(String sql) {
     checkCurrentCatalog(sql);
-    if (spec.target() != null && BranchMarkers.hasLaterBranch(sql)) {
-      checkSourceIsUnchanged();
+    if (spec.target() != null) {
+      checkSourceIsUnchanged(
+          Catalog.expandViews(BranchMarkers.listLaterInputs(sql), this::listViewInputs));
     }
     context.prefetchTables();
     Map<String, Schema> formerSchemas = findFormerSchemas(sql);
@@ -108,9 +111,9 @@ final class JobPreparation {
   /**
    * A multi-insert's branches are ordered by the names in its text, which can hide their tables.
    */
-  private void checkSourceIsUnchanged() {
-    if (spec.locks().readsOwnFilesByAnotherName()
-        || spec.inputs().stream()
+  private void checkSourceIsUnchanged(Collection<String> laterInputs) {
+    if (spec.locks().writesFilesOf(laterInputs)
+        || laterInputs.stream()
             .anyMatch(input -> listViewInputs(input).contains(getTargetName()))) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
@@ -128,7 +131,7 @@ final class JobPreparation {
     return TEMPORARY_VIEW_KEYWORD.matcher(sql).find()
             && StatementParser.parseStatement(sql, context.getParameters()).formerSchemaKey()
                 instanceof String key
-        ? Map.of(key, loadTargetSchema())
+        ? FormerSchemas.createEntries(key, request.run().id(), loadTargetSchema())
         : Map.of();
   }
 

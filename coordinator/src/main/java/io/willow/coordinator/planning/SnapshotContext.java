@@ -11,6 +11,7 @@ import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.SplitList;
 import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.state.ExternalUse;
+import io.willow.coordinator.state.FormerSchemas;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
@@ -346,7 +347,7 @@ final class SnapshotContext implements PlanningContext {
 
   @Override
   public Optional<Schema> findFormerSchema(String key) {
-    return Optional.ofNullable(request.formerSchemas().get(key));
+    return FormerSchemas.findSchema(request.formerSchemas(), key, request.run().id());
   }
 
   @Override

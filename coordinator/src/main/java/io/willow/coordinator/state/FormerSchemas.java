@@ -4,18 +4,40 @@ import io.willow.columnar.Schema;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 
 /**
  * The schemas that tables had before a script changed them beneath its temporary views, whose stars
  * keep those columns. It holds the most recently recorded ones.
  */
 public final class FormerSchemas {
-  /** About 1,000 tables of 50 columns. */
+  /** About 500 tables of 50 columns. */
   private static final int MAX_TOTAL_CHARACTERS = 1 << 20;
+
+  /** Present once an entry has been evicted. */
+  private static final String EVICTION_KEY = "evicted";
 
   /** Copied on each write, because planner threads read it. */
   private Map<String, Schema> schemasByKey = Map.of();
+
+  /**
+   * The entry with {@code runId} serves a retry, and the other one the later requests of a session.
+   */
+  public static Map<String, Schema> createEntries(String key, String runId, Schema schema) {
+    return new TreeMap<>(Map.of(key, schema, key + "/" + runId, schema));
+  }
+
+  /**
+   * Returns nothing if the entry may have been evicted, and no fields if an earlier release logged
+   * none.
+   */
+  public static Optional<Schema> findSchema(Map<String, Schema> schemas, String key, String runId) {
+    return Optional.ofNullable(schemas.get(key + "/" + runId))
+        .or(() -> Optional.ofNullable(schemas.get(key)))
+        .or(() -> schemas.containsKey(EVICTION_KEY) ? Optional.empty() : Optional.of(Schema.of()));
+  }
 
   /** Returns the schemas, oldest first. */
   public Map<String, Schema> getSchemas() {
@@ -30,6 +52,7 @@ public final class FormerSchemas {
     added.forEach(schemas::putLast);
     long total = schemas.entrySet().stream().mapToLong(FormerSchemas::countCharacters).sum();
     while (total > MAX_TOTAL_CHARACTERS) {
+      schemas.putLast(EVICTION_KEY, Schema.of());
       total -= countCharacters(schemas.pollFirstEntry());
     }
     restoreSnapshot(schemas);

@@ -1,6 +1,7 @@
 package io.willow.coordinator.state;
 
 import io.willow.spi.RowScope;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,7 +69,8 @@ public record JobSpec(
       return readScopes.getOrDefault(input, RowScope.ALL);
     }
 
-    public boolean readsOwnFilesByAnotherName() {
+    /** Returns whether the job writes files that one of {@code inputs} has under another name. */
+    public boolean writesFilesOf(Collection<String> inputs) {
       return locations.stream()
           .filter(LocationLock::isWrite)
           .anyMatch(
@@ -77,6 +79,7 @@ public record JobSpec(
                       .anyMatch(
                           read ->
                               !read.isWrite()
+                                  && inputs.contains(read.name())
                                   && !read.name().equals(write.name())
                                   && LocationLock.mayOverlap(read.location(), write.location())));
     }

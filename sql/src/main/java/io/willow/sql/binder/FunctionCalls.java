@@ -20,6 +20,8 @@ import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.TimestampParameters;
+import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.TypeParser;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Cast;
@@ -36,12 +38,8 @@ final class FunctionCalls {
     if (DatetimeCalls.findCall(name, arguments) instanceof Expression call) {
       if (arguments.isEmpty()
           && name.matches("now|.*timestamp")
-          && environment.enclosingViews().stream().anyMatch(Environment.ViewReference::isCached)) {
-        throw new WillowException(
-            ErrorCode.UNSUPPORTED,
-            "CACHE TABLE with "
-                + name
-                + "() is not supported: each statement would get another time. Use CREATE TABLE AS");
+          && isStoredViewInCache(environment)) {
+        throw new WillowException(ErrorCode.UNSUPPORTED, ParsedQuery.CACHED_CLOCK_ERROR);
       }
       return call;
     }
@@ -228,6 +226,13 @@ final class FunctionCalls {
                   .orElseThrow(() -> Errors.createUnsupported("The function " + name)),
               arguments);
     };
+  }
+
+  /** CACHE TABLE itself checks all of its query but the stored views. */
+  private static boolean isStoredViewInCache(Environment environment) {
+    return environment.enclosingViews().stream().anyMatch(Environment.ViewReference::isCached)
+        && !environment.enclosingViews().getLast().name().startsWith("temporary.")
+        && !environment.context().getParameters().containsKey(SessionSettings.EARLIER_RELEASE);
   }
 
   private static Expression createAesCall(

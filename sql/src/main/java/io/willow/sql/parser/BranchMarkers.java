@@ -33,15 +33,11 @@ public final class BranchMarkers {
     return branchIndex == 0 ? sql : sql + " /*willow:branch " + branchIndex + "*/";
   }
 
-  /** Marks a branch other than the last one with the names that only later branches read. */
+  /** Marks a branch other than the last one with the names that later branches read. */
   static String appendContinuation(String sql, Collection<String> laterInputs) {
     return laterInputs.stream()
         .map(name -> " " + URLEncoder.encode(name, UTF_8))
         .collect(Collectors.joining("", sql + CONTINUATION_PREFIX, " */"));
-  }
-
-  public static boolean hasLaterBranch(String sql) {
-    return matchContinuation(removeValue(sql)).matches();
   }
 
   public static List<String> listLaterInputs(String sql) {

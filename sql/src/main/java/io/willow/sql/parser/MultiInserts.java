@@ -105,7 +105,7 @@ final class MultiInserts {
   private static Supplier<String> markBranch(List<Branch> branches, int index) {
     Set<String> laterInputs = new TreeSet<>();
     branches.subList(index + 1, branches.size()).forEach(later -> laterInputs.addAll(later.inputs));
-    branches.get(index).inputs.forEach(laterInputs::remove);
+
     branches.forEach(branch -> laterInputs.remove(branch.target));
     List<String> names = List.copyOf(laterInputs);
     Supplier<String> text = branches.get(index).text;

@@ -2,8 +2,10 @@ package io.willow.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.sql.syntax.ExpressionNode.Cast;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Star;
@@ -32,6 +34,9 @@ public final class ParsedQuery {
   public static final String CACHED_RANDOM_ERROR =
       "CACHE TABLE with uuid(), or rand() or TABLESAMPLE without a seed, is not supported: each"
           + " statement would get different values. Use CREATE TABLE AS";
+
+  public static final String CACHED_CLOCK_ERROR =
+      "CACHE TABLE with the current timestamp is not supported: each statement would get another time. Use CREATE TABLE AS, or a temporary view if that is harmless";
 
   private static final Pattern SINGLE_FILE_HINT =
       Pattern.compile("(?i)\\b(coalesce|repartition)\\s*\\(\\s*1\\s*[,)]");
@@ -247,6 +252,27 @@ public final class ParsedQuery {
   boolean isNondeterministic() {
     return Stream.concat(Stream.of(this), collectInputs().temporaryViews.stream())
         .anyMatch(query -> containsNode(query.root, ParsedQuery::isUnseeded));
+  }
+
+  /** Returns whether the query, or a temporary view that it reads, uses the current time of day. */
+  boolean readsClock() {
+    return Stream.concat(Stream.of(this), collectInputs().temporaryViews.stream())
+        .anyMatch(query -> readsClock(query.root));
+  }
+
+  private static boolean readsClock(Node node) {
+    return switch (node) {
+      case ColumnName name ->
+          name.isSimple() && name.parts().getFirst().equalsIgnoreCase("current_timestamp");
+      case FunctionCall call when call.arguments().isEmpty() ->
+          call.name().matches("now|(current_|local|unix_)timestamp");
+      case FunctionCall call
+          when call.name().matches("(to_)?date|date_add|date_sub|year|month")
+              && call.arguments().size() < 3 ->
+          false;
+      case Cast cast when cast.type().equals(DataType.DATE) -> false;
+      default -> node.listChildren().stream().anyMatch(child -> readsClock(child));
+    };
   }
 
   private static boolean isUnseeded(Node node) {

@@ -123,7 +123,9 @@ public final class Script {
 
   /** Returns the text of a job without its position in the script, except for white space. */
   public static String removePositionMarkers(String sql) {
-    return POSITION_MARKER.matcher(BranchMarkers.removeMarker(sql)).replaceAll(" ");
+    return POSITION_MARKER
+        .matcher(ViewColumns.removeReplacements(BranchMarkers.removeMarker(sql)))
+        .replaceAll(" ");
   }
 
   private static List<Job> createJobs(

@@ -91,7 +91,8 @@ final class Session {
     ParsedQuery definition = wrapQuery(query, context);
     viewTables.addAll(definition.listOwnTableNames());
     hasViewWithStar |= definition.hasStar();
-    viewsDigest = computeDigest(viewsDigest + context.source.text().strip());
+    viewsDigest =
+        computeDigest(viewsDigest + StatementTokens.normalizeScript(context.source.text().strip()));
     int changeCount = columnChanges.size();
     QueryNode root =
         columnAliases.isEmpty()

@@ -143,6 +143,12 @@ record SessionStatements(ParseContext context, Session session) {
       throw context.createError(
           ErrorCode.UNSUPPORTED, tree.identifierReference(), ParsedQuery.CACHED_RANDOM_ERROR);
     }
+    if (getViews().get(name) instanceof ParsedQuery query
+        && query.readsClock()
+        && !context.settings.hasEarlierReleaseRules()) {
+      throw context.createError(
+          ErrorCode.UNSUPPORTED, tree.identifierReference(), ParsedQuery.CACHED_CLOCK_ERROR);
+    }
     getViews().computeIfPresent(name, (_, query) -> query.toCached());
   }
 

@@ -35,7 +35,6 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -264,20 +263,9 @@ final class ManagedTable implements TableSnapshot {
 
   /** If the job has locked the whole table, the positions still hold when it commits. */
   private long[] findOrdinals(Set<String> locations) {
-    Set<BlockId> blockIds =
-        locations.stream().map(BlockId::parseLocation).collect(Collectors.toSet());
-    Set<Long> jobIds = blockIds.stream().map(BlockId::getJobId).collect(Collectors.toSet());
-    BitSet ordinals = new BitSet();
-    int first = 0;
-    for (Segment segment : version.segments()) {
-      for (int index = 0;
-          index < segment.getFileCount() && jobIds.contains(segment.getJobId());
-          index++) {
-        ordinals.set(first + index, blockIds.contains(segment.getBlock(index).id()));
-      }
-      first += segment.getFileCount();
-    }
-    return ordinals.toLongArray();
+    return version
+        .findOrdinals(locations.stream().map(BlockId::parseLocation).collect(Collectors.toSet()))
+        .toLongArray();
   }
 
   private static CatalogChange alterProperties(

@@ -5,12 +5,15 @@ import io.willow.coordinator.leader.DomainCounter;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.ManifestCursor;
 import io.willow.coordinator.state.Members;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The stored files with too few copies on available workers that are not draining. */
 final class ReplicationCensus {
@@ -22,8 +25,8 @@ final class ReplicationCensus {
   /** Draining workers that may hold a needed copy which the catalog does not record. */
   private final Set<String> unlistedWorkerIds = new HashSet<>();
 
-  /** The files with fewer copies than a commit needs. */
-  private long belowCommitCount;
+  /** Collected at the first use. */
+  private @Nullable Set<Manifest> tableManifests;
 
   /** Whether a draining worker may have a file's only copy on a second disk. */
   private boolean mayLackSecondDisk;
@@ -54,7 +57,7 @@ final class ReplicationCensus {
     DomainCounter counter = DomainCounter.ofConfirmedCopies(state, workers);
     int targetCount = state.getMembers().getTargetCopyCount();
     int commitCount = state.getMembers().getCommitCopyCount();
-    long previousCount = belowCommitCount;
+    Set<Manifest> belowCommitCount = new HashSet<>();
     boolean hasMore =
         cursor.visitNext(
             state.getCatalog().getBlocks(),
@@ -65,7 +68,9 @@ final class ReplicationCensus {
                 }
                 referencedCount++;
                 int domainCount = counter.countDomains(manifest, index);
-                belowCommitCount += domainCount < commitCount ? 1 : 0;
+                if (domainCount < commitCount) {
+                  belowCommitCount.add(manifest);
+                }
                 if (domainCount < targetCount) {
                   blockCount++;
                   for (int slot = manifest.getReplicaCount(index) - 1; slot >= 0; slot--) {
@@ -74,21 +79,32 @@ final class ReplicationCensus {
                 }
               }
             });
-    if (belowCommitCount > previousCount) {
-      addUnlistedWorkers(state.getMembers(), workers);
+    if (!belowCommitCount.isEmpty()) {
+      addUnlistedWorkers(state, workers, belowCommitCount);
     }
     return hasMore;
   }
 
   /** A listing omits the disks that are out of use, whose files may well be intact. */
-  private void addUnlistedWorkers(Members members, WorkerRegistry workers) {
+  private void addUnlistedWorkers(
+      ClusterState state, WorkerRegistry workers, Set<Manifest> manifests) {
+    Members members = state.getMembers();
     for (WorkerSession worker : workers.listAvailable()) {
       if (members.isDraining(worker.getId())
           && !(worker.hasAllDisks()
-              && members.isInventoryConfirmed(worker.getId(), worker.getDiskIncarnation()))) {
+              && members.isInventoryConfirmed(worker.getId(), worker.getDiskIncarnation()))
+          && isAnyInTable(state, manifests)) {
         unlistedWorkerIds.add(worker.getId());
       }
     }
+  }
+
+  /** A reader of a dropped table waits for the failed disk, so the drain must not wait for it. */
+  private boolean isAnyInTable(ClusterState state, Set<Manifest> manifests) {
+    if (tableManifests == null) {
+      tableManifests = state.getCatalog().collectTableManifests();
+    }
+    return !Collections.disjoint(tableManifests, manifests);
   }
 
   long getBlockCount() {

@@ -6,6 +6,7 @@ import io.willow.format.HivePartitions;
 import io.willow.rpc.BlockId;
 import io.willow.spi.TableRecord;
 import java.util.AbstractList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -124,6 +125,22 @@ public record TableVersion(
                 .formatted(name, emptyColumns.getFirst()));
       }
     }
+  }
+
+  /** Returns the positions of those {@code blockIds} that this version has. */
+  public BitSet findOrdinals(Set<BlockId> blockIds) {
+    Set<Long> jobIds = blockIds.stream().map(BlockId::getJobId).collect(Collectors.toSet());
+    BitSet ordinals = new BitSet();
+    int first = 0;
+    for (Segment segment : segments) {
+      for (int index = 0;
+          index < segment.getFileCount() && jobIds.contains(segment.getJobId());
+          index++) {
+        ordinals.set(first + index, blockIds.contains(segment.getBlock(index).id()));
+      }
+      first += segment.getFileCount();
+    }
+    return ordinals;
   }
 
   public Stream<Block> streamBlocks() {

@@ -2,6 +2,7 @@ package io.willow.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.rpc.BlockId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -28,13 +29,12 @@ record VersionBuilder(long jobId, long timeMillis, LongFunction<TableVersion> ve
         new ArrayList<>(previous == null ? List.of() : listKeptSegments(previous, change, written));
     if (change instanceof CatalogChange.MergeFiles merge) {
       // The rows that other jobs have appended meanwhile stay last.
-      Set<Segment> merged = findMergedSegments(merge);
-      int index = segments.size();
-      while (!merged.contains(segments.get(index - 1))) {
-        index--;
+      BitSet ordinals = findCurrentOrdinals(requireNonNull(previous), merge);
+      int index = 0;
+      for (int keptCount = ordinals.length() - ordinals.cardinality(); keptCount > 0; index++) {
+        keptCount -= segments.get(index).getFileCount();
       }
       segments.addAll(index, written);
-      segments.removeAll(merged);
     } else {
       segments.addAll(written);
     }
@@ -53,23 +53,25 @@ record VersionBuilder(long jobId, long timeMillis, LongFunction<TableVersion> ve
       case CatalogChange.None _ -> false;
       case CatalogChange.MergeFiles merge ->
           previous != null
-              && new HashSet<>(previous.segments()).containsAll(findMergedSegments(merge));
+              && findCurrentOrdinals(previous, merge).cardinality()
+                  == BitSet.valueOf(merge.fileOrdinals()).cardinality();
       default -> true;
     };
   }
 
-  /** A compaction merges whole segments. */
-  private Set<Segment> findMergedSegments(CatalogChange.MergeFiles merge) {
+  /**
+   * Compares files, since replicas that migrated an earlier format can differ in their segments.
+   */
+  private BitSet findCurrentOrdinals(TableVersion current, CatalogChange.MergeFiles merge) {
     BitSet ordinals = BitSet.valueOf(merge.fileOrdinals());
-    Set<Segment> merged = new HashSet<>();
+    Set<BlockId> merged = new HashSet<>();
     int first = 0;
     for (Segment segment : versions.apply(merge.versionId()).segments()) {
-      if (ordinals.get(first)) {
-        merged.add(segment);
-      }
+      ordinals.get(first, first + segment.getFileCount()).stream()
+          .forEach(index -> merged.add(segment.getBlock(index).id()));
       first += segment.getFileCount();
     }
-    return merged;
+    return current.findOrdinals(merged);
   }
 
   private List<Segment> listKeptSegments(
@@ -79,6 +81,7 @@ record VersionBuilder(long jobId, long timeMillis, LongFunction<TableVersion> ve
       case CatalogChange.Restore restore -> versions.apply(restore.versionId()).segments();
       case CatalogChange.ReplaceFiles replace ->
           removeFiles(table, BitSet.valueOf(replace.fileOrdinals()));
+      case CatalogChange.MergeFiles merge -> removeFiles(table, findCurrentOrdinals(table, merge));
       case CatalogChange.Overwrite overwrite ->
           removePartitions(
               table,

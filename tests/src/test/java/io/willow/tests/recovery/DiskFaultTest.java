@@ -149,6 +149,23 @@ class DiskFaultTest {
     }
   }
 
+  @Test
+  void readerOfADroppedTableDoesNotBlockTheDrainOfAFailedDisk() throws IOException {
+    try (TestCluster cluster =
+        SmallClusters.startCluster("--workers=1", "--data-dir=" + disks.resolve("a"))) {
+      cluster.queryRows(SmallClusters.CREATE_TABLE);
+      breakDisk("a");
+      awaitDisks(cluster, false);
+      cluster.runCommand("cluster", "up", "--workers=2");
+      cluster.submitJobs(List.of(SmallClusters.SUM_QUERY));
+      cluster.getClient().forceDrain("worker-1");
+
+      cluster.queryRows("DROP TABLE t");
+
+      TestCluster.waitUntil("worker-1 is drained", () -> isAnyWorkerDrained(cluster));
+    }
+  }
+
   private static boolean isAnyWorkerDrained(TestCluster cluster) {
     return cluster.getClient().getClusterStatus().nodes().stream()
         .anyMatch(node -> node.load() != null && node.load().drained());

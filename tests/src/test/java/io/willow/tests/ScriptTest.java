@@ -213,6 +213,8 @@ class ScriptTest {
     for (String script :
         List.of(
             "CACHE TABLE batch AS SELECT current_timestamp AS t; TRUNCATE TABLE cache_loaded; TABLE batch",
+            "CACHE TABLE batch AS SELECT timestamp('now') AS t; TABLE batch",
+            "CREATE TEMPORARY FUNCTION f() RETURN now(); CACHE TABLE batch AS SELECT f() AS t; TABLE batch",
             "CACHE TABLE batch AS TABLE load_time; TABLE batch")) {
       assertThatThrownBy(() -> queryText(script))
           .hasMessageContaining("each statement would get another time");
@@ -245,6 +247,39 @@ class ScriptTest {
   INSERT INTO default_copy (id) VALUES (1); TABLE default_copy
   """))
         .isEqualTo("[[1, x]]");
+  }
+
+  @Test
+  void multiInsertMayWriteBesideItsPatternAndIntoHiddenDirectories() {
+    assertThat(
+            queryText(
+                """
+  INSERT OVERWRITE DIRECTORY '#/a' USING parquet SELECT 1 AS id;
+  FROM parquet.`#/{a,b}`
+    INSERT OVERWRITE DIRECTORY '#/c' USING parquet SELECT id
+    INSERT OVERWRITE DIRECTORY '#/a/_d' USING parquet SELECT id
+    INSERT OVERWRITE DIRECTORY '#/e' USING parquet SELECT id;
+  SELECT * FROM parquet.`#/e`
+  """
+                    .replace(
+                        "#", cluster.getFilesDirectory().resolve("branch_siblings").toString())))
+        .isEqualTo("[[1]]");
+  }
+
+  @Test
+  @ExpectedToFail("The text does not prove that these partitions differ")
+  void multiInsertMayWriteOtherMonthsOfItsSource() {
+    assertThat(
+            queryText(
+                """
+  CREATE TABLE fanned_months PARTITIONED BY (p) AS SELECT 7 AS id, '2026-01' AS p;
+  CREATE VIEW first_month AS SELECT id FROM fanned_months WHERE p = '2026-01';
+  FROM first_month
+    INSERT INTO fanned_months PARTITION (p = '2026-02') SELECT id
+    INSERT INTO fanned_months PARTITION (p = '2026-03') SELECT id;
+  SELECT count(*) FROM fanned_months
+  """))
+        .isEqualTo("[[3]]");
   }
 
   @Test

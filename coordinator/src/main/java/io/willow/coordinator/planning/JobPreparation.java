@@ -13,6 +13,7 @@ import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.FormerSchemas;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.format.HivePartitions;
@@ -39,6 +40,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,13 +114,28 @@ final class JobPreparation {
    * A multi-insert's branches are ordered by the names in its text, which can hide their tables.
    */
   private void checkSourceIsUnchanged(Collection<String> laterInputs) {
-    if (spec.locks().writesFilesOf(laterInputs)
+    List<LocationLock> locations = spec.locks().locations();
+    // Locks may overlap without a common file, which would refuse a valid statement here.
+    List<LocationLock> narrowed =
+        locations.stream()
+            .flatMap(lock -> lock.isWrite() ? Stream.of(lock) : lock.expandAlternatives())
+            .filter(
+                lock ->
+                    lock.isWrite()
+                        || !locations.stream()
+                            .filter(LocationLock::isWrite)
+                            .allMatch(write -> write.isHiddenIn(lock)))
+            .toList();
+    if (spec.withLocationLocks(narrowed).locks().writesFilesOf(laterInputs)
         || laterInputs.stream()
             .anyMatch(input -> listViewInputs(input).contains(getTargetName()))) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
           "The statement reads %1$s through a view or a location, so its later INSERT clauses would see the new rows. Make the clause of %1$s the last one, or store the source in a table first"
-              .formatted(spec.target()));
+                  .formatted(spec.target())
+              + (BranchMarkers.findIndex(spec.describeStatement()) > 0
+                  ? ". Omit the earlier clauses, which have committed"
+                  : ""));
     }
   }
 

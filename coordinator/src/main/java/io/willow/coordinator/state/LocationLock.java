@@ -2,6 +2,7 @@ package io.willow.coordinator.state;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A job's use of files outside the cluster, which other jobs may reach under other names.
@@ -12,6 +13,8 @@ import java.util.regex.Pattern;
 public record LocationLock(String name, String location, boolean isWrite) {
   private static final Pattern WILDCARD = Pattern.compile("[*?\\[{\\\\]");
   private static final Pattern HIDDEN_SEGMENT = Pattern.compile("/(\\.|_[^/=]*(/|$))");
+  private static final Pattern FIRST_ALTERNATIVES =
+      Pattern.compile("(?s)([^{\\\\]*+)\\{([^{}\\[\\\\]*+)}(.*)");
   private static final Pattern UP_TO_LAST_WILDCARD = Pattern.compile("(?s).*[*?\\]}\\\\]");
 
   /** Returns the directory that contains every match of {@code location}, with a final slash. */
@@ -29,6 +32,17 @@ public record LocationLock(String name, String location, boolean isWrite) {
   public boolean isHiddenIn(LocationLock parent) {
     return location.startsWith(parent.location + "/")
         && HIDDEN_SEGMENT.matcher(location).find(parent.location.length());
+  }
+
+  /** Returns a lock for each alternative in the first braces of the location, or else this one. */
+  public Stream<LocationLock> expandAlternatives() {
+    Matcher braces = FIRST_ALTERNATIVES.matcher(location);
+    return braces.matches()
+        ? Stream.of(braces.group(2).split(",", -1))
+            .map(
+                choice ->
+                    new LocationLock(name, braces.group(1) + choice + braces.group(3), isWrite))
+        : Stream.of(this);
   }
 
   /** Returns false only if no file can be at or below both locations. */

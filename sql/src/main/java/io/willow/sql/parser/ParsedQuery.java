@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.plan.Expression.Literal;
 import io.willow.sql.syntax.ExpressionNode.Cast;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Constant;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Star;
 import io.willow.sql.syntax.Node;
@@ -16,9 +18,11 @@ import io.willow.sql.syntax.RelationNode.Sample;
 import io.willow.sql.syntax.RelationNode.TableName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -257,11 +261,28 @@ public final class ParsedQuery {
   /** Returns whether the query, or a temporary view that it reads, uses the current time of day. */
   boolean readsClock() {
     return Stream.concat(Stream.of(this), collectInputs().temporaryViews.stream())
-        .anyMatch(query -> readsClock(query.root));
+        .anyMatch(
+            query ->
+                query.readsClock(query.root, Collections.newSetFromMap(new IdentityHashMap<>())));
   }
 
-  private static boolean readsClock(Node node) {
+  private static boolean isNow(Node node) {
+    return node instanceof Constant(_, Literal(String text, _))
+        && text.strip().equalsIgnoreCase("now");
+  }
+
+  private boolean readsClock(Node node, Set<Definition> visitedFunctions) {
     return switch (node) {
+      case FunctionCall call
+          when settings.findFunction(call.name()) instanceof Definition function
+              && visitedFunctions.add(function)
+              && function.source().readsClock(function.body(), visitedFunctions) ->
+          true;
+      case FunctionCall call
+          when call.name().contains("timestamp")
+              && call.arguments().stream().anyMatch(ParsedQuery::isNow) ->
+          true;
+      case Cast cast when cast.type().isTimestamp() && isNow(cast.value()) -> true;
       case ColumnName name ->
           name.isSimple() && name.parts().getFirst().equalsIgnoreCase("current_timestamp");
       case FunctionCall call when call.arguments().isEmpty() ->
@@ -271,7 +292,8 @@ public final class ParsedQuery {
               && call.arguments().size() < 3 ->
           false;
       case Cast cast when cast.type().equals(DataType.DATE) -> false;
-      default -> node.listChildren().stream().anyMatch(child -> readsClock(child));
+      default ->
+          node.listChildren().stream().anyMatch(child -> readsClock(child, visitedFunctions));
     };
   }
 

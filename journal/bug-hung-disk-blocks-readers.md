@@ -12,4 +12,6 @@ Found by reading, during the fix for [writers](bug-hung-disk-blocks-writers.md).
   - The spill store also started a thread each second to check the file's size, without limit on a hung disk. It now has one at a time.
 - **Test:** `BlockStoreTest.readStopsWaitingForAHungDiskOnceItIsOutOfUse`; `PageSpillTest.allocationStopsWaitingForAHungDiskAndLosesNothing`,
   `pinStopsWaitingForAHungDiskWhoseLateReadOverwritesNoOtherPage`
+- **Status:** open for the launcher, which reads each disk's owner file without a timeout. No fix was attempted. `LauncherTest.hungReadOfOneDiskPreventsNoStart`
+  is expected to fail.
 - **Cost:** One more copy and change of thread for each read of a stored file. The pool is smaller by the hung reads until the disk answers.

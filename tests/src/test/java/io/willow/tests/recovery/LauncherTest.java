@@ -11,14 +11,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.willow.api.NodeStatus;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts, stops and supervises nodes after faults and after an operator's mistakes. */
 class LauncherTest {
@@ -285,6 +288,32 @@ class LauncherTest {
       assertThat(listProcesses(cluster, "worker-1")).isEmpty();
       cluster.runCommand("cluster", "down");
       assertThat(listProcesses(cluster, "")).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The launcher reads each disk's owner file without a timeout")
+  void hungReadOfOneDiskPreventsNoStart() throws Exception {
+    try (TestCluster cluster =
+        startCluster(
+            "--workers=1",
+            "--data-dir=" + directory.resolve("a"),
+            "--data-dir=" + directory.resolve("b"))) {
+      cluster.runCommand("cluster", "stop-node", "worker-1");
+      Path ownerFile = directory.resolve("a/worker-1/cluster-directory");
+      Files.delete(ownerFile);
+      assertThat(new ProcessBuilder("mkfifo", ownerFile.toString()).start().waitFor()).isZero();
+      CompletableFuture<String> restart =
+          CompletableFuture.supplyAsync(
+              () -> cluster.runCommand("cluster", "restart-node", "worker-1"));
+      try {
+        assertThat(restart).succeedsWithin(Duration.ofSeconds(30));
+      } finally {
+        try (var _ = new RandomAccessFile(ownerFile.toFile(), "rw")) {
+          Files.delete(ownerFile);
+        }
+        restart.join();
+      }
     }
   }
 

@@ -122,9 +122,9 @@ final class MultiInserts {
     return new Branch(
         text,
         String.valueOf(statement.target()),
-        RowScopes.findWriteScope(statement),
+        RowScopes.findWriteScope(statement, /* timeZone= */ ""),
         statement.listInputs(),
-        RowScopes.findReadScopes(statement));
+        RowScopes.findReadScopes(statement, /* timeZone= */ ""));
   }
 
   /** The branches that write the same rows keep their order. */

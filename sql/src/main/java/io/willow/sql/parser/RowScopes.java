@@ -42,9 +42,21 @@ public final class RowScopes {
   private final Map<String, RowScope> scopes = new TreeMap<>();
   private final Set<ParsedQuery> visitedViews = new HashSet<>();
 
-  private RowScopes() {}
+  private final String timeZone;
 
-  public static RowScope findWriteScope(Statement statement) {
+  private RowScopes(String timeZone) {
+    this.timeZone = timeZone;
+  }
+
+  /**
+   * In a TIMESTAMP column a date is midnight in the session's zone, so a strict bound excludes its
+   * own day only for writers in the same zone. That range has a key of its own.
+   */
+  private static String formatZonedKey(String column, String timeZone) {
+    return column + "\0" + timeZone;
+  }
+
+  public static RowScope findWriteScope(Statement statement, String timeZone) {
     Map<String, RowScope.Range> ranges = new TreeMap<>();
     if (statement instanceof Statement.Insert insert) {
       insert
@@ -57,12 +69,19 @@ public final class RowScopes {
                 }
               });
     }
+    Map.copyOf(ranges)
+        .forEach(
+            (column, range) -> {
+              if (range.kind() == RowScope.Kind.DATE) {
+                ranges.put(formatZonedKey(column, timeZone), range);
+              }
+            });
     return new RowScope(ranges);
   }
 
   /** Omits the tables that are read whole. */
-  public static Map<String, RowScope> findReadScopes(Statement statement) {
-    RowScopes collector = new RowScopes();
+  public static Map<String, RowScope> findReadScopes(Statement statement, String timeZone) {
+    RowScopes collector = new RowScopes(timeZone);
     if ((statement instanceof Statement.Insert
             || statement instanceof Statement.CreateTable
             || statement instanceof Statement.Select)
@@ -128,7 +147,7 @@ public final class RowScopes {
     }
   }
 
-  private static void addRanges(
+  private void addRanges(
       ExpressionNode condition, String alias, Map<String, RowScope.Range> ranges) {
     if (!(condition instanceof Operation(_, Operator operator, List<ExpressionNode> operands))) {
       return;
@@ -161,11 +180,17 @@ public final class RowScopes {
               isNumeric ? encloseNumbers(values) : RowScope.Range.create(first, values.getLast());
           case IN -> isNumeric ? encloseNumbers(values) : RowScope.Range.enclose(values);
           case LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL ->
-              addBound(known, operator, first, isNumeric);
+              addBound(known, operator, first, isNumeric, /* isZoned= */ false);
           default -> null;
         };
     if (range != null) {
       ranges.put(column, range);
+      if (range.kind() == RowScope.Kind.DATE
+          && !Set.of(Operator.EQUAL, Operator.BETWEEN, Operator.IN).contains(operator)) {
+        ranges.compute(
+            formatZonedKey(column, timeZone),
+            (_, zoned) -> addBound(zoned, operator, first, isNumeric, /* isZoned= */ true));
+      }
     }
   }
 
@@ -177,17 +202,22 @@ public final class RowScopes {
 
   /** Returns the range of an inequality, with the opposite bound of {@code known}. */
   private static RowScope.@Nullable Range addBound(
-      RowScope.@Nullable Range known, Operator operator, String value, boolean isNumeric) {
+      RowScope.@Nullable Range known,
+      Operator operator,
+      String value,
+      boolean isNumeric,
+      boolean isZoned) {
     if (!(RowScope.Range.create(value, null) instanceof RowScope.Range classified)) {
       return null;
     }
     RowScope.Kind kind = isNumeric ? RowScope.Kind.NUMBER : classified.kind();
     String min = known != null && known.kind() == kind ? known.min() : null;
     String max = known != null && known.kind() == kind ? known.max() : null;
+    int step = kind == RowScope.Kind.DATE && !isZoned ? 0 : 1;
     switch (operator) {
-      case LESS_THAN -> max = findAdjacentValue(kind, value, -1);
+      case LESS_THAN -> max = findAdjacentValue(kind, value, -step);
       case LESS_THAN_OR_EQUAL -> max = value;
-      case GREATER_THAN -> min = findAdjacentValue(kind, value, 1);
+      case GREATER_THAN -> min = findAdjacentValue(kind, value, step);
       default -> min = value;
     }
     // As text, '050' is between '05' and '06', so that range is more than the single value 5.

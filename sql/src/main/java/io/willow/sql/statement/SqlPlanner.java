@@ -34,8 +34,10 @@ public final class SqlPlanner {
   public static StatementSummary summarizeStatement(String sql, Map<String, String> parameters) {
     return limitRecursion(
         () -> {
-          Statement statement = StatementParser.parseStatement(sql, parameters).statement();
+          ParsedStatement parsed = StatementParser.parseStatement(sql, parameters);
+          Statement statement = parsed.statement();
 
+          String timeZone = parsed.session().getSettings().createDialect(Instant.EPOCH).timeZone();
           return new StatementSummary(
               statement.target(),
               Lists.union(statement.listInputs(), BranchMarkers.listLaterInputs(sql)),
@@ -44,8 +46,8 @@ public final class SqlPlanner {
               statement instanceof Statement.ChangeTable(_, TableChange.Rename(String name))
                   ? name
                   : null,
-              RowScopes.findReadScopes(statement),
-              RowScopes.findWriteScope(statement),
+              RowScopes.findReadScopes(statement, timeZone),
+              RowScopes.findWriteScope(statement, timeZone),
               keepsRows(statement),
               findTargetFiles(statement),
               statement.query() instanceof ParsedQuery query

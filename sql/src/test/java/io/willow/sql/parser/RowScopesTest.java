@@ -55,6 +55,7 @@ class RowScopesTest {
         "SELECT * FROM u LEFT ANTI JOIN t ON u.k = t.k WHERE day = '2026-01-01'",
         "SELECT * FROM t LEFT JOIN u ON t.day = '2026-01-01'",
         "SELECT * FROM t ANTI JOIN u ON t.day = '2026-01-01'",
+        "SET TIME ZONE 'America/New_York'; SELECT * FROM t WHERE day < '2026-01-09'",
         "SELECT * FROM u FULL JOIN t ON t.day = '2026-01-01'",
         "SELECT * FROM (SELECT x AS day FROM t) WHERE day = '2026-01-01'",
         "CREATE TEMPORARY VIEW v AS SELECT * FROM t; SELECT * FROM t, v WHERE t.day = '2026-01-01'",

@@ -15,6 +15,4 @@ Found by a model that did not write the code (operator-11).
   could only refuse every cast and string function, and keeping them needs a second copy of those kernels. That was not tried.
 - **Test:** `FormerRulesTest.viewReturnsItsFormerRows` and `changedRuleIsKeptOrRefused`, and `StoredViewTest`.
   `viewKeepsItsFormerResultsForUnusualValues` is expected to fail.
-- **Cost:** A refused view must be replaced, even if its data would give the same rows. On a cluster that has already run 1bff178b, a view of
-  version 0.1 returns to its original rows (wsql-9). The stored format cannot tell that case apart: one replica may still have the view in a
-  log entry of format 3, and another in a snapshot of format 6.
+- **Cost:** A refused view must be replaced, even if its data would give the same rows.

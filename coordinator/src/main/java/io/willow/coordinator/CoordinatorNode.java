@@ -404,7 +404,16 @@ public final class CoordinatorNode implements AutoCloseable {
     @Override
     public void applyEntry(byte[] bytes) {
       LogEntry entry = StateCodec.ENTRY.decode(bytes);
-      loop.execute(() -> controlPlane.applyEntry(entry));
+      applyOnLoop(bytes, () -> controlPlane.applyEntry(entry));
+    }
+
+    private void applyOnLoop(byte[] bytes, Runnable change) {
+      int formatVersion = StateCodec.readVersion(bytes);
+      loop.execute(
+          () -> {
+            change.run();
+            controlPlane.getState().observeFormatVersion(formatVersion);
+          });
     }
 
     @Override
@@ -416,7 +425,7 @@ public final class CoordinatorNode implements AutoCloseable {
     @Override
     public void restoreSnapshot(byte[] bytes) {
       ClusterState.Snapshot snapshot = StateCodec.SNAPSHOT.decode(bytes);
-      loop.execute(() -> controlPlane.restoreSnapshot(snapshot));
+      applyOnLoop(bytes, () -> controlPlane.restoreSnapshot(snapshot));
     }
 
     @Override

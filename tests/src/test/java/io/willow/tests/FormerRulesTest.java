@@ -75,6 +75,21 @@ class FormerRulesTest {
     assertThat(cluster.queryRows("TABLE date_difference")).containsExactly(List.of("10"));
   }
 
+  /** The archive is the same cluster after release 1bff178b has run on it. */
+  @Test
+  void viewKeepsTheRowsOfAnIntermediateRelease() {
+    try (TestCluster upgraded =
+        TestCluster.restore(
+            TestCluster.HOME.resolve(
+                "tests/src/test/resources/former-rules/35ed558-1bff178b.tar.gz"))) {
+      assertThat(upgraded.queryRows("TABLE date_difference"))
+          .containsExactly(List.of("INTERVAL '10' DAY"));
+      upgraded.runCommand("cluster", "restart-node", "coordinator-1");
+      assertThat(upgraded.queryRows("TABLE date_difference"))
+          .containsExactly(List.of("INTERVAL '10' DAY"));
+    }
+  }
+
   @Test
   void unfinishedJobCommitsItsFormerRows() {
     assertThat(cluster.awaitRun("unfinished").jobs().getFirst().state())

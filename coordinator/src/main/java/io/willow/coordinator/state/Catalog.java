@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -258,6 +259,22 @@ public final class Catalog {
         blocks.createSnapshot(),
         staged,
         new TreeMap<>(pendingCommits));
+  }
+
+  void rewriteViews(UnaryOperator<String> rewriter) {
+    versions.replaceAll(
+        (_, version) ->
+            version.definition() instanceof TableDefinition.View view
+                ? new TableVersion(
+                    version.id(),
+                    version.name(),
+                    new TableDefinition.View(
+                        view.schema(), rewriter.apply(view.sql()), view.referencedTables()),
+                    version.segments(),
+                    version.committedAtMillis(),
+                    version.history(),
+                    version.isCompaction())
+                : version);
   }
 
   void restoreSnapshot(Snapshot snapshot) {

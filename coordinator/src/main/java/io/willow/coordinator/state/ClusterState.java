@@ -30,6 +30,7 @@ public final class ClusterState {
   private final Catalog catalog;
   private final JobTable jobs;
   private final StateListener listener;
+  private boolean areFirstReleaseViewsMarked;
 
   public ClusterState(StateListener listener) {
     this.listener = listener;
@@ -75,6 +76,23 @@ public final class ClusterState {
     }
   }
 
+  /**
+   * Call after applying an entry or snapshot of {@code formatVersion}. Formats 4 to 6 read the
+   * views of version 0.1 under their own rules, which then stay. The texts are part of the stored
+   * format.
+   */
+  public void observeFormatVersion(int formatVersion) {
+    if (formatVersion >= 4 && formatVersion <= 6 && !areFirstReleaseViewsMarked) {
+      areFirstReleaseViewsMarked = true;
+      String mark = "SET willow.firstReleaseRules=false; ";
+      catalog.rewriteViews(
+          sql ->
+              sql.startsWith(mark) || sql.contains("SET willow.firstReleaseView=false;")
+                  ? sql
+                  : mark + sql);
+    }
+  }
+
   public Snapshot createSnapshot() {
     return new Snapshot(
         new LinkedHashMap<>(appliedSequences),
@@ -86,6 +104,7 @@ public final class ClusterState {
 
   /** Replaces the whole state without notifying the listener. */
   public void restoreSnapshot(Snapshot snapshot) {
+    areFirstReleaseViewsMarked = false;
     appliedSequences.clear();
     appliedSequences.putAll(snapshot.appliedSequences());
     members.restoreSnapshot(snapshot.members());

@@ -45,7 +45,7 @@ public final class StateCodec<T> {
   }
 
   public T decode(byte[] bytes) {
-    int version = ByteBuffer.wrap(bytes).getInt();
+    int version = readVersion(bytes);
     var migrations = FormatHistory.getMigrations(version);
     try (InputStream body = openBody(bytes)) {
       return codec.readValue(
@@ -55,6 +55,10 @@ public final class StateCodec<T> {
     } catch (IOException e) {
       throw new UncheckedIOException("The replicated state is corrupt", e);
     }
+  }
+
+  public static int readVersion(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).getInt();
   }
 
   /** Returns false for damaged or truncated bytes. */

@@ -124,7 +124,7 @@ record AggregationBinder(ExpressionBinder binder) {
             aligned ->
                 new GroupingSetRewriter(
                         binder.environment.allocator(),
-                        binder.environment.getSettings().isInFirstReleaseView())
+                        binder.environment.getSettings().hasFirstReleaseRules())
                     .expandGroupingSets(
                         aligned, setColumns, Lists.concat(outputKeys.values(), List.of(setIndex)))),
         Grouping.create(outputKeys, results, sets, setIndex));

@@ -45,7 +45,7 @@ record FormerRules(ExpressionBinder binder) {
           "listagg");
 
   static void refuseInFirstRelease(Environment environment, boolean hasChanged, String construct) {
-    refuseIf(hasChanged && environment.getSettings().isInFirstReleaseView(), construct);
+    refuseIf(hasChanged && environment.getSettings().hasFirstReleaseRules(), construct);
   }
 
   static void refuseIf(boolean hasChanged, String construct) {
@@ -86,7 +86,7 @@ record FormerRules(ExpressionBinder binder) {
   }
 
   private boolean isFirstRelease() {
-    return binder.environment.getSettings().isInFirstReleaseView() && !binder.environment.isMacro();
+    return binder.environment.getSettings().hasFirstReleaseRules() && !binder.environment.isMacro();
   }
 
   /** Returns the former value of {@code node}, given its current {@code value}. */

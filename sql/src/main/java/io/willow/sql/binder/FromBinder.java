@@ -192,7 +192,7 @@ final class FromBinder {
                 outputs.add(
                     new NamedColumn(column.qualifier(), column.name(), column.value(), true)));
     outputs.addAll(Lists.filter(visible, isShared.negate()));
-    if (environment.getSettings().isInFirstReleaseView() && !sharedNames.isEmpty()) {
+    if (environment.getSettings().hasFirstReleaseRules() && !sharedNames.isEmpty()) {
       FormerRules.checkStars(
           visible, outputs, visible.size() < columns.size(), environment.source().getRoot());
     }

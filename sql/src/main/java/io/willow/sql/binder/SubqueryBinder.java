@@ -81,7 +81,7 @@ record SubqueryBinder(ExpressionBinder binder) {
   }
 
   private boolean isThreeValued(Subquery membership) {
-    return binder.environment.getSettings().isInFirstReleaseView()
+    return binder.environment.getSettings().hasFirstReleaseRules()
         || binder.environment.allocator().getInFlags().isThreeValued(createKey(membership));
   }
 

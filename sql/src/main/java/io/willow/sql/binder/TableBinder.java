@@ -119,7 +119,7 @@ record TableBinder(Environment environment) {
     Map<String, String> options = new TreeMap<>(environment.getSettings().listFileOptions());
     options.putAll(files.properties());
     return bindScan(
-        environment.getSettings().isInFirstReleaseView()
+        environment.getSettings().hasFirstReleaseRules()
             ? findFirstReleaseFiles(files, options)
             : findFiles(files, options),
         String.valueOf(files.location()));

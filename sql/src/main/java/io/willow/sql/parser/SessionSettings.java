@@ -45,6 +45,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
   private static final String RAW_STRINGS = "spark.sql.parser.escapedStringLiterals";
   private static final String CHAR_AS_STRING = "spark.sql.legacy.charVarcharAsString";
   public static final String FIRST_RELEASE_VIEW = "willow.firstReleaseView";
+  private static final String FIRST_RELEASE_RULES = "willow.firstReleaseRules";
   public static final String EARLIER_RELEASE = "willow.earlierRelease";
   private static final String MAP_KEY_POLICY = "spark.sql.mapKeyDedupPolicy";
   private static final String IGNORE_NULL_FIELDS = "spark.sql.jsonGenerator.ignoreNullFields";
@@ -311,6 +312,11 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
    */
   public boolean isInFirstReleaseView() {
     return hasValue(FIRST_RELEASE_VIEW, "true");
+  }
+
+  /** Formats 4 to 6 kept only the syntax and names of a view of version 0.1, and not its values. */
+  public boolean hasFirstReleaseRules() {
+    return isInFirstReleaseView() && !hasValue(FIRST_RELEASE_RULES, "false");
   }
 
   /** Returns whether the text is a view or job from before format version 7. */

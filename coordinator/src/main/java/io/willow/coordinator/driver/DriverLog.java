@@ -15,6 +15,7 @@ import io.willow.coordinator.state.TableVersion;
 import io.willow.spi.CommitLog;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -140,6 +141,7 @@ public final class DriverLog {
                   this::usesTarget,
                   reader ->
                       findCancellation() != null
+                          || !usesTarget(state.getJobs().getJob(reader.id()))
                           || (state.getCatalog().findPendingCommit(reader.id())
                                   instanceof PendingCommit commit
                               && commit.isApplied()),
@@ -190,17 +192,24 @@ public final class DriverLog {
             || other.spec().inputs().contains(target)
             || other.spec().locks().readsFilesOf(job.spec().locks())
             || hasPinnedLocation(other, target)
-            || hasPinnedOutsideTable(other));
+            || mayReadOutsideTable(other, target));
   }
 
   /**
    * Like {@link #hasPinnedLocation}, for the outside catalog's table of this job's pending commit.
    */
-  private boolean hasPinnedOutsideTable(Job other) {
-    return findPendingCommit() instanceof PendingCommit commit
-        && commit.intent().get(CommitLog.TABLE_UUID) instanceof String uuid
-        && requireNonNull(other.execution()).externalUse().tableVersions().values().stream()
-            .anyMatch(version -> version.startsWith(uuid));
+  private boolean mayReadOutsideTable(Job other, String target) {
+    if (!(findPendingCommit() instanceof PendingCommit commit
+        && commit.intent().get(CommitLog.TABLE_UUID) instanceof String uuid)) {
+      return false;
+    }
+    Collection<String> versions =
+        requireNonNull(other.execution()).externalUse().tableVersions().values();
+    String catalogPrefix = target.substring(0, target.indexOf('.') + 1);
+    // Until a job is planned, any of its names in that catalog may be a former one of the table.
+    return versions.isEmpty()
+        ? other.spec().inputs().stream().anyMatch(input -> input.startsWith(catalogPrefix))
+        : versions.stream().anyMatch(version -> version.startsWith(uuid));
   }
 
   /** Finds the readers of {@code table} under its earlier names. */

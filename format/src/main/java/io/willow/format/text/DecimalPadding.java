@@ -9,6 +9,8 @@ import java.util.regex.Pattern;
 final class DecimalPadding {
   private static final Pattern PADDED_VALUE = Pattern.compile("0\\d+\\.\\d+");
 
+  private static final Pattern ZERO = Pattern.compile("[0.]+");
+
   private int paddedLength;
   private int minLength = Integer.MAX_VALUE;
   private int minScale = Integer.MAX_VALUE;
@@ -16,7 +18,7 @@ final class DecimalPadding {
 
   void addValue(String text) {
     // A missing or non-finite amount is often written without the format.
-    if (text.equals("0") || !Character.isDigit(text.charAt(text.length() - 1))) {
+    if (ZERO.matcher(text).matches() || !Character.isDigit(text.charAt(text.length() - 1))) {
       return;
     }
     if (PADDED_VALUE.matcher(text).matches()) {

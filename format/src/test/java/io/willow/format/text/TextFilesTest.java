@@ -102,6 +102,7 @@ class TextFilesTest {
         arguments("MySQL", "id\ts\n1\t\"a\" b\n2\t\"c\"\n", "[[1, \"a\" b], [2, \"c\"]]"),
         arguments("Hive", "1\1\"a,b\"\n2\1\\N\n", "[[1, \"a,b\"], [2, null]]"),
         arguments("duplicate names", "id,name,Name\n1,a,b\n", "[[1, a, b]]"),
+        arguments("unpadded zero", "p,n\n0012.50,1\n0.00,2\n", "[[12.5, 1], [0.0, 2]]"),
         arguments("dotted codes", "p,c\n1.250,10.200.300\n", "[[1.25, 10.200.300]]"),
         arguments("empty string", "name\nann\n\"\"\n\nbob\n", "[[ann], [null], [bob]]"),
         arguments("colliding names", "n,a,a,a2\n1,x,y,z\n", "[[1, x, y, z]]"),

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which files the statements on a directory table read, write and delete. */
 class DirectoryTableTest {
@@ -773,5 +774,19 @@ class DirectoryTableTest {
     queryText("CREATE TABLE $table (v VARCHAR(7), c CHAR(5)) STORED AS TEXTFILE LOCATION '$root'");
 
     assertThat(queryText("TABLE $table")).isEqualTo("[[caf\uFFFD au, \uFFFDt\uFFFD  ]]");
+  }
+
+  @Test
+  @ExpectedToFail("An overwrite deletes only the files that its table reads")
+  void overwriteDeletesTheSubdirectoryOfAPartition() {
+    createDays("parquet");
+    assertThat(
+            queryText(
+                """
+        INSERT OVERWRITE DIRECTORY '$root/days/day=monday/HIVE_UNION_SUBDIR_1' USING parquet SELECT 2 AS id;
+        INSERT OVERWRITE $table PARTITION (day = 'monday') VALUES (3);
+        SELECT id FROM parquet.`$root/days`
+        """))
+        .isEqualTo("[[3]]");
   }
 }

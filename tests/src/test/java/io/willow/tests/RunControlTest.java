@@ -262,4 +262,17 @@ class RunControlTest {
     cluster.getClient().cancelRun(writerId);
     assertThat(cluster.awaitRun(readerId).jobs().getFirst().state()).isEqualTo(expected);
   }
+
+  @Test
+  void expiryDoesNotCountAnAutomaticCompaction() {
+    cluster.queryRows(
+        "CREATE TABLE merged_history (v INT) TBLPROPERTIES ('willow.history.versions' = '5');"
+            + "INSERT INTO merged_history VALUES (1);".repeat(32));
+    TestCluster.waitUntil(
+        "the table is compacted",
+        () -> cluster.getClient().getTable("merged_history").fileCount() < 32);
+    cluster.queryRows("CALL system.expire_snapshots('merged_history', TIMESTAMP '2999-01-01', 2)");
+    assertThat(cluster.queryRows("SELECT min(total_records) FROM merged_history.snapshots"))
+        .containsExactly(List.of("31"));
+  }
 }

@@ -308,17 +308,20 @@ final class ManagedTable implements TableSnapshot {
         });
   }
 
-  /** A version counts as a snapshot only if it has changed the files, which an expiry has not. */
+  /**
+   * A version counts as a snapshot only if it has changed the files and is no automatic compaction.
+   */
   private CatalogChange expireVersions(TableChange.ExpireSnapshots expire) {
     List<TableVersion> versions = listVersions();
     int firstRetained = versions.size() - 1;
     int snapshotCount = 1;
     while (firstRetained > 0 && snapshotCount < expire.retainedCount()) {
       firstRetained--;
-      if (!versions
-          .get(firstRetained)
-          .segments()
-          .equals(versions.get(firstRetained + 1).segments())) {
+      if (!versions.get(firstRetained + 1).isCompaction()
+          && !versions
+              .get(firstRetained)
+              .segments()
+              .equals(versions.get(firstRetained + 1).segments())) {
         snapshotCount++;
       }
     }

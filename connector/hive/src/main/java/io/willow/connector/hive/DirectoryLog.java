@@ -49,6 +49,7 @@ final class DirectoryLog {
 
   private static final Pattern ENTRY_NAME = Pattern.compile("(\\d{10})\\.(applied-.+|commit)");
   private static final String MARKER_PREFIX = "part-incomplete-";
+  private static final String ROLLBACK_PREFIX = "rollback-";
 
   /** Not Parquet, and not empty, because Spark skips empty files. */
   private static final byte[] MARKER_CONTENT =
@@ -124,6 +125,10 @@ final class DirectoryLog {
     return listEntries()
         .takeWhile(entry -> getVersion(entry) > version)
         .anyMatch(entry -> entry.getName().endsWith(".applied-" + id));
+  }
+
+  boolean hasRollback() throws IOException {
+    return listEntries().anyMatch(entry -> entry.getName().contains(".applied-" + ROLLBACK_PREFIX));
   }
 
   boolean isAppliedAs(long version, String id) throws IOException {
@@ -311,7 +316,7 @@ final class DirectoryLog {
             .toList();
     // Otherwise the files may be a later commit's.
     if (isPending(version, commit)) {
-      finishCommit(version, commit, published, "rollback-" + commit.token());
+      finishCommit(version, commit, published, ROLLBACK_PREFIX + commit.token());
     }
   }
 

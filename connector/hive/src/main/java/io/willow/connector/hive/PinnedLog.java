@@ -1,7 +1,11 @@
 package io.willow.connector.hive;
 
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +28,7 @@ final class PinnedLog {
    * A later commit's change of {@code directory}, a relative path that is empty or ends with a
    * slash.
    */
-  record Change(String directory, boolean isRemoval, long timeMillis) {}
+  record Change(String directory, boolean isRemoval, FileEntry record) {}
 
   /** {@code entry} is the latest one of {@code log}, or null if that is empty. */
   PinnedLog(@Nullable DirectoryLog log, @Nullable FileEntry entry) {
@@ -38,7 +42,17 @@ final class PinnedLog {
   }
 
   boolean mayFollow(Change change) {
-    return entry != null && entry.modifiedMillis() >= change.timeMillis;
+    // Different stores have different clocks and precisions.
+    return entry != null
+        && (entry.modifiedMillis() >= change.record.modifiedMillis()
+            || !identifyStore(entry).equals(identifyStore(change.record)));
+  }
+
+  private static Object identifyStore(FileEntry file) {
+    return ExternalStorage.isS3Location(file.location())
+        ? file.location().split("/", -1)[2]
+        : ConcurrentIo.callUnchecked(
+            () -> Files.getAttribute(Path.of(file.location()), "unix:dev"));
   }
 
   /** Reads the new records, and returns all changes since the pinned version. */
@@ -50,7 +64,7 @@ final class PinnedLog {
         commit.added().forEach(move -> laterPaths.add(move.target()));
         Set<String> reduced = DirectoryLog.listChangedDirectories(List.of(), commit.removed());
         for (String path : DirectoryLog.listChangedDirectories(commit.added(), commit.removed())) {
-          changes.add(new Change(path, reduced.contains(path), record.modifiedMillis()));
+          changes.add(new Change(path, reduced.contains(path), record));
         }
         // A listing can miss a record that is created during it, and yet have the next one.
         if (DirectoryLog.getVersion(record) == latestVersion + 1) {

@@ -9,6 +9,7 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.connector.hive.MemoryS3Server.Reply;
 import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.format.HivePartitions;
 import io.willow.format.table.FileCatalog;
@@ -18,6 +19,7 @@ import io.willow.spi.ExternalTransaction;
 import io.willow.spi.JobContext;
 import io.willow.spi.TableSpec;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -117,6 +120,37 @@ class S3CommitTest {
       }
 
       assertThat(server.readDataFiles()).isEqualTo(OLD);
+    }
+  }
+
+  @Test
+  void directoryOfARolledBackExportIsNotReused() throws IOException {
+    try (MemoryS3Server server = new MemoryS3Server()) {
+      FileStore store = server.createStorage();
+      server.setInterceptor(
+          (request, _) -> {
+            if (server.readDataFiles().stream().anyMatch(NEW::contains)) {
+              server.abortUploads();
+            }
+            return request.get();
+          });
+      assertThatThrownBy(() -> runJob(store, "first", true, NEW))
+          .hasMessageContaining("is unchanged");
+      server.setInterceptor((request, _) -> request.get());
+
+      assertThatThrownBy(() -> runJob(store, "second", true, NEW))
+          .hasMessageContaining("another directory");
+    }
+  }
+
+  @Test
+  void timesOfDifferentStoresDoNotOrderCommits(@TempDir Path localRecord) {
+    String name = "/.willow/log/9999999998.commit";
+    PinnedLog log = new PinnedLog(null, new FileEntry("s3://b/t" + name, false, 1, "", 1000));
+    for (String location : List.of("s3://b/other" + name, localRecord.toString())) {
+      FileEntry record = new FileEntry(location, false, 1, "", 1500);
+      assertThat(log.mayFollow(new PinnedLog.Change("", false, record)))
+          .isEqualTo(location.startsWith("/"));
     }
   }
 

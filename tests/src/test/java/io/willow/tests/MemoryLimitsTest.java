@@ -116,8 +116,8 @@ class MemoryLimitsTest {
       value = {
         "SELECT DISTINCT s, upper(s) AS u, repeat(s, 12) AS r FROM large_values; row size limit",
         "SELECT regexp_like(repeat(s, 4), 'a+x') AS r FROM large_values; An argument exceeds",
-        "SELECT regexp_like(c0, repeat('a{1000}', 500)) AS r FROM many_columns; repetitions"
-            + " expanded"
+        "SELECT regexp_like(c0, repeat('a{1000}', 50000)) AS r FROM many_columns; The regular"
+            + " expression exceeds"
       })
   void dataAboveALimitFailsOnlyItsJob(String query, String expectedError) {
     var job = cluster.runJobs("CREATE TABLE failed AS " + query).jobs().getFirst();

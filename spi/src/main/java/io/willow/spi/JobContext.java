@@ -1,5 +1,6 @@
 package io.willow.spi;
 
+import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -15,10 +16,20 @@ import java.util.function.Supplier;
  */
 public record JobContext(
     String id,
+    Instant submissionTime,
     Instant startTime,
     Supplier<ZoneId> timeZone,
     BooleanSupplier readsHiveSubdirectories) {
   public JobContext(String id, Instant startTime) {
-    this(id, startTime, () -> ZoneOffset.UTC, () -> false);
+    this(id, startTime, startTime, () -> ZoneOffset.UTC, () -> false);
+  }
+
+  /**
+   * Returns whether the job is older than this process, and so may be from a restored backup. The
+   * original cluster may have committed its files to an outside table, which can since have lost
+   * its name and all traces of that commit.
+   */
+  public boolean mayBeRestored() {
+    return submissionTime.toEpochMilli() < ManagementFactory.getRuntimeMXBean().getStartTime();
   }
 }

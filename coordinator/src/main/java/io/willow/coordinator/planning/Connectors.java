@@ -8,6 +8,7 @@ import io.willow.connector.hive.DirectorySnapshot;
 import io.willow.connector.hive.HiveConnector;
 import io.willow.connector.iceberg.IcebergConnector;
 import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.filesystem.ExternalStorage;
@@ -21,6 +22,7 @@ import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -42,17 +44,25 @@ public final class Connectors {
   }
 
   static JobContext createContext(Job job) {
+    // A job that was queued in a backup starts at another time after each restore.
+    long submittedAtMillis =
+        job.spec().origin() instanceof JobSpec.Origin origin
+            ? origin.submittedAtMillis()
+            : job.startedAtMillis();
     String key =
         job.runId()
             + "\0"
             + job.id()
             + "\0"
-            + job.startedAtMillis()
+            + submittedAtMillis
             + "\0"
             + job.spec().describeStatement();
     return new JobContext(
         UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).toString(),
-        Instant.ofEpochMilli(job.startedAtMillis()));
+        Instant.ofEpochMilli(submittedAtMillis),
+        Instant.ofEpochMilli(job.startedAtMillis()),
+        () -> ZoneOffset.UTC,
+        () -> false);
   }
 
   HiveConnector getHive() {
@@ -75,7 +85,7 @@ public final class Connectors {
   void deleteOutput(Job job, String directory) throws IOException {
     if (!(job.spec().target() instanceof String target
         && iceberg.isOutsideName(target)
-        && iceberg.isCommitted(target, createContext(job)))) {
+        && !iceberg.isUncommitted(target, createContext(job), directory))) {
       storage.deleteDirectory(directory);
     }
   }

@@ -95,7 +95,11 @@ final class SnapshotContext implements PlanningContext {
     JobContext identity = Connectors.createContext(request.job());
     job =
         new JobContext(
-            identity.id(), identity.startTime(), this::findTimeZone, this::readsHiveSubdirectories);
+            identity.id(),
+            identity.submissionTime(),
+            identity.startTime(),
+            this::findTimeZone,
+            this::readsHiveSubdirectories);
     if (request.job().execution() instanceof Job.Execution execution) {
       outsideVersions.putAll(execution.externalUse().tableVersions());
     }

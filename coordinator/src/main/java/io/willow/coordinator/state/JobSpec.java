@@ -37,8 +37,14 @@ public record JobSpec(
    * @param fileKey distinguishes the run's files, and stays the same in a retry
    * @param predecessorDistance how many job ids earlier the attempt has the preceding statement of
    *     the file, or 0
+   * @param submittedAtMillis the time of the log entry that queued the job, and 0 until then
    */
-  public record Origin(String fileKey, long statementHash, int predecessorDistance) {}
+  public record Origin(
+      String fileKey, long statementHash, int predecessorDistance, long submittedAtMillis) {
+    public Origin(String fileKey, long statementHash, int predecessorDistance) {
+      this(fileKey, statementHash, predecessorDistance, 0);
+    }
+  }
 
   /**
    * Narrows and extends what the job locks.
@@ -134,6 +140,14 @@ public record JobSpec(
   /** Returns whether the job has the rules of a release before format version 7. */
   public boolean isFromEarlierRelease() {
     return isFromFirstRelease || (statement instanceof Sql && origin == null);
+  }
+
+  JobSpec withSubmissionTime(long timeMillis) {
+    return origin == null
+        ? this
+        : withOrigin(
+            new Origin(
+                origin.fileKey, origin.statementHash, origin.predecessorDistance, timeMillis));
   }
 
   public JobSpec withOrigin(Origin newOrigin) {

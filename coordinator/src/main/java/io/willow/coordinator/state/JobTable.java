@@ -259,7 +259,7 @@ public final class JobTable {
     putRun(run);
     unfinishedRunIds.add(spec.id());
     for (JobSpec job : jobSpecs) {
-      JobSpec expanded = job.expandViews(catalog::getViewInputs);
+      JobSpec expanded = job.expandViews(catalog::getViewInputs).withSubmissionTime(timeMillis);
       addJob(new Job(nextJobId++, spec.id(), expanded, null, null, 0, 0));
     }
     listener.onRunSubmitted(run);

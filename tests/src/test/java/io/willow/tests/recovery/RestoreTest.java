@@ -12,14 +12,17 @@ import static io.willow.tests.recovery.SmallClusters.listTableFiles;
 import static io.willow.tests.recovery.SmallClusters.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.api.JobState;
 import io.willow.cli.launcher.ClusterDirectory;
 import io.willow.tests.TestCluster;
+import io.willow.tests.iceberg.RestCatalogServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts workers' files together with a catalog that did not write them. */
 class RestoreTest {
@@ -140,6 +143,72 @@ class RestoreTest {
       cluster.runCommand("cluster", "up");
       assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
     }
+  }
+
+  @Test
+  void restoredJobKeepsTheFilesThatItHasCommittedOutside() throws Exception {
+    assertThat(queryAfterRenameAndRestore("SELECT sum(id) FROM lake.db.published"))
+        .isEqualTo(EXPECTED_SUM);
+  }
+
+  @Test
+  @ExpectedToFail("The job cannot find its commit under the table's former name")
+  void restoredJobDoesNotRecreateARenamedOutsideTable() throws Exception {
+    assertThat(queryAfterRenameAndRestore("SHOW TABLES IN lake.db")).hasSize(1);
+  }
+
+  private List<List<String>> queryAfterRenameAndRestore(String query) throws Exception {
+    try (RestCatalogServer catalog = new RestCatalogServer();
+        TestCluster cluster =
+            startCluster("--workers=1", "--set=catalog.lake.uri=" + catalog.getUri())) {
+      catalog.setWarehouse(cluster.getFilesDirectory().resolve("warehouse").toString());
+      runBeforeAndAfterRestore(
+          cluster,
+          "CREATE TABLE lake.db.staging AS TABLE t",
+          "ALTER TABLE lake.db.staging RENAME TO lake.db.published");
+      return cluster.queryRows(query);
+    }
+  }
+
+  @Test
+  void jobsThatWereQueuedInABackupCommitOutsideOnce() throws Exception {
+    try (RestCatalogServer catalog = new RestCatalogServer();
+        TestCluster cluster =
+            startCluster("--workers=1", "--set=catalog.lake.uri=" + catalog.getUri())) {
+      catalog.setWarehouse(cluster.getFilesDirectory().resolve("warehouse").toString());
+      cluster.queryRows(
+          "CREATE TABLE lake.db.appended (id BIGINT); CREATE TABLE replaced (id BIGINT) USING parquet LOCATION '%s'"
+              .formatted(cluster.getFilesDirectory().resolve("replaced")));
+
+      runBeforeAndAfterRestore(
+          cluster,
+          "CREATE TABLE copy AS TABLE t; INSERT INTO lake.db.appended VALUES (1); INSERT OVERWRITE replaced VALUES (1)",
+          "INSERT OVERWRITE replaced VALUES (2)");
+
+      assertThat(cluster.queryRows("TABLE lake.db.appended")).containsExactly(List.of("1"));
+      assertThat(cluster.queryRows("TABLE replaced")).containsExactly(List.of("2"));
+    }
+  }
+
+  /** Takes a backup while {@code script} is unfinished, and restores it after {@code statement}. */
+  private void runBeforeAndAfterRestore(TestCluster cluster, String script, String statement)
+      throws IOException {
+    cluster.queryRows(CREATE_TABLE);
+    cluster.runCommand("cluster", "stop-node", "worker-1");
+    String runId = cluster.submitJobs(List.of(script));
+    TestCluster.waitUntil(
+        "the first job runs",
+        () ->
+            cluster.getClient().getRun(runId, 1_000).jobs().getFirst().state() == JobState.RUNNING);
+    Path backup = createBackup(cluster, cluster.getDirectory(), "backup");
+    cluster.awaitRun(runId);
+    cluster.queryRows(statement);
+
+    cluster.runCommand("cluster", "down");
+    ClusterDirectory.deleteTree(cluster.getDirectory());
+    copyDirectory(cluster, backup, cluster.getDirectory());
+    cluster.runCommand("cluster", "up");
+    assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.state() == JobState.COMMITTED);
   }
 
   @Test

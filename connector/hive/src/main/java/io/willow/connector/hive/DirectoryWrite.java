@@ -305,8 +305,9 @@ final class DirectoryWrite implements ExternalTransaction {
             : null;
     try {
       // A creation whose logged intent has no definition is repeated after its files' commit.
+      boolean mayHaveCommitted = kind == Kind.CREATE_TABLE || job.mayBeRestored();
       long version = log.applyLatestCommit();
-      if (kind != Kind.CREATE_TABLE || version == 0 || !log.isAppliedAfter(0, job.id())) {
+      if (!mayHaveCommitted || version == 0 || !log.isAppliedAfter(0, job.id())) {
         commitFiles(version, nameFiles(files), definition, commitLog);
       }
       finishCommit(store, table.location(), job, kind != Kind.EXPORT);

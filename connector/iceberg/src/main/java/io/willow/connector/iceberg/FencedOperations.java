@@ -56,6 +56,31 @@ final class FencedOperations implements TableOperations {
                     summary -> summary != null && job.id().equals(summary.get(JOB_PROPERTY))));
   }
 
+  /** Returns whether the job's {@code directory} certainly has no committed file. */
+  static boolean isUncommitted(@Nullable TableMetadata table, JobContext job, String directory) {
+    if (isCommitted(table, job)) {
+      return false;
+    }
+    return !job.mayBeRestored()
+        || (table != null
+            && directory.equals(SnapshotWriter.getDirectory(table, job))
+            && hasAllMarksSince(table, job.submissionTime().toEpochMilli()));
+  }
+
+  /** A younger table may have taken the name and location of the one that has the mark. */
+  private static boolean hasAllMarksSince(TableMetadata table, long timeMillis) {
+    long firstUpdateMillis =
+        table.previousFiles().stream()
+            .mapToLong(TableMetadata.MetadataLogEntry::timestampMillis)
+            .reduce(table.lastUpdatedMillis(), Math::min);
+    long laterMarkCount =
+        table.properties().entrySet().stream()
+            .filter(property -> property.getKey().startsWith(MARK_PREFIX))
+            .filter(mark -> mark.getValue().compareTo(Long.toString(timeMillis)) >= 0)
+            .count();
+    return firstUpdateMillis < timeMillis && laterMarkCount < MAX_MARK_COUNT;
+  }
+
   @Override
   public void commit(@Nullable TableMetadata base, TableMetadata metadata) {
     if (isCommitted(base, handle.getJob())) {

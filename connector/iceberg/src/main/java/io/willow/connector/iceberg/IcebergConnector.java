@@ -157,6 +157,15 @@ public final class IcebergConnector implements Connector {
     IcebergErrors.run(name, () -> requireNonNull(findCatalog(name)).checkSpellings(name, sql));
   }
 
+  /** See {@link FencedOperations#isUncommitted}. */
+  public boolean isUncommitted(String name, JobContext job, String directory) {
+    return IcebergErrors.call(
+        name,
+        () ->
+            FencedOperations.isUncommitted(
+                getRestHandle(name, job).findMetadata(), job, directory));
+  }
+
   /** Returns whether an outside table shows the job's commit. */
   public boolean isCommitted(String name, JobContext job) {
     return IcebergErrors.call(

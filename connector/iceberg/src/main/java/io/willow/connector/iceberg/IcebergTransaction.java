@@ -41,7 +41,9 @@ record IcebergTransaction(
   @Override
   public void commit(List<WrittenFile> files, CommitLog log) {
     CompletableFuture<List<String>> abandoned =
-        ConcurrentIo.startCall(() -> listFilesExcept(files));
+        mayHaveCommittedFiles()
+            ? CompletableFuture.completedFuture(List.of())
+            : ConcurrentIo.startCall(() -> listFilesExcept(files));
     if (commitWithRetries(handle, () -> update.accept(opener.apply(log), files))) {
       try {
         deleteAbandonedFiles(abandoned.join());
@@ -67,6 +69,18 @@ record IcebergTransaction(
     }
   }
 
+  private boolean mayHaveCommittedFiles() {
+    return handle instanceof RestTableHandle rest
+        && handle.getJob().mayBeRestored()
+        && !IcebergErrors.call(
+            handle.getName(),
+            () ->
+                FencedOperations.isUncommitted(
+                    rest.findMetadata(),
+                    handle.getJob(),
+                    requireNonNull(getTarget.directory()).location()));
+  }
+
   private List<String> listFilesExcept(List<WrittenFile> committed) throws IOException {
     Set<String> names =
         committed.stream()
@@ -87,13 +101,13 @@ record IcebergTransaction(
 
   @Override
   public void deleteWrittenFiles() {
-    // A job of a restored backup may have been committed by the cluster that it was copied from.
+    String directory = requireNonNull(getTarget.directory()).location();
     if (handle instanceof RestTableHandle rest
-        && FencedOperations.isCommitted(rest.findMetadata(), handle.getJob())) {
+        && !FencedOperations.isUncommitted(rest.findMetadata(), handle.getJob(), directory)) {
       return;
     }
     try {
-      handle.getIo().getStore().deleteDirectory(requireNonNull(getTarget.directory()).location());
+      handle.getIo().getStore().deleteDirectory(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

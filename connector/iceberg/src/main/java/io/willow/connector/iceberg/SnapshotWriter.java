@@ -2,6 +2,7 @@ package io.willow.connector.iceberg;
 
 import io.willow.plan.TableTarget;
 import io.willow.plan.WrittenFile;
+import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
 import io.willow.spi.WriteMode;
 import java.io.IOException;
@@ -59,17 +60,17 @@ record SnapshotWriter(
           "1");
 
   /** A directory for each job makes its uncommitted files easy to find. */
-  private String getDirectory() {
+  static String getDirectory(TableMetadata planned, JobContext job) {
     String parent =
         planned.property(
             TableProperties.WRITE_DATA_LOCATION,
             LocationUtil.stripTrailingSlash(planned.location()) + "/data");
-    return LocationUtil.stripTrailingSlash(parent) + "/" + handle.getJob().id();
+    return LocationUtil.stripTrailingSlash(parent) + "/" + job.id();
   }
 
   TableTarget getTarget() {
     IcebergPartitions.checkWritable(planned.spec());
-    String location = StoreFileIo.toLocation(getDirectory());
+    String location = StoreFileIo.toLocation(getDirectory(planned, handle.getJob()));
     try {
       handle.getIo().getStore().checkAllowed(location);
     } catch (IOException e) {
@@ -267,7 +268,7 @@ record SnapshotWriter(
   }
 
   private void addFiles(List<WrittenFile> written, Consumer<DataFile> target) {
-    String directory = getDirectory();
+    String directory = getDirectory(planned, handle.getJob());
     PartitionSpec spec = planned.spec();
     Map<String, String> values = null;
     // Each new builder converts the partition type to an Avro schema.

@@ -99,6 +99,8 @@ class MemoryLimitsTest {
         "from_json('[\"' || repeat('a\\\\ud83d\\\\ude00', 99999) || '\"]', 'ARRAY<STRING>')[0] ="
             + " repeat('a😀', 99999)",
         "url_decode(url_encode(s)) = s",
+        "regexp_like(repeat('a', 500000 + i), repeat('a{1000}', 500))",
+        "NOT regexp_like(left(s, 1000), repeat('a{1000}', 500))",
         "length(format_string(repeat('%1$s', 5000), left(s, 5000))) = 25000000",
         "format_string('%d<%s>%-4.2s|', i, s, s) = '0<' || s || '>é   |'",
         "transform(sequence(i, 900000), x -> x + 1) = sequence(i + 1, 900001)",

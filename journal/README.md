@@ -119,22 +119,27 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 
 ### Open
 
-- [A table that always had a queued writer was never compacted](bug-busy-table-never-compacted.md)
-- [Patterns and JSON keys ended a worker](bug-expression-heap.md)
+- [CACHE TABLE did not keep current_timestamp()](bug-cached-clock.md)
+- [A counted group captures other text in a long string](bug-counted-empty-group.md)
+- [A short CSV record reads NULL after DROP DEFAULT](bug-drop-default-reads-null.md)
 - [After a failover, a job reads files that have arrived in a directory since its start](bug-failover-lists-directory-again.md)
+- [A JSON date key changes under a five-digit pattern](bug-five-digit-date-key.md)
 - [A task that reads from or spills to a hung disk waits for it](bug-hung-disk-blocks-readers.md)
-- [JDBC shifted timestamps and changed numbers](bug-jdbc-values.md)
+- [Properties and settings of Hive tables were ignored](bug-ignored-hive-properties.md)
 - [A late CREATE TABLE request recreates a dropped table](bug-late-create-recreates-table.md)
-- [NOT of a flag kept the rows whose IN subquery is unknown](bug-negated-in-flag.md)
+- [A late deletion removed a later export's file](bug-late-deletion-hits-export.md)
+- [A reader does not wait for the writer behind a linked subdirectory](bug-linked-partition-unordered.md)
+- [A branch of a multi-insert read what an earlier branch had written](bug-multi-insert-reads-own-rows.md)
+- [A coordinator that a restore overlooked undid it](bug-overlooked-coordinator-undoes-restore.md)
+- [CREATE TABLE AS drops the defaults of the columns that it copies](bug-query-drops-defaults.md)
+- [Queue shares are inexact on small clusters](bug-queue-share-rounding.md)
 - [A drop or rename in a REST catalog takes two requests](bug-rename-is-not-atomic.md)
 - [A 256 MB worker exceeds its resident limit](bug-resident-size-beside-wide-rows.md)
 - [With one of three coordinators down, a restart of another stops the cluster](bug-restart-needs-both-peers.md)
+- [A job that was queued in a backup committed again after the restore](bug-restored-job-commits-twice.md)
 - [A single coordinator cannot recover a corrupt log entry](bug-single-corrupt-log.md)
-- [A slow copy on S3 restored a replaced file](bug-slow-copy-restores-file.md)
-- [A directory stays incomplete if a staged file is deleted after its commit record](bug-staged-file-lost-after-record.md)
 - [A temporary view lost or swapped columns](bug-temporary-view-columns.md)
-- [Jobs that version 0.1 left unfinished commit other rows after an upgrade](bug-upgrade-changes-queued-jobs.md)
-- [Views of version 0.1 return other rows after an upgrade](bug-upgrade-changes-view-rows.md)
+- [Views of earlier releases returned other rows after an upgrade](bug-upgrade-changes-view-rows.md)
 - [The web UI shows false states and figures](bug-web-ui-figures.md)
 
 ### Fixed
@@ -146,14 +151,18 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [aggregate failed for a result of 60 KB](bug-aggregate-string-state.md)
 - [A column was NULL in subtotals if its alias preceded ROLLUP](bug-alias-beside-grouping-sets.md)
 - [An alias changed a GROUP BY expression that was bound again](bug-alias-in-grouping-key.md)
+- [An append of another run kept a failed writer's readers from being skipped](bug-append-hides-failed-writer.md)
+- [Appends kept a reader of a directory from finishing](bug-appends-starve-directory-reader.md)
 - [asinh of an invalid string was -Infinity](bug-asinh-of-invalid-string.md)
 - [A backup that started beside its original lost its files](bug-backup-beside-original.md)
 - [The backup procedure omitted `--data-dir`](bug-backup-omits-data-dirs.md)
 - [One DOUBLE file rounded the BIGINT values of the others](bug-bigint-widened-to-double.md)
 - [A BINARY partition column was read as NULL](bug-binary-partition-value.md)
 - [A branch was read with its snapshot's schema](bug-branch-read-with-old-schema.md)
+- [A busy table was never compacted, or its compaction made unrelated jobs wait](bug-busy-table-never-compacted.md)
 - [A cached table had different rows in each statement](bug-cached-table-rows.md)
 - [A cancellation during a pending commit was lost](bug-cancellation-during-commit.md)
+- [A run committed after its cancellation had found nothing](bug-cancellation-misses-pending-submission.md)
 - [A cancelled CREATE TABLE AS committed without its files](bug-cancelled-create-commits.md)
 - [A job that was cancelled during a failover left its files](bug-cancelled-job-leaks-files.md)
 - [A catalog's 405 or 406 hung DROP TABLE](bug-catalog-refusal-status.md)
@@ -167,13 +176,17 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Compressed text lost everything after its first stream](bug-compressed-remainder.md)
 - [Concurrent submissions of short scripts exhausted every coordinator](bug-concurrent-submissions-exhaust-heap.md)
 - [A grouping key replaced equal literals and parts of expanded functions](bug-constant-grouping-key.md)
+- [A coordinator's heap grew for hours](bug-coordinator-heap-growth.md)
 - [A coordinator that missed a restore could undo later commits](bug-coordinator-misses-restore.md)
 - [Both copies of a file could be on one disk](bug-copies-on-one-disk.md)
 - [The loss of a third copy left the other two on one disk](bug-corrupt-third-copy.md)
+- [The covariance of values above 1e154 was NaN](bug-covariance-of-huge-values.md)
 - [CREATE TABLE LIKE lost the format, options and overwrite mode](bug-create-like-loses-clauses.md)
+- [Attached CSV codes with a point became numbers](bug-csv-decimal-codes.md)
 - [CSV headers lost a column or became rows](bug-csv-header-names.md)
 - [CSV ids became text or were rounded](bug-csv-long-integers.md)
 - [A CSV file was read in another file's notation](bug-csv-notation-of-other-file.md)
+- [The second header of concatenated one-column files was a row](bug-csv-one-column-header.md)
 - [A note beside a table dropped the rows above it](bug-csv-rows-as-titles.md)
 - [A copy with a damaged inode counted as intact](bug-damaged-inode.md)
 - [Damage to the last log entry passed for a torn write](bug-damaged-last-entry.md)
@@ -188,6 +201,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Copies stayed on one disk, and no drain ended](bug-disk-separation-stalls.md)
 - [A struct field returned the values of a column with a dot in its name](bug-dotted-column-name.md)
 - [A drain silently lowered the copy count](bug-drain-lowers-copy-count.md)
+- [A drained worker had the only copies on a failed disk](bug-drained-with-failed-disk.md)
 - [A drained worker held a running job's only files](bug-drained-with-uncommitted-files.md)
 - [DROP VIEW dropped a table of a REST catalog](bug-drop-view-drops-table.md)
 - [dry_run => 'True' deleted files](bug-dry-run-deletes.md)
@@ -200,14 +214,19 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Two references to a view had the same uuid() values](bug-equal-view-seeds.md)
 - [An INSERT committed twice after its mark was evicted](bug-evicted-commit-mark.md)
 - [Expiry did not wait for readers of an earlier name](bug-expiry-after-rename.md)
+- [Expiry in a REST catalog missed the readers of a table's former name](bug-expiry-after-rest-rename.md)
 - [Expiry removed a concurrently created tag](bug-expiry-drops-concurrent-tag.md)
 - [Expiry evicted a retained version of a managed table](bug-expiry-evicts-history.md)
 - [Expiry ignored the table's retention](bug-expiry-ignores-retention.md)
+- [Expiry deleted the input of a job whose commit was pending](bug-expiry-overtakes-pending-commit.md)
+- [Chains of aliases and of CTEs took minutes to plan](bug-exponential-aliases.md)
 - [Exponential expressions held planners and cores after their cancellation](bug-exponential-expressions.md)
+- [Patterns and JSON keys ended a worker](bug-expression-heap.md)
 - [Extracted JSON had other text than Spark's](bug-extracted-json-text.md)
 - [A failed disk broke `restart-node` and `cluster down`](bug-failed-disk-breaks-restart.md)
 - [A job failed while the only copies were on a disk that was out](bug-failed-disk-fails-readers.md)
 - [After one failed write, a coordinator never wrote again](bug-failed-log-write.md)
+- [One failed disk kept a stopped cluster from starting](bug-failed-worker-stops-coordinator.md)
 - [Jobs deadlocked if their driver was replaced while the disks were full](bug-failover-on-full-disks.md)
 - [After a failover, a job read a later snapshot of a REST catalog's table](bug-failover-reads-later-snapshot.md)
 - [A fence counted toward retain_last](bug-fence-counts-as-retained.md)
@@ -222,9 +241,13 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A full output file system suspended other jobs](bug-full-output-suspends-jobs.md)
 - [A full queue of row changes deadlocked](bug-full-queue-blocks-row-change.md)
 - [GROUP BY ALL with an integer key returned a row for no input](bug-group-by-all-constant.md)
+- [A later queue's task waited behind the first queue's long tasks](bug-guaranteed-task-starves.md)
 - [An index into a collected list failed in an untaken branch](bug-guarded-collection-index.md)
 - [A small Snappy file exhausted the heap](bug-hadoop-chunk-length.md)
+- [HAVING computed a key of grouping sets again from its columns](bug-having-repeats-key.md)
 - [An insert-only Hive ACID table returned overwritten rows](bug-hive-insert-only.md)
+- [A Hive table without STORED AS was Parquet, and its overwrite mode spread](bug-hive-table-format.md)
+- [Hive text replaced bytes that are not UTF-8](bug-hive-text-bytes.md)
 - [A host that joined without `--host` could hold both copies](bug-host-added-without-name.md)
 - [A burst of requests left its threads for hours](bug-http-threads-after-burst.md)
 - [One hung data disk kept every node of its host from starting](bug-hung-disk-blocks-start.md)
@@ -234,25 +257,35 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Spark missed Willow's CHAR values in Iceberg tables](bug-iceberg-char-padding.md)
 - [A property of an Iceberg table overrode the script's overwrite mode](bug-iceberg-overwrite-mode-conflict.md)
 - [JDBC ignored a schema and a target type](bug-ignored-client-arguments.md)
+- [Inferred JSON schemas exhausted a coordinator](bug-inferred-schema-heap.md)
 - [An INSERT during a replacement made the table unreadable](bug-insert-during-replace.md)
+- [Malformed text gave internal or unclear errors](bug-internal-errors-for-malformed-text.md)
 - [An interrupted first start permitted a second bootstrap](bug-interrupted-first-start.md)
 - [A leader that reached no worker repaired nothing](bug-isolated-leader-stops-repair.md)
 - [JDBC lost session changes and cancellations](bug-jdbc-session.md)
+- [JDBC shifted timestamps and changed numbers](bug-jdbc-values.md)
 - [A job that crashed a coordinator did so after every restart](bug-job-crashes-coordinator.md)
 - [Date keys of a map were misread from JSON](bug-json-date-keys.md)
 - [An attached JSON column rounded its large integers](bug-json-integer-rounded.md)
 - [Spark read a JSON row with invalid UTF-8 as NULL](bug-json-invalid-utf8.md)
 - [One malformed byte made a whole JSON document NULL](bug-json-malformed-byte.md)
 - [An expression that repeats a key of grouping sets read that key](bug-key-by-position-repeated.md)
+- [The lake checks accepted or omitted too much](bug-lake-checks-too-lenient.md)
 - [Large plans were admitted, and then failed with an internal error](bug-large-plan-internal-error.md)
 - [A late request undid a reported outcome](bug-late-requests.md)
 - [Exploding a list of a lateral subquery paired all rows](bug-lateral-collection.md)
 - [collect_list above a lateral join made it a cross join](bug-lateral-row-order.md)
 - [collect_list ignored the order of a left join's right input](bug-left-join-row-order.md)
 - [The legacy time parser wrote wrong fractions](bug-legacy-fraction.md)
+- [CREATE TABLE LIKE reordered the columns of an Iceberg table](bug-like-reorders-columns.md)
 - [`run` omitted a file that is a link to another of its files](bug-linked-script-omitted.md)
 - [Conversions of local times differed from Spark in a session time zone](bug-local-time-conversions.md)
 - [An array of 60,000 strings in a text file exceeded the row size limit](bug-long-array-scratch.md)
+- [A long path pattern was refused](bug-long-pattern-refused.md)
+- [A lost page of a broadcast join's table failed the job](bug-lost-broadcast-table.md)
+- [A job retried for ever after a copied dictionary was lost](bug-lost-dictionary-copy.md)
+- [A query failed when five parts of one task's result were lost](bug-lost-result-parts.md)
+- [retain_last counted an automatic merge of manifests](bug-manifest-merge-counts-as-version.md)
 - [Dropping a field of a map's key left equal keys](bug-map-key-field-dropped.md)
 - [A window in MERGE counted the unmatched rows of the affected files](bug-merge-window.md)
 - [A value that a file lacked was NULL instead of its DEFAULT](bug-missing-value-with-default.md)
@@ -261,10 +294,12 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [The branches of a multi-insert numbered tied rows differently](bug-multi-insert-ties.md)
 - [A one-host cluster with `--host` kept one copy](bug-named-host-one-copy.md)
 - [Names that differ only in case became one column](bug-names-differing-in-case.md)
+- [NOT of a flag kept the rows whose IN subquery is unknown](bug-negated-in-flag.md)
 - [NOT NULL on a field of a struct was ignored](bug-nested-not-null-ignored.md)
 - [Nodes of a deleted directory deleted a new cluster's files](bug-nodes-of-deleted-directory.md)
 - [A file whose name is not UTF-8 was skipped](bug-non-utf8-file-name.md)
 - [NOT NULL was not Iceberg's required](bug-not-null-is-not-required.md)
+- [An untyped NULL divided by a decimal was a decimal](bug-null-dividend-type.md)
 - [Nodes of the previous release were accepted](bug-old-release-not-refused.md)
 - [A table's location became its only subdirectory](bug-only-subdirectory.md)
 - [An expression in ORDER BY read the input column of an output name](bug-order-by-output-name.md)
@@ -272,6 +307,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Eight stalled jobs stopped the planning of all outside tables](bug-outage-blocks-planning.md)
 - [Overlapping log segments made a coordinator delete its log](bug-overlapping-segments.md)
 - [Overlapping starts lost a pid](bug-overlapping-starts.md)
+- [A dynamic overwrite duplicated the empty partition of version 0.1](bug-overwrite-duplicates-empty-partition.md)
 - [Spark read an overwritten directory with its old columns](bug-overwrite-keeps-parquet-summary.md)
 - [An overwrite kept rows, or failed, because of `name=value` directories](bug-overwrite-misjudges-directories.md)
 - [An overwrite of streaming output hid its own rows](bug-overwrite-streaming-output.md)
@@ -294,12 +330,18 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A range join failed only after a worker was lost](bug-range-join-error-depends-on-tasks.md)
 - [A write to a read-only catalog hung](bug-read-only-catalog-hang.md)
 - [`cluster down` failed on a read-only cluster directory](bug-read-only-directory-prevents-stop.md)
+- [Ordinary conditions locked more partitions than they read](bug-read-ranges.md)
+- [A reader was moved behind a later writer of its directory](bug-reader-moved-behind-alias.md)
 - [The rebase mode shifted Iceberg dates](bug-rebase-shifts-iceberg-dates.md)
+- [Text records that need little heap were refused](bug-record-heap-overestimate.md)
+- [REFRESH or RESET without its semicolon hid the next statement](bug-refresh-hides-statement.md)
 - [A refused repetition was taken as final](bug-refusal-taken-as-final.md)
 - [A refused worker of a backup took over when the original restarted](bug-refused-backup-takes-over.md)
+- [A refused coordinator kept the others from restarting](bug-refused-coordinator-blocks-restart.md)
 - [Valid names and keys of an aggregation were refused](bug-refused-grouping-names.md)
 - [A refused start left coordinators running](bug-refused-start-leaves-coordinators.md)
 - [Four differences in regular expressions](bug-regex-differences.md)
+- [An ordinary regular expression ended a worker](bug-regex-state-cache.md)
 - [A lost uncommitted entry blocked every election](bug-rejoin-bound-blocks-election.md)
 - [Relative locations named files in a node's directory](bug-relative-location.md)
 - [A rename with both names taken never ended](bug-rename-with-both-names-taken.md)
@@ -311,9 +353,12 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Replacing a version 1 table swapped partition values](bug-replace-swaps-partitions.md)
 - [REPLACE WHERE assigned struct fields by name](bug-replace-where-struct-fields.md)
 - [A replaced coordinator that missed a restore could still undo later commits](bug-replaced-coordinator-misses-restore.md)
+- [A new host inherited the drain of a removed one](bug-replacement-host-stays-drained.md)
+- [A job of a restored backup deleted committed files of a REST catalog](bug-restored-job-deletes-outside-files.md)
 - [Names in finished jobs exhausted every coordinator](bug-retained-names.md)
 - [Parameters of finished runs exhausted every coordinator](bug-retained-parameters.md)
 - [A retry lost rows or passed a failed statement](bug-retry-identity.md)
+- [A retry ordered its jobs as if a committed rename ran again](bug-retry-repeats-definitions.md)
 - [A retry repeated a commit whose outcome was unknown](bug-retry-repeats-unknown-commit.md)
 - [A rollback reopened a fenced request](bug-rollback-reopens-request.md)
 - [rollback_to_timestamp restored another snapshot than Spark](bug-rollback-to-timestamp.md)
@@ -332,20 +377,26 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A cut result looked complete](bug-short-result.md)
 - [skewness and kurtosis of equal values were not NULL](bug-skewness-of-equal-values.md)
 - [uuid() before a sliding window() repeated its values](bug-sliding-window-binding-order.md)
+- [A slow copy on S3 restored a replaced file](bug-slow-copy-restores-file.md)
 - [Small wrong results and refusals of single functions](bug-small-function-results.md)
 - [A snapshot of a small catalog did not fit the heap](bug-snapshot-exceeds-heap.md)
 - [sort_array put a struct with -0.0 before one with 0.0](bug-sort-array-negative-zero.md)
 - [A LIMIT in sort_order deleted rows](bug-sort-order-drops-rows.md)
 - [A worker that started on a full disk could never spill](bug-spill-budget-fixed-at-start.md)
 - [A shuffle never finished while the workers were split in two](bug-split-workers-stall-shuffle.md)
+- [A directory stayed incomplete if a staged file was deleted after its commit record](bug-staged-file-lost-after-record.md)
 - [Staged writes changed main](bug-staged-write-changes-main.md)
 - [Rules of an earlier column applied to a new one](bug-stale-column-rules.md)
+- [An output that was copied back to its writer changed the strings of later outputs](bug-stale-dictionary-copy.md)
 - [A replaced Parquet file was pruned by its predecessor's statistics](bug-stale-footer.md)
 - [Readers committed stale rows](bug-stale-readers.md)
 - [A leader whose disk hung stopped the cluster](bug-stalled-leader-log.md)
 - [A node that root restarted was out of the service user's reach](bug-start-by-another-user.md)
+- [After an interrupted start, the next one was refused](bug-start-without-pid-file.md)
+- [A started copy of a host's directory lost files](bug-started-copy-loses-files.md)
 - [A stored view with decode changed its rows after the upgrade](bug-stored-decode-view.md)
 - [A scan confused the struct field `u.id` with a column of that name](bug-struct-field-or-dotted-column.md)
+- [The supervisor spoiled a restore](bug-supervisor-during-restore.md)
 - [The supervisor used outdated settings](bug-supervisor-keeps-old-settings.md)
 - [The supervisor leaked a port per restart](bug-supervisor-leaks-ports.md)
 - [The supervisor undid `cluster down` and `stop-node`](bug-supervisor-undoes-stop.md)
@@ -368,16 +419,21 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [An unmounted disk was reported as healthy](bug-unmounted-disk-at-start.md)
 - [Two scans of one job saw different files](bug-unpinned-listing.md)
 - [Committed files were invisible to their own table](bug-unreadable-committed-files.md)
+- [A column that only unsampled Parquet files had was dropped](bug-unsampled-column-dropped.md)
 - [The log was purged before a received snapshot was synced](bug-unsynced-received-snapshot.md)
 - [Only the first queue got the cores that another left](bug-unused-queue-share.md)
 - [An UPDATE undid a concurrent equality delete](bug-update-undoes-equality-delete.md)
+- [Jobs that an earlier release left unfinished committed other rows after an upgrade](bug-upgrade-changes-queued-jobs.md)
 - [A name with upper-case letters selected another table](bug-upper-case-name-selects-other-table.md)
 - [USE of a catalog was ignored](bug-use-catalog-ignored.md)
 - [UTF-32 text was read as UTF-16](bug-utf32-text.md)
 - [Values after the sample were changed or dropped](bug-value-after-sample.md)
+- [A view of version 0.1 changed its rows again in a second upgrade](bug-view-changes-twice.md)
 - [A view over a join swapped columns after ALTER COLUMN FIRST](bug-view-with-repeated-names.md)
+- [A waiting coordinator wrote its abandoned epoch to the workers' disks](bug-waiting-coordinator-marks-disks.md)
 - [The watchdog missed a task that polled beside working ones](bug-watchdog-misses-polling-task.md)
 - [Appends to more than 512 partitions were never compacted](bug-wide-appends-never-compacted.md)
 - [to_csv of a wide struct exhausted the heap](bug-wide-to-csv.md)
 - [Two max_by calls over one window chose different rows](bug-window-max-by-rows.md)
 - [Two spellings of one sliding window multiplied the rows twice](bug-window-spellings.md)
+- [A zstd file that ended just after a frame lost the rest](bug-zstd-partial-magic.md)

@@ -7,18 +7,18 @@ exception to a promise (GAP). The [README](../README.md#known-issues) has the op
 
 | Id | Subject | Outcome |
 |---|---|---|
-| K1, GAP-32 | A staged file disappears after its commit record | [Open](bug-staged-file-lost-after-record.md) |
+| K1, GAP-32 | A staged file disappears after its commit record | [Fixed](bug-staged-file-lost-after-record.md) |
 | K2, GAP-25 | Drains leave one copy | [Fixed](bug-drain-lowers-copy-count.md) |
 | K3 | A drop without a fence | [Fixed](bug-unfenced-drop.md) |
 | K4 | A latent flipped bit, then the loss of the other disk | No fix possible: two faults destroy two copies. Three hosts keep three |
-| K5 | A local file is checked and deleted in two calls | Open |
+| K5 | A local file is checked and deleted in two calls | [Fixed locally, open on S3](bug-late-deletion-hits-export.md) |
 | K6 | A damaged last entry passes for a torn write | [Fixed](bug-damaged-last-entry.md) |
 | K7, K9, GAP-26, GAP-28 | An old catalog deletes newer files | [Fixed](bug-collection-obeys-any-catalog.md). Commits of which no log remains cannot be recovered |
 | K8, GAP-27 | A single coordinator's corrupt log | [Open](bug-single-corrupt-log.md) |
 | K10 | A disk is lost during a commit | No fix possible: a disk can fail after any last check. One copy survives, as promised |
 | K11 | A received snapshot is not synced | [Fixed](bug-unsynced-received-snapshot.md) |
 | K12 | Binary partition values | [Fixed](bug-binary-partition-value.md) |
-| K13 | A late copy on S3 | [Fixed for tables, open for exports](bug-slow-copy-restores-file.md) |
+| K13 | A late copy on S3 | [Fixed](bug-slow-copy-restores-file.md) |
 | K14, GAP-17 | The order by location is dropped | [Fixed](bug-stale-readers.md). A reader that is listed before all writers runs after them by design |
 | K15 | A late `CREATE TABLE` | [Open](bug-late-create-recreates-table.md) |
 | K16, GAP-15 | An outside reader lists during a commit | No fix possible: several files cannot change atomically for a reader that follows no protocol |
@@ -36,8 +36,8 @@ exception to a promise (GAP). The [README](../README.md#known-issues) has the op
 | K26, K71, GAP-8 | Full disks suspend every job | [Fixed](bug-suspended-jobs-keep-files.md) |
 | K27, K56, K67, K88, K96, GAP-4 | Growth in a soak | See [the soaks](soak.md) |
 | K28, K65, GAP-1 | The slack of a 256 MB worker | [Open](bug-resident-size-beside-wide-rows.md) |
-| K29 | Regular expressions on the heap | [Fixed](bug-expression-heap.md) |
-| K30 | Task outputs on the heap | [Fixed for scans](bug-task-outputs-heap.md), open for shuffles |
+| K29 | Regular expressions on the heap | [Fixed](bug-regex-state-cache.md) |
+| K30 | Task outputs on the heap | [Fixed](bug-task-outputs-heap.md) |
 | K31, GAP-7 | A small worker spills at most 22 GB | Open as a limit. The job now says what it lacks, and resets no other |
 | K32, GAP-2 | A task crashes its JVM several times | No fix possible in one process: only a repeated crash identifies the task. Each known crash is fixed |
 | K33, GAP-29 | A restart needs both peers | [Open](bug-restart-needs-both-peers.md) |
@@ -53,7 +53,7 @@ exception to a promise (GAP). The [README](../README.md#known-issues) has the op
 | K45 | Iceberg decimals | Not reproduced: precisions 9, 18, 20 and 38 have the specified types |
 | K46, GAP-31 | Some tasks are never divided | Not a bug: a crash costs their time, and no rows |
 | K47, GAP-22 | A result fails with its coordinator | Not a bug: the client [gets an error](bug-short-result.md), and can repeat the query |
-| K48, GAP-16 | Outside changes during a job | [Fixed for Iceberg](bug-failover-reads-later-snapshot.md), [open for directories](bug-failover-lists-directory-again.md) |
+| K48, GAP-16 | Outside changes during a job | [Fixed for Iceberg](bug-failover-reads-later-snapshot.md), [open for large directories](bug-failover-lists-directory-again.md) |
 | K49, GAP-18 | A rename takes two requests | [Open](bug-rename-is-not-atomic.md) |
 | K50 | A busy table is never compacted | [Fixed](bug-busy-table-never-compacted.md) |
 | K51, K91 | Queue shares | [Fixed](bug-unused-queue-share.md), but for their [rounding](bug-queue-share-rounding.md) |
@@ -67,7 +67,7 @@ exception to a promise (GAP). The [README](../README.md#known-issues) has the op
 | Id | Subject | Outcome |
 |---|---|---|
 | K53 | Endless retries after flipped bits | Reproduced with its seed, and [fixed](bug-lost-dictionary-copy.md). The earlier explanation does not cover this cause |
-| K54 | Three hits of a bounds checker | Not reproduced |
+| K54 | Three hits of a bounds checker | Not reproduced by the fuzz tests under the checker, which mostly exercise readers |
 | K55, K59, K60, K66 | A slow night, a leader shown as down, a snapshot timeout, false suspicions | Not tried: they need a million files or 1,000 workers, or left no record to start from |
 | K57, K58 | Repeated tasks without a fault; slow drains | Not reproduced in 75 jobs, five with several passes, and one timed drain. By reading, a cancelled reader that meets a freed page discards its output, and a drain waits up to three minutes for an undivided task. Both cost only time |
 | K61 | A hung commit crash case | Not reproduced in all 107 cases |
@@ -82,12 +82,14 @@ exception to a promise (GAP). The [README](../README.md#known-issues) has the op
 |---|---|---|
 | K69, K77 | Comparisons with Spark | Random queries and statements run in `bin/test`, and an internal error fails them. The lake and golden-file comparisons still do not |
 | K70 | Overlapping drains | Restored |
-| K72 | Few simulation seeds | Unchanged in `bin/test`. The models have no views or dictionaries |
+| K72 | Few simulation seeds | Unchanged in `bin/test`; 10,000 passed at 4e131d96. The models have no views or dictionaries |
 | K73 | Commit crashes | `bin/test` has a case of each step |
 | K74 | The fault run | It has drains, `--check-storage` and `run_tables`; partitions need root |
 | K75 | The harness is its own oracle | Unchanged. The undisturbed night is [compared with DuckDB](cost-of-fixes.md), and testers used checkers of their own |
 | K76 | The memory fuzz test | Restored |
-| K78, K79, K80, K81 | Exemptions in comparisons | Unchanged |
+| K78 | Exemptions for DuckDB | Unchanged |
+| K79 | The soak's mean over disks | It also reports the disks that were never erased. Slow growth still passes |
+| K80, K81 | Exemptions for the lake | Removed, except that `void` equals `string` |
 | K82, K83 | TPC-DS 49; the compiler test | Unchanged |
 | K84 | Tests that never failed | Most new ones were seen to fail without their fix, but not all |
 | K85 | Full disks on real processes | Tested; see the bugs on disks |

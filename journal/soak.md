@@ -96,3 +96,19 @@ a full collection, had 43, 58, 66 and 64 MB live after 6, 14, 22 and 29 minutes.
 
 Nothing else grew by more than 50 KB in the last interval. So no leak shows, but neither history fills within two hours. To pass, the soak needs lower
 limits for both, as it has for the history on disk. The limit on jobs decides which run ids a replay accepts, so it would have to be logged.
+
+## With compressed histories
+
+Seed 22 ran for two hours with [that fix](bug-coordinator-heap-growth.md), in network namespaces on a shared machine: 582 faults, 30,838 writes and 31,260 digests.
+P1 to P4 held, but nothing spilled at this scale. Memory, descriptors and threads pass. **The coordinators' disks fail.**
+
+| Quarters | MiB |
+|---|---|
+| Heap of the coordinator that never restarted | 64, 76, 72, 75 |
+| Its resident size | 385, 439, 425, 441 |
+| Its disk | 16.8, 20.2, 21.3, 22.6 |
+| Mean disk of all coordinators | 17.7, 22.6, 22.4, 26.7 |
+| Mean disk of the workers that never restarted | 36.1, 39.6, 40.1, 40.8 |
+
+At the end a coordinator had two snapshots of 5 MB, a history of 10 MB and a log of 2 MB. Those with a quarantined log had one or two more snapshots.
+The snapshots probably grow with the profiles and failed jobs, which are still below their limits; their sizes were not sampled.

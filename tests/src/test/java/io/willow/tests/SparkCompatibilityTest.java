@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs functions and queries on a cluster and compares their results with those recorded from
@@ -197,5 +198,14 @@ class SparkCompatibilityTest {
         .hasMessageContaining("repeats too often");
     assertThatThrownBy(() -> cluster.queryRows("SELECT repeat('a', 5000) RLIKE '(?=a)a*a*a*a*b'"))
         .hasMessageContaining("backtracks");
+  }
+
+  @Test
+  @ExpectedToFail("The linear engine, which takes long text, repeats a group after an empty match")
+  void countedGroupDoesNotDependOnTheLengthOfTheText() {
+    assertThat(
+            cluster.queryRows(
+                "SELECT length(regexp_extract(repeat('a', n), '(?:(?:^|,)([^,]*)){2}', 1)) FROM VALUES (10), (5000) t(n)"))
+        .containsExactly(List.of("0"), List.of("0"));
   }
 }

@@ -232,6 +232,24 @@ class DirectoryTableTest {
   }
 
   @Test
+  @ExpectedToFail("DROP DEFAULT also forgets the default with which the column was created")
+  void recordWithoutAColumnIsNotReadAsNullAfterDropDefault() throws IOException {
+    writeFile("a.csv", "1\n");
+    queryText(
+        "CREATE TABLE $table (id INT, s STRING DEFAULT 'x') USING csv LOCATION '$root'; ALTER TABLE $table ALTER COLUMN s DROP DEFAULT");
+    assertRefused("TABLE $table", "DEFAULT of column s");
+  }
+
+  @Test
+  @ExpectedToFail("A key is written as its epoch day, which also matches a pattern of five digits")
+  void jsonDateKeyKeepsItsValueUnderAFiveDigitPattern() {
+    assertThat(
+            queryText(
+                "CREATE TABLE $table (m MAP<DATE, INT>) USING json OPTIONS (dateFormat 'yyDDD') LOCATION '$root'; INSERT INTO $table SELECT map(DATE '2024-11-01', 1); SELECT map_keys(m)[0] FROM $table"))
+        .isEqualTo("[[2024-11-01]]");
+  }
+
+  @Test
   void renamedCsvHeaderAddsNoColumn() throws IOException {
     writeFile("a.csv", "id,name\n1,a\n");
     Files.setLastModifiedTime(root.resolve("a.csv"), FileTime.fromMillis(0));

@@ -124,12 +124,14 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A short CSV record reads NULL after DROP DEFAULT](bug-drop-default-reads-null.md)
 - [After a failover, a job reads files that have arrived in a directory since its start](bug-failover-lists-directory-again.md)
 - [A JSON date key changes under a five-digit pattern](bug-five-digit-date-key.md)
+- [One hung block device silences a worker](bug-hung-device-stalls-reclaim.md)
 - [A task that reads from or spills to a hung disk waits for it](bug-hung-disk-blocks-readers.md)
 - [Properties and settings of Hive tables were ignored](bug-ignored-hive-properties.md)
 - [A late CREATE TABLE request recreates a dropped table](bug-late-create-recreates-table.md)
 - [A late deletion removed a later export's file](bug-late-deletion-hits-export.md)
 - [A reader does not wait for the writer behind a linked subdirectory](bug-linked-partition-unordered.md)
 - [A branch of a multi-insert read what an earlier branch had written](bug-multi-insert-reads-own-rows.md)
+- [Jobs on nested locations can run in another order than listed](bug-nested-location-order.md)
 - [A coordinator that a restore overlooked undid it](bug-overlooked-coordinator-undoes-restore.md)
 - [CREATE TABLE AS drops the defaults of the columns that it copies](bug-query-drops-defaults.md)
 - [Queue shares are inexact on small clusters](bug-queue-share-rounding.md)

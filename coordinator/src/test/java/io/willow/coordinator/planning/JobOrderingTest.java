@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobOrderingTest {
   @Test
@@ -287,5 +288,30 @@ class JobOrderingTest {
                     location -> location),
             _ -> new BitSet())
         .createSpecs(_ -> 1_000);
+  }
+
+  @Test
+  @ExpectedToFail("Only an earlier writer of the same location fixes a reader's position")
+  void readerStaysBetweenTheWritersOfATableAndOfItsPartition() {
+    assertThat(
+            orderFiles(
+                    "INSERT INTO attached SELECT 1",
+                    "CREATE TABLE r AS TABLE attached",
+                    "INSERT OVERWRITE DIRECTORY '/d/day=2' USING parquet SELECT 9")
+                .get(1)
+                .name())
+        .isEqualTo("r");
+  }
+
+  @Test
+  @ExpectedToFail("A hidden output is not ordered with other writers of its location")
+  void writersOfAHiddenSubdirectoryKeepTheirOrder() {
+    assertThat(
+            orderFiles(
+                "CREATE TABLE r USING parquet LOCATION '/d/_audit' AS TABLE attached",
+                "INSERT OVERWRITE DIRECTORY '/d/_audit' USING parquet SELECT 9",
+                "INSERT INTO attached SELECT 1"))
+        .extracting(JobSpec::name)
+        .startsWith("attached", "r");
   }
 }

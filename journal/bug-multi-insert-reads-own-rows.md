@@ -3,7 +3,8 @@
 Found by a model that did not write the code (vlake-1, wsql-5, wsql-6, wcore-3, wlake-6).
 
 - **Symptom:** `FROM live INSERT OVERWRITE live ... INSERT INTO archive ...` left the old rows in neither table.
-- **Cause:** Each branch is a job with its own snapshot. Spark resolves the source once.
+- **Cause:** Each branch is a job with its own snapshot. Spark reads the earlier rows for an Iceberg source and for an anti join. For a plain
+  file table, its later branches see the new rows (wlake-7), so its result depends on the table and the plan.
 - **Fix:** `MultiInserts.orderBranches` runs a branch after those that read the rows it writes, which also holds for a retry. Without such an
   order, the statement fails before it writes. A script is split without the catalog, so a branch other than the last one that reads its
   target through a stored view or a location is refused when it is planned, before it commits. For that, it also has the later branches' inputs.

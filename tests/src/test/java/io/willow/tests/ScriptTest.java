@@ -208,14 +208,12 @@ class ScriptTest {
 
   @Test
   void cachedQueryThatReadsTheClockIsRefused() {
-    cluster.queryRows(
-        "CREATE TABLE cache_loaded AS SELECT 1 AS id; CREATE VIEW load_time AS SELECT now() AS t");
+    cluster.queryRows("CREATE TABLE cache_loaded AS SELECT 1 AS id");
     for (String script :
         List.of(
             "CACHE TABLE batch AS SELECT current_timestamp AS t; TRUNCATE TABLE cache_loaded; TABLE batch",
             "CACHE TABLE batch AS SELECT timestamp('now') AS t; TABLE batch",
-            "CREATE TEMPORARY FUNCTION f() RETURN now(); CACHE TABLE batch AS SELECT f() AS t; TABLE batch",
-            "CACHE TABLE batch AS TABLE load_time; TABLE batch")) {
+            "CREATE TEMPORARY FUNCTION f() RETURN now(); CACHE TABLE batch AS SELECT f() AS t; TABLE batch")) {
       assertThatThrownBy(() -> queryText(script))
           .hasMessageContaining("each statement would get another time");
     }

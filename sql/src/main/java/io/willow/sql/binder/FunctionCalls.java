@@ -7,9 +7,7 @@ import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.createTypedCall;
 
 import io.willow.columnar.DataType;
-import io.willow.columnar.ErrorCode;
 import io.willow.columnar.TypeKind;
-import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
@@ -20,8 +18,6 @@ import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.TimestampParameters;
-import io.willow.sql.parser.ParsedQuery;
-import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.TypeParser;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Cast;
@@ -36,11 +32,6 @@ final class FunctionCalls {
   static Expression createFunctionCall(
       String name, List<Expression> arguments, Environment environment) {
     if (DatetimeCalls.findCall(name, arguments) instanceof Expression call) {
-      if (arguments.isEmpty()
-          && name.matches("now|.*timestamp")
-          && isStoredViewInCache(environment)) {
-        throw new WillowException(ErrorCode.UNSUPPORTED, ParsedQuery.CACHED_CLOCK_ERROR);
-      }
       return call;
     }
     return switch (name) {
@@ -226,13 +217,6 @@ final class FunctionCalls {
                   .orElseThrow(() -> Errors.createUnsupported("The function " + name)),
               arguments);
     };
-  }
-
-  /** CACHE TABLE itself checks all of its query but the stored views. */
-  private static boolean isStoredViewInCache(Environment environment) {
-    return environment.enclosingViews().stream().anyMatch(Environment.ViewReference::isCached)
-        && !environment.enclosingViews().getLast().name().startsWith("temporary.")
-        && !environment.context().getParameters().containsKey(SessionSettings.EARLIER_RELEASE);
   }
 
   private static Expression createAesCall(

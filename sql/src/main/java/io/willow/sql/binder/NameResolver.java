@@ -94,6 +94,7 @@ final class NameResolver {
 
   void enterOrderBy(Select select, List<NamedColumn> selectOutputs) {
     outputs = selectOutputs;
+    groupingArguments.clear();
     prefersAliases = true;
     // A generator is bound only once, so its alias is found among the outputs.
     aliases.values().removeIf(Generators::isGenerator);
@@ -220,7 +221,8 @@ final class NameResolver {
 
   /** ORDER BY computes such an expression from the result's columns, even if it is a key. */
   private boolean readsOnlyOutputs(ExpressionNode node) {
-    return !groupingArguments.contains(node)
+    // Spark then refuses grouping() of such a key, so with that call the keys keep their meaning.
+    return groupingArguments.stream().allMatch(ColumnName.class::isInstance)
         && mentionsName(node, _ -> true)
         && !mentionsName(node, name -> findOutput(name.parts()).isEmpty());
   }

@@ -39,7 +39,7 @@ public final class ParsedQuery {
       "CACHE TABLE with uuid(), or rand() or TABLESAMPLE without a seed, is not supported: each"
           + " statement would get different values. Use CREATE TABLE AS";
 
-  public static final String CACHED_CLOCK_ERROR =
+  static final String CACHED_CLOCK_ERROR =
       "CACHE TABLE with the current timestamp is not supported: each statement would get another time. Use CREATE TABLE AS, or a temporary view if that is harmless";
 
   private static final Pattern SINGLE_FILE_HINT =

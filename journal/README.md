@@ -356,6 +356,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [REPLACE WHERE assigned struct fields by name](bug-replace-where-struct-fields.md)
 - [A replaced coordinator that missed a restore could still undo later commits](bug-replaced-coordinator-misses-restore.md)
 - [A new host inherited the drain of a removed one](bug-replacement-host-stays-drained.md)
+- [The test of the page reserve raced with the spill writer](bug-reserve-test-race.md)
 - [A job of a restored backup deleted committed files of a REST catalog](bug-restored-job-deletes-outside-files.md)
 - [Names in finished jobs exhausted every coordinator](bug-retained-names.md)
 - [Parameters of finished runs exhausted every coordinator](bug-retained-parameters.md)

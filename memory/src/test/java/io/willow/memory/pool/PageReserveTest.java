@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class PageReserveTest {
@@ -21,6 +22,7 @@ class PageReserveTest {
   private int expeditedCount;
 
   @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void victimAllocatesFromTheReserveWhileOthersWaitForWrites(@TempDir Path spillDirectory) {
     pool =
         new PagePool(
@@ -31,6 +33,14 @@ class PageReserveTest {
             SpillBuffers.forPool(POOL_BYTES),
             (long) FrameTable.RESERVE_DIVISOR * RESERVE_PAGE_COUNT * PAGE_BYTES,
             this::awaitAsVictim);
+
+    for (long bytes = 0; bytes < POOL_BYTES * 7 / 8; bytes += PAGE_BYTES) {
+      pool.unpin(pool.allocate(PAGE_BYTES, new AtomicLong()), PagePool.Retention.KEEP);
+    }
+    // The reserve is kept only once a writer thread has taken a batch.
+    while (pool.getSpillStatistics().usedBytes() == 0) {
+      Thread.onSpinWait();
+    }
 
     while (waitCount < RESERVE_PAGE_COUNT) {
       pool.unpin(pool.allocate(PAGE_BYTES, new AtomicLong()), PagePool.Retention.KEEP);

@@ -72,7 +72,7 @@ exception to a promise (GAP). The [README](../README.md#known-issues) has the op
 | K57, K58 | Repeated tasks without a fault; slow drains | Not reproduced in 75 jobs, five with several passes, and one timed drain. By reading, a cancelled reader that meets a freed page discards its output, and a drain waits up to three minutes for an undivided task. Both cost only time |
 | K61 | A hung commit crash case | Not reproduced in all 107 cases |
 | K62 | `cluster up` fails after `down` | Not reproduced in ten rounds. [Ports of a supervisor](bug-supervisor-leaks-ports.md) are one fixed cause of such a failure |
-| K63 | `S3Test` failed once | Not reproduced in any later run of the suite |
+| K63 | `S3Test` failed once | Not reproduced. A later failure was [in the test](bug-s3-test-file-size.md) |
 | K64 | Seed 9106 took 14 minutes | Not reproduced: 4.5 minutes at a third of the scale, on an overloaded machine |
 | K68 | A result of 2,900 tasks took 55 s | Not reproduced: 5.6 s over 2,900 files with a task limit of 1,000 bytes, and 7.1 s with `ORDER BY` |
 

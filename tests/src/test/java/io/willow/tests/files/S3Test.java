@@ -53,6 +53,8 @@ class S3Test {
             "--workers=2",
             "--coordinators=1",
             "--worker-memory=256m",
+            // Under load, a divided task would write only files below the multipart size.
+            "--set=worker.checkpoint.interval-seconds=0",
             "--allow-path=" + ROOT,
             "--set=s3.endpoint=" + server.getEndpoint(),
             "--set=s3.credentials=process",

@@ -6,7 +6,6 @@ import io.willow.api.RunRequest;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.JobSpec;
-import io.willow.coordinator.state.LocationIndex;
 import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.RetrySelection;
 import io.willow.coordinator.state.TextHash;
@@ -46,8 +45,8 @@ import java.util.stream.Stream;
  * <p>The writers of a table keep their listed order, and a reader keeps its position among them. A
  * reader listed before all of them runs after them instead, because files are listed by name and
  * not by dependency. That does not apply to a final DROP or to a writer from the reader's own file.
- * The statements of one file run one after another. The same rules order the jobs that reach
- * overlapping locations under different names.
+ * The statements of one file run one after another. {@link LocationOrdering} applies these rules to
+ * the files behind the names.
  */
 public final class JobOrdering {
   /** The assumed ratio of a table's decoded size to its stored size. */
@@ -57,9 +56,9 @@ public final class JobOrdering {
   private static final int MAX_COMPARED_WRITERS = 512;
 
   /** {@code key} is unique in the run, even if {@code name} is not. */
-  private record SourceFile(String name, String key, String sql, List<Script.Job> jobs) {}
+  record SourceFile(String name, String key, String sql, List<Script.Job> jobs) {}
 
-  private static final class Node {
+  static final class Node {
     final SourceFile file;
     final String name;
     final long statementHash;
@@ -72,16 +71,26 @@ public final class JobOrdering {
     long downstreamBytes;
     List<LocationLock> locationLocks = List.of();
 
+    /** Unlike the summary, omits the tables that the job also reads through a view. */
+    Map<String, RowScope> readScopes = Map.of();
+
     /** The inputs that each of the job's targets has as a view afterwards. */
     Map<String, List<String>> viewInputs = Map.of();
 
     /** An earlier attempt has committed the job, so the loaded definitions include its changes. */
     boolean isCommitted;
 
-    /**
-     * The inputs whose exact location has a writer, under any name, before the job or in its file.
-     */
+    /** The inputs whose files have a writer, under any name, before the job or in its file. */
     final Set<String> writtenInputs = new HashSet<>();
+
+    /** The {@link #writtenInputs} among whose writers by name the job keeps its position. */
+    final Set<String> fixedInputs = new HashSet<>();
+
+    /** Sequences of writers of the job's input, which it follows as far as no cycle arises. */
+    final List<NavigableMap<Integer, Node>> optionalWriters = new ArrayList<>();
+
+    /** Likewise, with a lower priority: these writers may only create the job's directory. */
+    final List<NavigableMap<Integer, Node>> unrelatedWriters = new ArrayList<>();
 
     /** The inputs whose first writer is in a later file and is no INSERT, so it may create them. */
     final Set<String> redefinedInputs = new HashSet<>();
@@ -99,6 +108,10 @@ public final class JobOrdering {
 
     String getName() {
       return name;
+    }
+
+    RowScope getReadScope(String input) {
+      return readScopes.getOrDefault(input, RowScope.ALL);
     }
 
     List<String> listTargets() {
@@ -186,11 +199,11 @@ public final class JobOrdering {
         .forEach(index -> nodes.get(index).isCommitted = true);
     orderByName(nodes, definitions.copyDefinitions());
     // Only an order gives the jobs their locations, and those can revoke a reader's move.
-    if (markWrittenInputs(nodes)) {
+    if (LocationOrdering.markWrittenInputs(nodes)) {
       nodes.forEach(node -> node.statement = listedJobs.get(node.index).statement());
       orderByName(nodes, definitions);
     }
-    addLocationEdges(nodes);
+    LocationOrdering.addLocationEdges(nodes);
     orderedNodes = sortTopologically(nodes);
   }
 
@@ -212,25 +225,10 @@ public final class JobOrdering {
       JobSpec locked =
           node.isCommitted ? definitions.deriveLocks(job, files) : definitions.addLocks(job, files);
       node.locationLocks = locked.locks().locations();
+      node.readScopes = locked.locks().readScopes();
       node.viewInputs.forEach(definitions::defineView);
       node.successors.forEach(successor -> successor.predecessors.add(node));
     }
-  }
-
-  /** Fills {@link Node#writtenInputs}, and returns whether any job has one. */
-  private static boolean markWrittenInputs(List<Node> nodes) {
-    LocationIndex<NavigableMap<Integer, Node>> writers = indexLocationWriters(nodes, Set.of());
-    for (Node node : nodes) {
-      for (LocationLock lock : node.locationLocks) {
-        if (!lock.isWrite()
-            && !node.redefinedInputs.contains(lock.name())
-            && writers.findOverlapping(lock, lock::hasSameLocation).stream()
-                .anyMatch(queue -> keepsPosition(node, queue))) {
-          node.writtenInputs.add(lock.name());
-        }
-      }
-    }
-    return nodes.stream().anyMatch(node -> !node.writtenInputs.isEmpty());
   }
 
   /** A reader of the table {@code sales.history} does not depend on a table {@code sales}. */
@@ -266,75 +264,6 @@ public final class JobOrdering {
               run.scripts().get(files.size())));
     }
     return files;
-  }
-
-  private static LocationIndex<NavigableMap<Integer, Node>> indexLocationWriters(
-      List<Node> nodes, Set<LocationLock> ignoredLocks) {
-    LocationIndex<NavigableMap<Integer, Node>> writers = new LocationIndex<>();
-    for (Node node : nodes) {
-      node.locationLocks.stream()
-          .filter(lock -> lock.isWrite() && !ignoredLocks.contains(lock))
-          .forEach(lock -> writers.computeIfAbsent(lock, TreeMap::new).put(node.index, node));
-    }
-    return writers;
-  }
-
-  /** Returns the writes to a hidden subdirectory of a location that their file has read. */
-  private static Set<LocationLock> findHiddenOutputs(List<Node> nodes) {
-    Map<String, LocationIndex<LocationLock>> readsByFile = new HashMap<>();
-    Set<LocationLock> outputs = new HashSet<>();
-    for (Node node : nodes) {
-      for (LocationLock lock : node.locationLocks) {
-        LocationIndex<LocationLock> reads =
-            readsByFile.computeIfAbsent(node.file.key(), _ -> new LocationIndex<>());
-        if (!lock.isWrite()) {
-          reads.computeIfAbsent(lock, () -> lock);
-        } else if (!reads.findOverlapping(lock, lock::isHiddenIn).isEmpty()) {
-          outputs.add(lock);
-        }
-      }
-    }
-    return outputs;
-  }
-
-  private static void addLocationEdges(List<Node> nodes) {
-    LocationIndex<NavigableMap<Integer, Node>> writers = indexLocationWriters(nodes, Set.of());
-    // Such a write follows its file's reader, which may move behind the parent's writers.
-    Set<LocationLock> hiddenOutputs = findHiddenOutputs(nodes);
-    LocationIndex<NavigableMap<Integer, Node>> orderedWriters =
-        indexLocationWriters(nodes, hiddenOutputs);
-    for (Node node : nodes) {
-      for (LocationLock lock : node.locationLocks) {
-        if (!lock.isWrite()) {
-          addLocationReader(node, lock, writers);
-        } else if (!hiddenOutputs.contains(lock)) {
-          orderedWriters
-              .findAliases(lock)
-              .forEach(alias -> insertAmongWriters(node, node.index, alias));
-        }
-      }
-    }
-  }
-
-  private static void addLocationReader(
-      Node reader, LocationLock lock, LocationIndex<NavigableMap<Integer, Node>> writers) {
-    // A later writer in the reader's file precedes those of later files, so the reader does too.
-    boolean precedesOwnWriter =
-        writers.findOverlapping(lock, lock::hasSameLocation).stream()
-            .map(queue -> queue.ceilingEntry(reader.index))
-            .anyMatch(next -> next != null && next.getValue().file.key().equals(reader.file.key()));
-    for (boolean isSameLocation : List.of(true, false)) {
-      for (NavigableMap<Integer, Node> alias :
-          writers.findOverlapping(
-              lock,
-              other ->
-                  !other.name().equals(lock.name())
-                      && lock.hasSameLocation(other) == isSameLocation)) {
-        boolean isFixed =
-            precedesOwnWriter || (isSameLocation && reader.writtenInputs.contains(lock.name()));
-        insertAmongWriters(reader, isFixed ? reader.index : findPosition(reader, alias), alias);
-      }
-    }
   }
 
   /** {@code inferredTargets} is empty if every statement is valid. */
@@ -465,7 +394,7 @@ public final class JobOrdering {
     }
   }
 
-  private static boolean mayWriteRows(Collection<Node> writers, RowScope rows) {
+  static boolean mayWriteRows(Collection<Node> writers, RowScope rows) {
     return writers.size() > MAX_COMPARED_WRITERS
         || writers.stream().anyMatch(writer -> writer.summary.writeScope().mayOverlap(rows));
   }
@@ -486,15 +415,26 @@ public final class JobOrdering {
   }
 
   private static void addReader(Node reader, String input, NavigableMap<Integer, Node> writers) {
-    insertAmongWriters(reader, findPosition(reader, input, writers), writers);
+    int position = findPosition(reader, input, writers);
+    NavigableMap<Integer, Node> preceding = writers.headMap(position, true);
+    // Optional edges are added after the locks are derived, so they must not change a definition.
+    if (reader.writtenInputs.contains(input)
+        && position > reader.index
+        && preceding.values().stream()
+            .allMatch(writer -> writer.summary.targetFiles().equals(TargetFiles.OF_INSERT))) {
+      reader.optionalWriters.add(preceding);
+      insertAmongWriters(reader, position, writers.tailMap(position, false));
+    } else {
+      insertAmongWriters(reader, position, writers);
+    }
   }
 
   /** Returns the index up to which {@code writers} precede {@code reader}. */
   private static int findPosition(Node reader, String input, NavigableMap<Integer, Node> writers) {
-    return reader.writtenInputs.contains(input) ? reader.index : findPosition(reader, writers);
+    return reader.fixedInputs.contains(input) ? reader.index : findPosition(reader, writers);
   }
 
-  private static int findPosition(Node reader, NavigableMap<Integer, Node> writers) {
+  static int findPosition(Node reader, NavigableMap<Integer, Node> writers) {
     if (keepsPosition(reader, writers)) {
       return reader.index;
     }
@@ -505,13 +445,15 @@ public final class JobOrdering {
         .orElse(reader.index);
   }
 
-  private static boolean keepsPosition(Node reader, NavigableMap<Integer, Node> writers) {
-    Node firstWriter = writers.firstEntry().getValue();
-    return reader.index >= firstWriter.index || firstWriter.file.key().equals(reader.file.key());
+  static boolean keepsPosition(Node reader, NavigableMap<Integer, Node> writers) {
+    return isEarlierOrInSameFile(writers.firstEntry().getValue(), reader);
   }
 
-  private static void insertAmongWriters(
-      Node node, int position, NavigableMap<Integer, Node> writers) {
+  static boolean isEarlierOrInSameFile(Node writer, Node reader) {
+    return writer.index <= reader.index || writer.file.key().equals(reader.file.key());
+  }
+
+  static void insertAmongWriters(Node node, int position, NavigableMap<Integer, Node> writers) {
     if (writers.floorEntry(position) instanceof Map.Entry<Integer, Node> previous) {
       previous.getValue().addSuccessor(node);
     }

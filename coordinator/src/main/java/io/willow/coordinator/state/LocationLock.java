@@ -1,8 +1,16 @@
 package io.willow.coordinator.state;
 
+import io.willow.columnar.WillowException;
+import io.willow.connector.hive.PathGlobs;
+import io.willow.spi.RowScope;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job's use of files outside the cluster, which other jobs may reach under other names.
@@ -24,8 +32,72 @@ public record LocationLock(String name, String location, boolean isWrite) {
     return wildcard.find() ? path.substring(0, path.lastIndexOf('/', wildcard.start()) + 1) : path;
   }
 
-  public boolean hasSameLocation(LocationLock other) {
-    return location.equals(other.location);
+  /**
+   * How two locations with common files are nested.
+   *
+   * @param ownRows the rows at the first location that are also at the second
+   * @param otherRows the reverse
+   * @param isOneTable whether only partition directories lie between the locations. Most tables
+   *     neither read nor overwrite other subdirectories
+   * @param isExact false if the scopes omit a partition value, such as a pattern
+   */
+  public record Overlap(
+      RowScope ownRows, RowScope otherRows, boolean isOneTable, boolean isExact) {}
+
+  /**
+   * Returns null if the locations differ, or the inner one is hidden in the outer one. This is more
+   * exact than {@link #mayOverlap}, on whose results the replay of existing logs depends.
+   */
+  public @Nullable Overlap findOverlap(LocationLock other) {
+    List<String> ownSegments = List.of(location.split("/"));
+    List<String> otherSegments = List.of(other.location.split("/"));
+    int depth = Math.min(ownSegments.size(), otherSegments.size());
+    List<String> ownSuffix = ownSegments.subList(depth, ownSegments.size());
+    List<String> otherSuffix = otherSegments.subList(depth, otherSegments.size());
+    List<String> suffix = ownSuffix.isEmpty() ? otherSuffix : ownSuffix;
+    for (int index = 0; index < depth; index++) {
+      String ownSegment = ownSegments.get(index);
+      String otherSegment = otherSegments.get(index);
+      if (maySpanSegments(ownSegment) || maySpanSegments(otherSegment)) {
+        return new Overlap(RowScope.ALL, RowScope.ALL, location.equals(other.location), false);
+      }
+      if (!matchesSegment(ownSegment, otherSegment) && !matchesSegment(otherSegment, ownSegment)) {
+        return null;
+      }
+    }
+    if (HIDDEN_SEGMENT.matcher("/" + String.join("/", suffix)).find()) {
+      return null;
+    }
+    List<String> partitions = suffix.stream().filter(segment -> segment.contains("=")).toList();
+    RowScope rows = parsePartitions(partitions);
+    return new Overlap(
+        ownSuffix.isEmpty() ? rows : RowScope.ALL,
+        ownSuffix.isEmpty() ? RowScope.ALL : rows,
+        partitions.size() == suffix.size(),
+        partitions.stream().filter(segment -> !segment.endsWith("=*")).count()
+            == rows.ranges().size());
+  }
+
+  private static boolean matchesSegment(String glob, String segment) {
+    try {
+      return glob.equals(segment)
+          || (mayMatch(glob, segment)
+              && (WILDCARD.matcher(segment).find()
+                  || PathGlobs.compilePattern(glob).test(segment)));
+    } catch (WillowException | IllegalArgumentException reportedByItsJob) {
+      return true;
+    }
+  }
+
+  private static RowScope parsePartitions(List<String> segments) {
+    Map<String, RowScope.Range> ranges = new HashMap<>();
+    for (String segment : segments) {
+      String[] parts = segment.split("=", 2);
+      if (RowScope.Range.create(parts[1], parts[1]) instanceof RowScope.Range range) {
+        ranges.put(parts[0].toLowerCase(Locale.ROOT), range);
+      }
+    }
+    return new RowScope(ranges);
   }
 
   /** Returns whether this location is beneath {@code parent}, whose listings skip it. */

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobOrderingTest {
   @Test
@@ -258,6 +257,10 @@ class JobOrderingTest {
         "CREATE TABLE r USING parquet LOCATION '/r' AS TABLE parquet.`/*/day=*`",
         "CREATE TABLE r USING parquet LOCATION '/d/_audit' AS TABLE attached",
         "CREATE TABLE r AS TABLE attached; INSERT OVERWRITE DIRECTORY '/d/_done' USING parquet SELECT 1",
+        "INSERT OVERWRITE DIRECTORY '/d/day=9' USING parquet SELECT 1 | CREATE TABLE r AS TABLE parquet.`/d/day=[12]`",
+        "INSERT OVERWRITE DIRECTORY '/d/day=9' USING parquet SELECT 1 | CREATE TABLE r AS SELECT * FROM attached WHERE day = 2",
+        "INSERT OVERWRITE DIRECTORY '/d/archive' USING parquet SELECT 1 | CREATE TABLE r AS TABLE attached",
+        "CREATE TABLE r AS TABLE attached; INSERT OVERWRITE DIRECTORY '/d/archive' USING parquet SELECT 1",
         "INSERT OVERWRITE DIRECTORY '/c' USING parquet SELECT 1 | CREATE TABLE r AS TABLE parquet.`/{d,e}`",
         "INSERT OVERWRITE DIRECTORY '/d/_audit' USING parquet SELECT 1 | CREATE TABLE r AS TABLE attached"
       })
@@ -291,7 +294,6 @@ class JobOrderingTest {
   }
 
   @Test
-  @ExpectedToFail("Only an earlier writer of the same location fixes a reader's position")
   void readerStaysBetweenTheWritersOfATableAndOfItsPartition() {
     assertThat(
             orderFiles(
@@ -304,7 +306,6 @@ class JobOrderingTest {
   }
 
   @Test
-  @ExpectedToFail("A hidden output is not ordered with other writers of its location")
   void writersOfAHiddenSubdirectoryKeepTheirOrder() {
     assertThat(
             orderFiles(

@@ -84,6 +84,7 @@ public final class RowScopes {
     RowScopes collector = new RowScopes(timeZone);
     if ((statement instanceof Statement.Insert
             || statement instanceof Statement.CreateTable
+            || statement instanceof Statement.WriteDirectory
             || statement instanceof Statement.Select)
         && statement.query() instanceof ParsedQuery query) {
       collector.visitNode(query.getRoot(), List.of(), query.getScope());

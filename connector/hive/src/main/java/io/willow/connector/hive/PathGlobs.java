@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hadoop's patterns in a table's path: {@code *}, {@code ?}, {@code [a-z]} and alternatives. */
-final class PathGlobs {
+public final class PathGlobs {
   private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
   private static final int MAX_MATCH_COUNT = 100_000;
   private static final int MAX_FILE_NAME_BYTES = 255;
@@ -89,7 +89,7 @@ final class PathGlobs {
   }
 
   /** Returns the test of a single name. */
-  static Predicate<String> compilePattern(String glob) {
+  public static Predicate<String> compilePattern(String glob) {
     try {
       PathMatcher matcher =
           FileSystems.getDefault().getPathMatcher("glob:" + glob.replace("[^", "[!"));

@@ -1,0 +1,209 @@
+package io.willow.coordinator.planning;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.coordinator.planning.JobOrdering.Node;
+import io.willow.coordinator.state.LocationIndex;
+import io.willow.coordinator.state.LocationLock;
+import io.willow.spi.RowScope;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the jobs of a run that reach the same files under different names.
+ *
+ * <p>Two jobs write one table if their locations are equal, or one writes a partition directory
+ * that the other may write too. Such writers keep their listed order. A reader stays before a later
+ * writer if its input has a writer of that table before it or in its file. Otherwise it moves
+ * behind that writer. A move may close a cycle only if the input certainly has that writer and no
+ * earlier one; in other cases the listed position is valid too.
+ */
+final class LocationOrdering {
+  private LocationOrdering() {}
+
+  /** Fills {@link Node#writtenInputs} and {@link Node#fixedInputs}. Returns whether any exist. */
+  static boolean markWrittenInputs(List<Node> nodes) {
+    LocationWriters writers = new LocationWriters(nodes);
+    for (Node node : nodes) {
+      for (LocationLock lock : node.locationLocks) {
+        if (lock.isWrite() || node.redefinedInputs.contains(lock.name())) {
+          continue;
+        }
+        BitSet earlierWriters = writers.findEarlierWriters(node, lock);
+        if (!earlierWriters.isEmpty()) {
+          node.writtenInputs.add(lock.name());
+          if (writers
+              .index
+              .findOverlapping(lock, other -> other.name().equals(lock.name()))
+              .stream()
+              .anyMatch(queue -> writers.findTableWriters(queue).intersects(earlierWriters))) {
+            node.fixedInputs.add(lock.name());
+          }
+        }
+      }
+    }
+    return nodes.stream().anyMatch(node -> !node.writtenInputs.isEmpty());
+  }
+
+  /** The jobs that write one location under one name, which orders them, by index. */
+  private record WriterQueue(LocationLock lock, NavigableMap<Integer, Node> nodes) {
+    /** Returns the jobs that may write {@code rows} at the first location of {@code overlap}. */
+    NavigableMap<Integer, Node> selectWriters(
+        LocationLock.@Nullable Overlap overlap, RowScope rows) {
+      if (overlap == null || !overlap.ownRows().mayOverlap(rows)) {
+        return Collections.emptyNavigableMap();
+      }
+      if (overlap.otherRows().equals(RowScope.ALL)) {
+        return nodes;
+      }
+      NavigableMap<Integer, Node> selected = new TreeMap<>();
+      nodes.values().stream()
+          .filter(node -> overlap.otherRows().mayOverlap(node.summary.writeScope()))
+          .forEach(node -> selected.put(node.index, node));
+      return selected;
+    }
+
+    NavigableMap<Integer, Node> selectInputWriters(Node reader, LocationLock read) {
+      return selectWriters(read.findOverlap(lock), reader.getReadScope(read.name()));
+    }
+
+    /**
+     * Returns the jobs that write the same table as {@code writer} does at the first location of
+     * {@code overlap}.
+     */
+    NavigableMap<Integer, Node> selectTableWriters(
+        Node writer, LocationLock.@Nullable Overlap overlap) {
+      return selectWriters(
+          overlap != null && overlap.isOneTable() ? overlap : null, writer.summary.writeScope());
+    }
+  }
+
+  /** Finds a run's writers by location. Each {@link BitSet} has indexes of jobs. */
+  private static final class LocationWriters {
+    final LocationIndex<WriterQueue> index = new LocationIndex<>();
+    private final Map<LocationLock, BitSet> tableWriters = new HashMap<>();
+
+    LocationWriters(List<Node> nodes) {
+      for (Node node : nodes) {
+        for (LocationLock lock : node.locationLocks) {
+          if (lock.isWrite()) {
+            index
+                .computeIfAbsent(lock, () -> new WriterQueue(lock, new TreeMap<>()))
+                .nodes()
+                .put(node.index, node);
+          }
+        }
+      }
+    }
+
+    /** Returns the writers of the files of {@code read} before {@code reader} or in its file. */
+    BitSet findEarlierWriters(Node reader, LocationLock read) {
+      BitSet indexes = new BitSet();
+      for (WriterQueue queue : index.findOverlapping(read, _ -> true)) {
+        queue.selectInputWriters(reader, read).values().stream()
+            .takeWhile(writer -> JobOrdering.isEarlierOrInSameFile(writer, reader))
+            .forEach(writer -> indexes.set(writer.index));
+      }
+      return indexes;
+    }
+
+    /** Returns the jobs that write the same table as a job of {@code queue}, under any name. */
+    BitSet findTableWriters(WriterQueue queue) {
+      return tableWriters.computeIfAbsent(
+          queue.lock(),
+          lock -> {
+            BitSet indexes = new BitSet();
+            for (WriterQueue other : index.findOverlapping(lock, _ -> true)) {
+              LocationLock.Overlap overlap = lock.findOverlap(other.lock());
+              // Every job of the queue selects either the same writers or none.
+              queue.nodes().values().stream()
+                  .map(writer -> other.selectTableWriters(writer, overlap))
+                  .filter(selected -> !selected.isEmpty())
+                  .findFirst()
+                  .ifPresent(selected -> selected.keySet().forEach(indexes::set));
+            }
+            return indexes;
+          });
+    }
+  }
+
+  /** Requires the edges by name. */
+  static void addLocationEdges(List<Node> nodes) {
+    LocationWriters writers = new LocationWriters(nodes);
+    for (Node node : nodes) {
+      for (LocationLock lock : node.locationLocks) {
+        if (lock.isWrite()) {
+          addLocationWriter(node, lock, writers);
+        } else {
+          addLocationReader(node, lock, writers);
+        }
+      }
+    }
+    nodes.forEach(node -> addAcyclicEdges(node, node.optionalWriters));
+    nodes.forEach(node -> addAcyclicEdges(node, node.unrelatedWriters));
+  }
+
+  private static void addLocationWriter(Node writer, LocationLock lock, LocationWriters writers) {
+    for (WriterQueue alias : writers.index.findAliases(lock)) {
+      NavigableMap<Integer, Node> selected =
+          alias.selectTableWriters(writer, lock.findOverlap(alias.lock()));
+      JobOrdering.insertAmongWriters(writer, writer.index, selected);
+      if (selected.size() < alias.nodes().size()) {
+        writer.unrelatedWriters.add(alias.nodes().headMap(writer.index, false));
+      }
+    }
+  }
+
+  private static void addLocationReader(Node reader, LocationLock lock, LocationWriters writers) {
+    BitSet earlierWriters = writers.findEarlierWriters(reader, lock);
+    for (WriterQueue alias : writers.index.findAliases(lock)) {
+      NavigableMap<Integer, Node> selected = alias.selectInputWriters(reader, lock);
+      if (selected.isEmpty()) {
+        reader.unrelatedWriters.add(
+            alias.nodes().headMap(JobOrdering.findPosition(reader, alias.nodes()), true));
+      } else if (JobOrdering.keepsPosition(reader, selected)
+          || (!reader.redefinedInputs.contains(lock.name())
+              && writers.findTableWriters(alias).intersects(earlierWriters))) {
+        JobOrdering.insertAmongWriters(reader, reader.index, selected);
+      } else if (earlierWriters.isEmpty()
+          && requireNonNull(lock.findOverlap(alias.lock())).isExact()
+          && JobOrdering.mayWriteRows(selected.values(), reader.getReadScope(lock.name()))) {
+        JobOrdering.insertAmongWriters(
+            reader, JobOrdering.findPosition(reader, selected), selected);
+      } else {
+        reader.optionalWriters.add(selected);
+      }
+    }
+  }
+
+  /**
+   * Makes {@code node} follow the last job of each of {@code queues} that does not depend on it.
+   */
+  private static void addAcyclicEdges(Node node, List<NavigableMap<Integer, Node>> queues) {
+    if (queues.isEmpty()) {
+      return;
+    }
+    BitSet dependents = new BitSet();
+    Deque<Node> pending = new ArrayDeque<>(List.of(node));
+    while (pending.poll() instanceof Node next) {
+      if (!dependents.get(next.index)) {
+        dependents.set(next.index);
+        pending.addAll(next.successors);
+      }
+    }
+    for (NavigableMap<Integer, Node> queue : queues) {
+      queue.descendingMap().values().stream()
+          .filter(writer -> !dependents.get(writer.index))
+          .findFirst()
+          .ifPresent(writer -> writer.addSuccessor(node));
+    }
+  }
+}

@@ -1,8 +1,9 @@
-# A short CSV record reads NULL after DROP DEFAULT
+# A short CSV record read NULL after DROP DEFAULT
 
 Found by a model that did not write the code (wlake).
 
-- **Status:** open. No fix was tried.
-- **Symptom:** Spark reads the default with which the column was created.
-- **Cause:** The statement removes that default too, so the read is no longer refused.
-- **Test:** `DirectoryTableTest.recordWithoutAColumnIsNotReadAsNullAfterDropDefault`, which is expected to fail.
+- **Symptom:** Spark 4.1.2 still reads the default with which the column was created, also from a Parquet file that lacks the column.
+- **Cause:** The statement removed that default too, so the read was no longer [refused](bug-missing-value-with-default.md).
+- **Fix:** Like `SET DEFAULT`, it keeps the column's `initial-default`. The error now advises creating the table again.
+- **Test:** In `DirectoryTableTest`: `recordWithoutAColumnIsNotReadAsNullAfterDropDefault`, `dropDefaultAffectsOnlyLaterInserts`.
+- **Cost:** Such a read fails, as it does before the statement. Reading the default itself remains unsupported.

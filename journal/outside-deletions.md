@@ -21,6 +21,7 @@ The first two also spare the files if a REST catalog's table has the job's mark,
 | `DirectoryLog.rollBackCommit` | The record names the file, the log has decided against it, and the record still ended the log after the file was seen | `DirectoryWriteTest#resumedRollbackSparesTheFilesOfALaterExport` |
 | `DirectoryLog.deleteFiles` | The record lists this version of the file, and its writer listed it after the preceding record | `DirectoryWriteTest#commitsOnceAndAResumedDriverChangesNothing`, `S3CommitTest` |
 | The files that `INSERT OVERWRITE` lists | They are visible, in a selected and valid partition, and not behind a link | `DirectoryTableTest#overwriteDeletesNothingThroughADirectoryLink`, `#overwriteOfOnePartitionIgnoresADirectoryOfAnotherType` |
+| Those that `ReplacedSubdirectories` adds | They are visible, beneath a replaced partition or in a `HIVE_UNION_SUBDIR_n`, and not of a link, a stream, another table or another partition | `DirectoryTableTest#overwriteSparesTheSubdirectoriesThatHaveAnotherOwner` |
 | Those of `INSERT OVERWRITE DIRECTORY` | They are visible or Parquet summaries, beneath the named directory, and not of a stream or a table format | `DirectoryTableTest#overwriteOfStreamingOutputIsRefused`, `DirectoryWriteTest#overwriteDeletesTheParquetSummariesOfTheReplacedFiles` |
 | Those of `CREATE OR REPLACE` and of an export | The replaced table reads them; any other visible file is a refusal | `DirectoryTableTest#replacementDeletesOnlyTheFilesOfTheReplacedTable`, `DirectoryWriteTest#exportKeepsTheFilesOfOtherWriters` |
 | `DirectoryLog`, `moveFile` | The target has the job's id, or the record found the export's directory empty. The source exists once | `DirectoryWriteTest#exactlyOneOfTwoSimultaneousExportsSucceeds`, `S3Test#stagedUploadAppearsOnceAndOnlyWhenItIsMoved` |
@@ -28,7 +29,7 @@ The first two also spare the files if a REST catalog's table has the job's mark,
 | `DirectoryLog` and `DirectoryWrite.finishCommit`, the staging directory with its trash and uploads | It has the id of an applied commit. No link is followed | `DirectoryWriteTest#deletingADirectoryKeepsTheTargetsOfItsLinks` |
 | `DirectoryLog.deleteEmptyParents` | The file system refuses unless the directory is empty, and it is no link | `FilesTest#writesAndReplacesPartitionDirectories` |
 
-One window remains: a [late deletion on S3](bug-late-deletion-hits-export.md) can hit an export with identical content.
+One window remains: a [late deletion on S3](bug-late-deletion-hits-export.md) can hit a file that another program has uploaded again with identical content.
 
 ## Iceberg
 

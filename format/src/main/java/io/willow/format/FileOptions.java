@@ -323,7 +323,7 @@ public record FileOptions(SortedMap<String, String> values) {
   public static WillowException newMissingDefaultError(String column) {
     return new WillowException(
         ErrorCode.UNSUPPORTED,
-        "Reading the DEFAULT of column %s from files that may lack it is not supported; drop the default and use coalesce"
+        "Reading the DEFAULT of column %s from files that may lack it is not supported; drop the table, which keeps its files, create it without the default, and use coalesce"
             .formatted(column));
   }
 }

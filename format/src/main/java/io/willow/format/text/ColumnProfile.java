@@ -119,6 +119,10 @@ final class ColumnProfile {
         || (mayGroupWithPoints && type.isInteger() && text.endsWith(".000"));
   }
 
+  String encodePadding() {
+    return padding.encodeLine(name);
+  }
+
   boolean isEmpty() {
     return valueCount == 0;
   }

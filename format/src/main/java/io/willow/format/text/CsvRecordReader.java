@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import io.willow.columnar.Schema;
 import io.willow.format.MalformedDataException;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the records of an attached CSV file to the scanned columns, which it finds by name. */
@@ -15,6 +16,9 @@ final class CsvRecordReader implements RecordReader {
   private final Notation notation;
   private final BadRecords badRecords;
   private final boolean mayGroupWithPoints;
+
+  /** Per scanned column; empty if the table has not recorded them. */
+  private final List<DecimalPadding> paddings;
 
   /** Per field, its scanned column or -1. */
   private final int[] columnIndexes;
@@ -35,6 +39,12 @@ final class CsvRecordReader implements RecordReader {
     mayGroupWithPoints =
         dialect.delimiter() == ';' && notation.decimal() == Notation.Decimal.UNKNOWN;
     badRecords = new BadRecords(scan.options(), columns);
+    paddings =
+        scan.options().get(DecimalPadding.PADDED_COLUMNS).stream()
+            .flatMap(
+                option ->
+                    columns.names().stream().map(name -> DecimalPadding.decodeOption(option, name)))
+            .toList();
     columnIndexes = header.names().stream().mapToInt(columns::indexOf).toArray();
   }
 
@@ -55,7 +65,7 @@ final class CsvRecordReader implements RecordReader {
       if (row[column] == null && !TextValues.isNullMarker(text)) {
         badRecords.reportValue(record.getStartingLineNumber(), columns.field(column), text);
       } else if (row[column] instanceof Number
-          && ColumnProfile.isMisreadAsNumber(columns.field(column).type(), text, mayGroupWithPoints)
+          && isMisreadAsNumber(column, text)
           && !badRecords.isTyped(columns.field(column))) {
         throw new MalformedDataException(
             RecordReader.describeBadValue(
@@ -65,5 +75,10 @@ final class CsvRecordReader implements RecordReader {
     return RecordReader.toOutcome(
         badRecords.finishRecord(
             row, () -> String.join(String.valueOf(dialect.delimiter()), record.getFields())));
+  }
+
+  private boolean isMisreadAsNumber(int column, String text) {
+    return ColumnProfile.isMisreadAsNumber(columns.field(column).type(), text, mayGroupWithPoints)
+        || (!paddings.isEmpty() && !paddings.get(column).acceptsValue(text));
   }
 }

@@ -123,6 +123,9 @@ final class CsvSchemaBuilder implements TextSchemaBuilder {
     for (String option : List.of("decimal", "date-order")) {
       decideNotation(option, inferences);
     }
+    detectedOptions.put(
+        DecimalPadding.PADDED_COLUMNS,
+        columns.values().stream().map(ColumnProfile::encodePadding).collect(Collectors.joining()));
     warnings = inferences.stream().flatMap(inference -> inference.warning().stream()).toList();
     List<Field> fields = new ArrayList<>();
     inferences.forEach(inference -> fields.add(inference.field()));

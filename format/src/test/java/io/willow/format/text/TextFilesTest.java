@@ -337,6 +337,39 @@ class TextFilesTest {
         .isEqualTo(Double.valueOf(value));
   }
 
+  @ParameterizedTest
+  @CsvSource({"10.1,010.10", "010.10,10.1", "010.10,10.10", "010.10,0010.10", "10,010.00"})
+  void failsOnADecimalCodeAfterTheSample(String sampled, String later) throws IOException {
+    Path file = writeValueAfterSample(sampled, later);
+    assertThatThrownBy(() -> openTable(file).readRows())
+        .hasMessageContainingAll(later, "sample=all");
+    assertThat(openTable(file, Map.of("sample", "all")).readRows().getLast().getFirst())
+        .isEqualTo(later);
+    assertThat(openTable(file, Map.of("types", "code 1:double")).readRows().getLast().getFirst())
+        .isEqualTo(Double.valueOf(later));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "05.25,07.50",
+    "05.25,100.00",
+    "05.25,-5.25",
+    "05.25,0",
+    "05.25,NaN",
+    "10.1,0.125",
+    "10.1,00.00"
+  })
+  void readsARegularlyPaddedNumberAfterTheSample(String sampled, String later) throws IOException {
+    assertThat(openTable(writeValueAfterSample(sampled, later)).readRows().getLast().getFirst())
+        .isEqualTo(Double.valueOf(later));
+  }
+
+  private Path writeValueAfterSample(String sampled, String later) throws IOException {
+    return writeFile(
+        "a.csv",
+        "Code 1,note\n" + (sampled + "," + "x".repeat(1000) + "\n").repeat(4500) + later + ",x\n");
+  }
+
   @Test
   void integersAboveBigintNeedAType() throws IOException {
     Path file = writeFile("a.csv", "id,n\n7,1\n19014103211118510721,2\n");

@@ -232,7 +232,6 @@ class DirectoryTableTest {
   }
 
   @Test
-  @ExpectedToFail("DROP DEFAULT also forgets the default with which the column was created")
   void recordWithoutAColumnIsNotReadAsNullAfterDropDefault() throws IOException {
     writeFile("a.csv", "1\n");
     queryText(
@@ -601,7 +600,7 @@ class DirectoryTableTest {
   }
 
   @Test
-  void declaredDefaultAppliesToShortRecordsUntilItIsDropped() throws IOException {
+  void declaredDefaultAppliesToShortRecordsUntilTheTableIsDefinedAgain() throws IOException {
     writeFile("a.csv", "1\n");
     queryText(
         """
@@ -609,8 +608,29 @@ class DirectoryTableTest {
         ALTER TABLE $table ALTER COLUMN s SET DEFAULT NULL
         """);
     assertRefused("TABLE $table", "DEFAULT of column s");
-    assertThat(queryText("ALTER TABLE $table ALTER COLUMN s DROP DEFAULT; TABLE $table"))
+    assertThat(
+            queryText(
+                "DROP TABLE $table; CREATE TABLE $table (id INT, s STRING, n STRING DEFAULT CAST(NULL AS STRING)) USING csv LOCATION '$root'; TABLE $table"))
         .isEqualTo("[[1, null, null]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet"})
+  void dropDefaultAffectsOnlyLaterInserts(String format) {
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table (id INT, s STRING DEFAULT 'x') USING %s LOCATION '$root';
+        INSERT INTO $table (id) VALUES (1);
+        ALTER TABLE $table ADD COLUMN n STRING;
+        ALTER TABLE $table ALTER COLUMN n SET DEFAULT 'y';
+        ALTER TABLE $table ALTER COLUMN n DROP DEFAULT;
+        ALTER TABLE $table ALTER COLUMN s DROP DEFAULT;
+        INSERT INTO $table (id) VALUES (2);
+        TABLE $table ORDER BY id
+        """
+                    .formatted(format)))
+        .isEqualTo("[[1, x, null], [2, null, null]]");
   }
 
   @Test
@@ -795,7 +815,51 @@ class DirectoryTableTest {
   }
 
   @Test
-  @ExpectedToFail("An overwrite deletes only the files that its table reads")
+  void overwriteSparesTheSubdirectoriesThatHaveAnotherOwner() throws IOException {
+    createDays("csv");
+    List<String> keptPaths =
+        List.of(
+            "days/day=monday/outer/table/a.csv",
+            "days/day=monday/pattern/a.csv",
+            "days/day=monday/partition/a.csv",
+            "days/day=monday/stream/a.csv",
+            "days/day=monday/stream/_spark_metadata/0",
+            "days/day=monday/delta/a.csv",
+            "days/day=monday/delta/_delta_log/0.json",
+            "days/day=friday/sub/a.csv",
+            "days/sub/a.csv",
+            "linked/a.csv");
+    for (String path : keptPaths) {
+      writeFile(path, "7\n");
+    }
+    writeFile("days/day=monday/outer/a.csv", "7\n");
+    Files.createSymbolicLink(root.resolve("days/day=monday/link"), root.resolve("linked"));
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE $table_nested (id INT) USING csv LOCATION '$root/days/day=monday/outer/table';
+        CREATE TABLE $table_pattern (id INT) USING csv LOCATION '$root/days/*/pat*/*.csv';
+        ALTER TABLE $table ADD PARTITION (day = 'sunday') LOCATION 'day=monday/partition';
+        SET spark.sql.sources.partitionOverwriteMode = dynamic;
+        INSERT OVERWRITE $table VALUES (3, 'monday');
+        TABLE $table ORDER BY id
+        """))
+        .isEqualTo("[[3, monday], [7, sunday]]");
+    assertThat(keptPaths).allSatisfy(path -> assertThat(root.resolve(path)).exists());
+    assertThat(root.resolve("days/day=monday/outer/a.csv")).doesNotExist();
+  }
+
+  @Test
+  void overwriteOfAnUnpartitionedTableDeletesOnlyHivesSubdirectories() throws IOException {
+    writeFile("HIVE_UNION_SUBDIR_1/a.csv", "1\n");
+    writeFile("archive/a.csv", "2\n");
+    queryText(
+        "CREATE TABLE $table (id INT) USING csv LOCATION '$root'; INSERT OVERWRITE $table VALUES (3)");
+    assertThat(root.resolve("HIVE_UNION_SUBDIR_1")).doesNotExist();
+    assertThat(root.resolve("archive/a.csv")).exists();
+  }
+
+  @Test
   void overwriteDeletesTheSubdirectoryOfAPartition() {
     createDays("parquet");
     assertThat(

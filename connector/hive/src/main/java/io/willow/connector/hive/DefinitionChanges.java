@@ -67,10 +67,8 @@ final class DefinitionChanges {
     for (String column : table.schema().names()) {
       String key = TableSpec.formatColumnProperty(column, "default");
       String initialKey = TableSpec.formatColumnProperty(column, TableSpec.INITIAL_DEFAULT);
-      if (change.updates().containsKey(key)) {
+      if (change.updates().containsKey(key) || change.removals().contains(key)) {
         properties.put(initialKey, table.getInitialDefault(column));
-      } else if (change.removals().contains(key)) {
-        properties.remove(initialKey);
       }
     }
     FileOptions options = table.options();

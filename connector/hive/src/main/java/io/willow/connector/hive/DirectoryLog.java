@@ -127,10 +127,6 @@ final class DirectoryLog {
         .anyMatch(entry -> entry.getName().endsWith(".applied-" + id));
   }
 
-  boolean hasRollback() throws IOException {
-    return listEntries().anyMatch(entry -> entry.getName().contains(".applied-" + ROLLBACK_PREFIX));
-  }
-
   boolean isAppliedAs(long version, String id) throws IOException {
     return store.findEntry(getEntryLocation(version, "applied-" + id)) != null;
   }

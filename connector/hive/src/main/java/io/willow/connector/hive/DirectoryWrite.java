@@ -6,6 +6,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.format.HivePartitions;
@@ -29,11 +30,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +55,8 @@ final class DirectoryWrite implements ExternalTransaction {
   @FunctionalInterface
   private interface ReplacedFiles {
     /** {@code writtenPartitions} are relative paths that end with a slash. */
-    Stream<FileEntry> list(Set<String> writtenPartitions) throws IOException;
+    Stream<FileEntry> list(Set<String> writtenPartitions, Supplier<List<TableRecord>> otherTables)
+        throws IOException;
   }
 
   private final FileStore store;
@@ -73,7 +78,7 @@ final class DirectoryWrite implements ExternalTransaction {
     CREATE_TABLE,
     /** Leaves at least one file. */
     OVERWRITE_DIRECTORY,
-    /** Like OVERWRITE_DIRECTORY, with plain file names that are safe in an empty directory only. */
+    /** Like OVERWRITE_DIRECTORY, with consecutive file numbers. It needs an empty directory. */
     EXPORT
   }
 
@@ -135,11 +140,18 @@ final class DirectoryWrite implements ExternalTransaction {
         table,
         job,
         Kind.INSERT,
-        written -> listReplacedFiles(store, table, mode, written, table.getPartitionZone(job)));
+        (written, otherTables) ->
+            listReplacedFiles(
+                store, table, mode, written, otherTables, table.getPartitionZone(job)));
   }
 
   private static Stream<FileEntry> listReplacedFiles(
-      FileStore store, HiveDefinition table, WriteMode mode, Set<String> written, ZoneId zone)
+      FileStore store,
+      HiveDefinition table,
+      WriteMode mode,
+      Set<String> written,
+      Supplier<List<TableRecord>> otherTables,
+      ZoneId zone)
       throws IOException {
     PartitionSelector selector = new PartitionSelector(table, zone);
     List<Field> columns = table.getPartitionFields();
@@ -185,9 +197,18 @@ final class DirectoryWrite implements ExternalTransaction {
     if (mode instanceof WriteMode.Append) {
       return Stream.of();
     }
+    Queue<DirectoryWalker.Node> subdirectories = new ConcurrentLinkedQueue<>();
+    List<DirectoryWalker.Node> files =
+        selector
+            .listFiles(
+                new TableDirectory(store, table.location(), table.options()),
+                isReplaced,
+                subdirectories::add)
+            .toList();
     // A file in a directory that is no valid partition fails the commit instead of being deleted.
-    return selector
-        .listFiles(new TableDirectory(store, table.location(), table.options()), isReplaced)
+    return Stream.concat(
+            files.stream(),
+            ReplacedSubdirectories.listFiles(store, table, subdirectories, otherTables))
         .map(
             file -> {
               var _ = selector.getFileValues(file);
@@ -214,7 +235,7 @@ final class DirectoryWrite implements ExternalTransaction {
             table,
             job,
             kind,
-            _ ->
+            (_, _) ->
                 Stream.concat(
                     kind == Kind.OVERWRITE_DIRECTORY
                         ? DirectoryWalker.listAllFiles(store, table.location())
@@ -232,7 +253,7 @@ final class DirectoryWrite implements ExternalTransaction {
         || write.log.applyLatestCommit() == 0
         || !write.log.isAppliedAfter(0, job.id())) {
       // Fails before any task has run.
-      var _ = write.replacedFiles.list(Set.of()).findAny();
+      var _ = write.replacedFiles.list(Set.of(), List::of).findAny();
     }
     return write;
   }
@@ -323,11 +344,22 @@ final class DirectoryWrite implements ExternalTransaction {
     return table.options().isParquet() ? ".parquet" : TextWriter.getSuffix(table.options());
   }
 
+  /**
+   * S3 cannot fence a delayed deletion from a later object with the same key and content, so no key
+   * is used twice. The names of an export lack the job's id, which makes {@link DirectoryLog}
+   * publish its first file last.
+   */
+  private String createNameSuffix() {
+    if (kind != Kind.EXPORT) {
+      return "-" + job.id();
+    }
+    return ExternalStorage.isS3Location(table.location()) ? "-" + UUID.randomUUID() : "";
+  }
+
   /** Returns the staged files by their final paths. Name order is row order. */
   private SequencedMap<String, String> nameFiles(List<WrittenFile> files) throws IOException {
     int digitCount = Math.max(5, Integer.toString(files.size()).length());
-    String pattern =
-        "part-%0" + digitCount + "d" + (kind == Kind.EXPORT ? "" : "-" + job.id()) + getSuffix();
+    String pattern = "part-%0" + digitCount + "d" + createNameSuffix() + getSuffix();
     List<Field> columns = table.getPartitionFields();
     ZoneId zone = table.getPartitionZone(job);
     SequencedMap<String, String> paths = new LinkedHashMap<>();
@@ -388,7 +420,11 @@ final class DirectoryWrite implements ExternalTransaction {
           .forEach(file -> added.put(file.getKey(), file.getValue()));
     }
     for (long version = firstVersion; ; version = applyLaterCommit(version)) {
-      List<DataFile> removed = replacedFiles.list(partitions).map(FileEntry::toDataFile).toList();
+      List<DataFile> removed =
+          replacedFiles
+              .list(partitions, commitLog::listOtherRecords)
+              .map(FileEntry::toDataFile)
+              .toList();
       validation.checkDirectories(added.keySet(), removed);
       String definitionLocation = definitions.getLocation(replacedId, version + 1, job.id());
       if (definition != null) {

@@ -6,7 +6,6 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
-import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
 import io.willow.format.table.FileCatalog;
@@ -230,16 +229,7 @@ public final class HiveConnector implements Connector {
 
   /** Begins an export to a directory that is new or empty. */
   public Transaction beginExport(TableSpec spec, JobContext job) {
-    HiveDefinition files = toDefinition(spec);
-    // An export reuses names, and an object with the same content has the same version.
-    if (ExternalStorage.isS3Location(files.location())
-        && ConcurrentIo.callUnchecked(new DirectoryLog(store, files.location())::hasRollback)) {
-      throw new WillowException(
-          ErrorCode.INVALID_ARGUMENT,
-          "A write to %s was rolled back, and a delayed deletion could hit a new file. Export to another directory"
-              .formatted(files.location()));
-    }
-    return beginFill(files, DirectoryWrite.Kind.EXPORT, null, job);
+    return beginFill(toDefinition(spec), DirectoryWrite.Kind.EXPORT, null, job);
   }
 
   private Transaction beginFill(

@@ -95,51 +95,82 @@ class S3CommitTest {
   }
 
   @Test
-  @ExpectedToFail("An object with the same key and content has the same ETag")
   void repeatedDeletionSparesAnIdenticalExport() throws IOException {
     try (MemoryS3Server server = new MemoryS3Server()) {
       FileStore store = server.createStorage();
       runJob(store, "first", true, OLD);
-      List<Supplier<Reply>> deletions = new CopyOnWriteArrayList<>();
-      server.setInterceptor(
-          (request, _) -> {
-            int fileCount = server.readDataFiles().size();
-            Reply reply = request.get();
-            if (server.readDataFiles().size() < fileCount) {
-              deletions.add(request);
-            }
-            return reply;
-          });
+      List<Supplier<Reply>> deletions = recordDeletions(server, () -> {});
       runJob(store, "overwrite", false, NEW);
       server.setInterceptor((request, _) -> request.get());
       store.deleteDirectory("s3://b/t");
       runJob(store, "second", true, OLD);
 
-      for (Supplier<Reply> deletion : deletions) {
-        var _ = deletion.get();
-      }
+      repeatRequests(deletions);
 
       assertThat(server.readDataFiles()).isEqualTo(OLD);
     }
   }
 
   @Test
-  void directoryOfARolledBackExportIsNotReused() throws IOException {
+  @ExpectedToFail("An object with the same key and content has the same ETag")
+  void repeatedDeletionSparesAFileThatAnotherProgramUploadsAgain() throws IOException {
     try (MemoryS3Server server = new MemoryS3Server()) {
       FileStore store = server.createStorage();
-      server.setInterceptor(
-          (request, _) -> {
-            if (server.readDataFiles().stream().anyMatch(NEW::contains)) {
-              server.abortUploads();
-            }
-            return request.get();
-          });
+      store.writeIfAbsent("s3://b/t/a.parquet", "o".getBytes(UTF_8));
+      List<Supplier<Reply>> deletions = recordDeletions(server, () -> {});
+      runJob(store, "overwrite", false, NEW);
+      store.writeIfAbsent("s3://b/t/a.parquet", "o".getBytes(UTF_8));
+
+      repeatRequests(deletions);
+
+      assertThat(server.readDataFiles()).contains("o");
+    }
+  }
+
+  @Test
+  void repeatedDeletionOfARollbackSparesTheNextExport() throws IOException {
+    try (MemoryS3Server server = new MemoryS3Server()) {
+      FileStore store = server.createStorage();
+      List<Supplier<Reply>> deletions =
+          recordDeletions(
+              server,
+              () -> {
+                if (server.readDataFiles().stream().anyMatch(NEW::contains)) {
+                  server.abortUploads();
+                }
+              });
       assertThatThrownBy(() -> runJob(store, "first", true, NEW))
           .hasMessageContaining("is unchanged");
       server.setInterceptor((request, _) -> request.get());
+      runJob(store, "second", true, NEW);
 
-      assertThatThrownBy(() -> runJob(store, "second", true, NEW))
-          .hasMessageContaining("another directory");
+      repeatRequests(deletions);
+
+      assertThat(server.readDataFiles()).isEqualTo(NEW);
+    }
+  }
+
+  /** Returns a list that receives each later request which deletes a data file. */
+  private static List<Supplier<Reply>> recordDeletions(
+      MemoryS3Server server, Runnable beforeRequest) {
+    List<Supplier<Reply>> deletions = new CopyOnWriteArrayList<>();
+    server.setInterceptor(
+        (request, _) -> {
+          beforeRequest.run();
+          int fileCount = server.readDataFiles().size();
+          Reply reply = request.get();
+          if (server.readDataFiles().size() < fileCount) {
+            deletions.add(request);
+          }
+          return reply;
+        });
+    return deletions;
+  }
+
+  private static void repeatRequests(List<Supplier<Reply>> requests) {
+    assertThat(requests).isNotEmpty();
+    for (Supplier<Reply> request : requests) {
+      var _ = request.get();
     }
   }
 

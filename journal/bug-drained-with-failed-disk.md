@@ -6,6 +6,6 @@ Found by a model that did not write the code (ystore-6).
 - **Cause:** A listing omits a disk that is out of use, so the catalog named no copy on the worker.
 - **Fix:** While a file has fewer copies than a commit needs, only a worker that has listed all its disks is drained. The return of a disk
   needs a new listing, and a coordinator without a leader reports no worker as drained.
-- **Tried:** Counting the files of dropped tables too made their reader and the drain wait for each other (wcore-1).
-- **Test:** `DiskFaultTest.readerOfADroppedTableDoesNotBlockTheDrainOfAFailedDisk`, `DiskFaultTest.workerIsNotDrainedWhileAFailedDiskHoldsTheOnlyCopies`
-- **Cost:** A file that is lost for good blocks the drain of a worker with a failed disk, until its table is dropped.
+- **Tried:** The reader of a dropped table and the drain waited for each other (wcore-1). Ignoring its files [broke its snapshot](bug-drain-ignores-snapshots.md), so the drain prints the remedy instead.
+- **Test:** `DiskFaultTest.drainOfAFailedDiskEndsOnceItsTableIsDroppedAndItsReaderCancelled`, `DiskFaultTest.workerIsNotDrainedWhileAFailedDiskHoldsTheOnlyCopies`
+- **Cost:** A file that is lost for good blocks the drain of a worker with a failed disk, until its table is dropped and its readers are cancelled.

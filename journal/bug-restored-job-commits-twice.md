@@ -2,12 +2,14 @@
 
 Found by a model that did not write the code (vops-7).
 
-**Status:** open if the outside table no longer shows the commit.
+**Status:** open only for a volume snapshot that starts without `--restored`, if the outside table no longer shows the commit.
 
 - **Symptom:** An insert into a directory table duplicated its rows.
-- **Cause:** The commit id contained the start time, which differs after each restore.
-- **Fix:** It contains the submission time instead. A job that is older than its coordinator's process looks for that id in the directory's log.
-- **Tried:** A drop, a rename or an expiry removes the trace of a commit, and a restored cluster cannot tell that it was restored.
-  Failing such jobs after every restart would break ordinary recovery.
-- **Test:** `RestoreTest.jobsThatWereQueuedInABackupCommitOutsideOnce`; `restoredJobDoesNotRecreateARenamedOutsideTable` is expected to fail.
-- **Cost:** Format 7 gains 8 bytes for each job.
+- **Cause:** The commit id contained the start time, which differs after each restore. Also, a drop, a rename or an expiry removes the trace of a commit.
+- **Fix:** Each data directory has a file with its own inode number and creation time, which a copy changes. If the coordinators start without a majority
+  of original logs, the backup's unfinished jobs that write outside the cluster fail with `COMMIT_OUTCOME_UNKNOWN`. A commit of several steps is settled first.
+  A volume snapshot keeps the inode, so it needs `cluster up --restored`. Without that, a job looks for its commit id, which now contains the submission time.
+- **Tried:** Failing such jobs after every restart would break ordinary recovery.
+- **Test:** `RestoreTest.onlyARestoreFailsUnfinishedJobsAndOnlyThoseThatWriteOutside`, `restoredJobDoesNotRecreateARenamedOutsideTable`,
+  `jobsThatWereQueuedInABackupCommitOutsideOnce`; `jobOfAVolumeSnapshotDoesNotRecreateARenamedOutsideTable` is expected to fail.
+- **Cost:** Format 7 gains 8 bytes for each job, and a command. Moving a stopped cluster to other disks fails such jobs too.

@@ -10,6 +10,7 @@ import io.willow.client.WillowClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -117,8 +118,20 @@ final class ClusterCommand {
       client.setDraining(id, true);
     }
     System.err.println("Draining " + id + "; this continues if the command is interrupted.");
-    while (client.getClusterStatus().nodes().stream()
-        .noneMatch(node -> node.id().equals(id) && isDrained(node))) {
+    String printedReason = null;
+    while (true) {
+      Optional<NodeStatus> worker =
+          client.getClusterStatus().nodes().stream()
+              .filter(node -> node.id().equals(id))
+              .findFirst();
+      if (worker.filter(ClusterCommand::isDrained).isPresent()) {
+        break;
+      }
+      if (worker.map(NodeStatus::waitReason).orElse(null) instanceof String reason
+          && !reason.equals(printedReason)) {
+        System.err.println(id + ": " + reason + ".");
+        printedReason = reason;
+      }
       Thread.sleep(Duration.ofMillis(500));
     }
     System.err.println(id + " is drained.");

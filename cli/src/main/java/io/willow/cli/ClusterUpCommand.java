@@ -2,6 +2,7 @@ package io.willow.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.willow.api.ApiException;
 import io.willow.api.NodeStatus;
 import io.willow.cli.launcher.AotCacheMode;
 import io.willow.cli.launcher.ByteSizes;
@@ -79,7 +80,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Option(
       names = "--restored",
       description =
-          "Confirm that the catalog was restored or replaced: the workers move the files that it does not know to blocks-unknown. Not saved.")
+          "Confirm that the catalog was restored or replaced: the workers move the files that it does not know to blocks-unknown, and its unfinished jobs that write outside the cluster fail. Not saved.")
   boolean isRestored;
 
   @Option(names = "--workers", paramLabel = "N", description = "Workers on this host. Default: 2.")
@@ -203,13 +204,33 @@ final class ClusterUpCommand implements Callable<Integer> {
         }
         throw failure;
       }
-      if (isFirstStart) {
-        undrainWorkers(startedIds);
-      }
-      printSummary(directory, settings, nodeIds.stream().anyMatch(launcher::isMemoryLimitEnforced));
     }
 
-    while (supervise) {
+    boolean isStartComplete = noWait;
+    while (true) {
+      if (!isStartComplete) {
+        try {
+          WillowClient client =
+              supervise ? cluster.createClient(Duration.ZERO) : cluster.createClient();
+          if (isFirstStart) {
+            undrainWorkers(client, startedIds);
+          }
+          printSummary(
+              client,
+              directory,
+              settings,
+              nodeIds.stream().anyMatch(launcher::isMemoryLimitEnforced));
+          isStartComplete = true;
+        } catch (ApiException e) {
+          if (!supervise) {
+            throw e;
+          }
+          System.err.println("warning: cannot complete the start; retrying: " + e.getMessage());
+        }
+      }
+      if (!supervise) {
+        return 0;
+      }
       Thread.sleep(SUPERVISION_INTERVAL);
       try {
         // Locking creates files, and a restore may be replacing the directory.
@@ -222,12 +243,10 @@ final class ClusterUpCommand implements Callable<Integer> {
         System.err.println("warning: cannot read the settings: " + e.getMessage());
       }
     }
-    return 0;
   }
 
   /** The drain of a removed host does not apply to a new one that has its name. */
-  private void undrainWorkers(List<String> ids) throws IOException {
-    WillowClient client = cluster.createClient();
+  private static void undrainWorkers(WillowClient client, List<String> ids) {
     for (NodeStatus node : client.getClusterStatus().nodes()) {
       if (ids.contains(node.id()) && node.load() != null && node.load().draining()) {
         client.setDraining(node.id(), false);
@@ -296,9 +315,10 @@ final class ClusterUpCommand implements Callable<Integer> {
     return settings;
   }
 
-  private void printSummary(
-      ClusterDirectory directory, HostSettings settings, boolean limitEnforced) throws IOException {
-    List<NodeStatus> nodes = cluster.createClient().getClusterStatus().nodes();
+  private static void printSummary(
+      WillowClient client, ClusterDirectory directory, HostSettings settings, boolean limitEnforced)
+      throws IOException {
+    List<NodeStatus> nodes = client.getClusterStatus().nodes();
     System.err.printf(
         "Ready: %d workers x %d cores x %s on this host (the kernel %s the limit).%n",
         settings.workerCount(),

@@ -305,6 +305,20 @@ public final class ControlPlane {
     onStateAdvanced();
   }
 
+  /**
+   * Call when the state is that of a backup. The command precedes every driver that this process
+   * assigns.
+   */
+  public void failRestoredJobs(Runnable onApplied) {
+    List<Long> jobIds =
+        state.getJobs().listUnfinishedJobs().stream()
+            .filter(job -> environment.preparer().writesOutsideCluster(job.spec()))
+            .map(Job::id)
+            .toList();
+    LOG.info("The catalog is from a backup; its jobs {} do not run again", jobIds);
+    proposer.propose(new Command.FailRestoredJobs(jobIds), onApplied);
+  }
+
   private void broadcastHistory() {
     workers.broadcastCommand(new WorkerCommand.SetHistory(state.getHistory()));
   }

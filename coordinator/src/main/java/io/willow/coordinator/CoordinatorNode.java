@@ -232,9 +232,10 @@ public final class CoordinatorNode implements AutoCloseable {
     if (config.getBoolean("force-rejoin")) {
       return RaftNode.StartMode.FORCE_REJOIN;
     }
-    return config.getBoolean("bootstrap")
-        ? RaftNode.StartMode.BOOTSTRAP
-        : RaftNode.StartMode.REJOIN;
+    if (config.getBoolean("bootstrap")) {
+      return RaftNode.StartMode.BOOTSTRAP;
+    }
+    return config.getBoolean("restored") ? RaftNode.StartMode.RESTORED : RaftNode.StartMode.REJOIN;
   }
 
   public void start() throws IOException {
@@ -436,6 +437,11 @@ public final class CoordinatorNode implements AutoCloseable {
     @Override
     public void onLeaderChanged() {
       loop.execute(controlPlane::onLeaderChanged);
+    }
+
+    @Override
+    public void onBackupApplied(Runnable onHandled) {
+      loop.execute(() -> controlPlane.failRestoredJobs(onHandled));
     }
   }
 

@@ -38,6 +38,9 @@ final class WorkerAdmission {
 
     boolean isListing;
 
+    /** Whether its disks have blocks of another history, in which job ids mean other jobs. */
+    boolean hasUnknownHistory;
+
     /** Final for the process, or a copy would take over at the original's next restart. */
     @Nullable String conflict;
 
@@ -117,7 +120,9 @@ final class WorkerAdmission {
             .filter(mark -> !history.coversDisk(mark))
             .map(DiskMark::directory)
             .toList();
-    if (conflict == null && unknownDirectories.isEmpty()) {
+    candidate.hasUnknownHistory = !unknownDirectories.isEmpty();
+    boolean needsAdoption = candidate.register.isRestored() || candidate.register.hasCopiedDisk();
+    if (conflict == null && !candidate.hasUnknownHistory && !needsAdoption) {
       removeCandidate(channel);
       channel.send(new WorkerCommand.SetHistory(history));
       candidate.onAccepted.run();
@@ -133,7 +138,8 @@ final class WorkerAdmission {
               }
             });
       }
-    } else if (conflict != null || !candidate.register.isRestored()) {
+    } else if (conflict != null
+        || (candidate.hasUnknownHistory && !candidate.register.isRestored())) {
       if (conflict != null && candidate.conflict == null) {
         candidate.conflict = conflict;
         channel.send(new WorkerCommand.RecordConflict(conflict));
@@ -202,6 +208,10 @@ final class WorkerAdmission {
           new WorkerCommand.PreserveBlocks(
               page.blockIds().stream()
                   .filter(blockId -> !state.getCatalog().isReferenced(blockId))
+                  .filter(
+                      blockId ->
+                          candidate.hasUnknownHistory
+                              || state.getJobs().hasEnded(blockId.getJobId()))
                   .toList()));
       if (page.isLast()) {
         channel.send(new WorkerCommand.AdoptDisks(state.getHistory()));

@@ -79,8 +79,10 @@ final class CoordinatorSession implements AutoCloseable {
               Thread.ofPlatform().daemon())) {
         delayMillis = MIN_RECONNECT_MILLIS;
         ChannelSink sink = new ChannelSink(channel);
-        initialEvents.get().forEach(sink::send);
-        current = sink;
+        synchronized (this) {
+          initialEvents.get().forEach(sink::send);
+          current = sink;
+        }
         channel.receiveUntilClosed(command -> commandHandler.accept(command, sink));
       } catch (IOException e) {
         if (delayMillis == MAX_RECONNECT_MILLIS / 2) { // Once per outage.
@@ -112,6 +114,11 @@ final class CoordinatorSession implements AutoCloseable {
     if (sink != null) {
       sink.send(event);
     }
+  }
+
+  /** Never leaves a channel with only the older initial events. */
+  synchronized void replaceRegistration(WorkerEvent registration) {
+    sendIfConnected(registration);
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.transport.RpcServer;
 import io.willow.rpc.transport.Transport;
+import io.willow.worker.disk.DataDisk;
 import io.willow.worker.disk.DataDisks;
 import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
@@ -187,6 +188,7 @@ public final class Worker implements AutoCloseable {
         tasks.getJobEpochs(),
         disks.listMarks(),
         isRestored && !disks.hasHistory(),
+        disks.listUsableDisks().stream().anyMatch(DataDisk::isCopy) && !disks.hasHistory(),
         allowedPaths,
         conflict);
   }
@@ -204,7 +206,7 @@ public final class Worker implements AutoCloseable {
           adoption.preserveBlocks(blockIds);
       case WorkerCommand.AdoptDisks(CatalogHistory history) -> {
         adoption.adoptDisks(history);
-        broadcastEvent(createRegistration());
+        sessions.forEach(session -> session.replaceRegistration(createRegistration()));
       }
       case WorkerCommand.MoveBlocks(DiskId source, List<BlockId> blockIds) ->
           maintenance.startMoves(source, blockIds);

@@ -79,7 +79,10 @@ public final class HostLauncher {
     return startNodes(nodeIds, /* isRestored= */ false);
   }
 
-  /** If {@code isRestored}, the workers join even a catalog that does not know their files. */
+  /**
+   * If {@code isRestored}, the nodes take their data for a backup, and the workers join even a
+   * catalog that does not know their files.
+   */
   public List<String> startNodes(List<String> nodeIds, boolean isRestored)
       throws IOException, InterruptedException {
     StrayNodes.adoptOwnNodes(directory);
@@ -90,7 +93,7 @@ public final class HostLauncher {
     }
     for (CoordinatorAddress address : coordinators) {
       if (stoppedIds.contains(address.id())) {
-        startCoordinator(address, /* forceRejoin= */ false);
+        startCoordinator(address, /* forceRejoin= */ false, isRestored);
       }
     }
     // The nodes outlive an interrupted command, so the marker cannot wait until they are ready.
@@ -203,7 +206,7 @@ public final class HostLauncher {
     stopNode(id);
     prepareStart(List.of(id));
     getProcess(id).markStarted();
-    startCoordinator(address, /* forceRejoin= */ true);
+    startCoordinator(address, /* forceRejoin= */ true, /* isRestored= */ false);
   }
 
   /** Waits until a leader is elected and the coordinators see the current process of each node. */
@@ -381,12 +384,13 @@ public final class HostLauncher {
     return List.copyOf(unreadyPids.keySet());
   }
 
-  private void startCoordinator(CoordinatorAddress address, boolean forceRejoin)
+  private void startCoordinator(CoordinatorAddress address, boolean forceRejoin, boolean isRestored)
       throws IOException, InterruptedException {
     Properties configuration = createConfiguration(address.id(), address.rpcPort());
     configuration.setProperty(
         "bootstrap", Boolean.toString(!Files.exists(directory.getBootstrapMarker())));
     configuration.setProperty("force-rejoin", Boolean.toString(forceRejoin));
+    configuration.setProperty("restored", Boolean.toString(isRestored));
     List<String> flags =
         CoordinatorJvmOptions.getFlags(
             readStartSettings().coordinatorHeapBytes(),

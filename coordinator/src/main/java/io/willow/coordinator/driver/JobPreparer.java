@@ -2,6 +2,7 @@ package io.willow.coordinator.driver;
 
 import io.willow.columnar.Schema;
 import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
@@ -42,6 +43,11 @@ public interface JobPreparer {
 
   /** See {@link io.willow.spi.Connector#recoverCommit}. */
   CompletableFuture<Boolean> recoverCommit(Job job, PendingCommit commit, DriverLog log);
+
+  /** Returns whether the job has effects that a restore of the cluster does not undo. */
+  default boolean writesOutsideCluster(JobSpec spec) {
+    return false;
+  }
 
   /** Starts to delete the output {@code directory} of a job that has ended without a commit. */
   default void deleteOutput(Job job, String directory) {}

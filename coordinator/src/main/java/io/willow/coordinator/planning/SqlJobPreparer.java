@@ -9,6 +9,7 @@ import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.plan.CancellableThread;
@@ -164,6 +165,13 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
                 .recoverCommit(
                     commit.intent(), Connectors.createContext(job), new BlockingCommitLog(log)),
         TransactionCommitter.EXECUTOR);
+  }
+
+  @Override
+  public boolean writesOutsideCluster(JobSpec spec) {
+    return spec.statement() instanceof JobSpec.Export
+        || spec.locks().locations().stream().anyMatch(LocationLock::isWrite)
+        || spec.listTargets().stream().anyMatch(connectors.getIceberg()::isOutsideName);
   }
 
   @Override

@@ -18,4 +18,12 @@ public interface LogConsumer {
   boolean isSnapshotIntact(byte[] snapshot);
 
   void onLeaderChanged();
+
+  /**
+   * The entries so far are from a backup, which the original cluster may have continued. Until
+   * {@code onHandled} has run, the next start reports that again.
+   */
+  default void onBackupApplied(Runnable onHandled) {
+    onHandled.run();
+  }
 }

@@ -12,6 +12,7 @@ record PeerStatus(
     boolean hasLostLog,
     boolean hasLostVote,
     boolean hasRejoined,
+    boolean isCopy,
     AppliedHistory history) {
   /** Ratis sends this value for an empty log; real terms start at 1. */
   static final TermIndex EMPTY_LOG = TermIndex.valueOf(0, 0);
@@ -19,7 +20,7 @@ record PeerStatus(
   /** A log that contradicts {@code ownHistory} has none of its entries, and so counts as lost. */
   PeerStatus restrictTo(AppliedHistory ownHistory) {
     return history.contradicts(ownHistory)
-        ? new PeerStatus(0, EMPTY_LOG, false, false, true, true, false, history)
+        ? new PeerStatus(0, EMPTY_LOG, false, false, true, true, false, false, history)
         : this;
   }
 
@@ -30,12 +31,13 @@ record PeerStatus(
   boolean isTooOldToCompare(AppliedHistory ownHistory) {
     return !hasLostLog
         && (lastEntry.getIndex() < ownHistory.replicatedIndex()
+            || (isCopy && lastEntry.getIndex() < ownHistory.getLastIndex())
             || ownHistory.hasForgotten(lastEntry.getTerm()));
   }
 
   byte[] encode() {
     byte[] encodedHistory = history.encode();
-    return ByteBuffer.allocate(3 * Long.BYTES + 5 + encodedHistory.length)
+    return ByteBuffer.allocate(3 * Long.BYTES + 6 + encodedHistory.length)
         .putLong(term)
         .putLong(lastEntry.getTerm())
         .putLong(lastEntry.getIndex())
@@ -44,6 +46,7 @@ record PeerStatus(
         .put((byte) (hasLostLog ? 1 : 0))
         .put((byte) (hasLostVote ? 1 : 0))
         .put((byte) (hasRejoined ? 1 : 0))
+        .put((byte) (isCopy ? 1 : 0))
         .put(encodedHistory)
         .array();
   }
@@ -53,6 +56,7 @@ record PeerStatus(
     return new PeerStatus(
         buffer.getLong(),
         TermIndex.valueOf(buffer.getLong(), buffer.getLong()),
+        buffer.get() != 0,
         buffer.get() != 0,
         buffer.get() != 0,
         buffer.get() != 0,

@@ -3,6 +3,7 @@ package io.willow.coordinator.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.willow.filesystem.DirectoryIdentity;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,12 +45,15 @@ final class RaftDirectory {
   private final Path snapshotDirectory;
   private final Path voteFile;
   private final AppliedIndexFile appliedIndex;
+  private final DirectoryIdentity identity;
   private final Path lossMarker;
   private final Path voteLossMarker;
   private final String quarantinePrefix;
   private final Path quarantine;
   private volatile boolean isLost;
   private volatile boolean isVoteLost;
+  private volatile boolean isCopy;
+  private volatile long initialLogTerm;
 
   RaftDirectory(RaftNode.Options options, Predicate<byte[]> isSnapshotIntact) {
     this.options = options;
@@ -60,6 +64,7 @@ final class RaftDirectory {
     snapshotDirectory = groupDirectory.resolve(RaftStorageDirectory.STATE_MACHINE_DIR_NAME);
     voteFile = logDirectory.resolve("raft-meta");
     appliedIndex = new AppliedIndexFile(directory);
+    identity = new DirectoryIdentity(directory);
     lossMarker = Path.of(directory + "-lost");
     voteLossMarker = Path.of(directory + "-vote-lost");
     quarantinePrefix = directory + "-corrupt-";
@@ -72,6 +77,35 @@ final class RaftDirectory {
     // The markers describe what was opened, even if another disk is mounted over them later.
     isLost = Files.exists(lossMarker);
     isVoteLost = Files.exists(voteLossMarker);
+    loadIdentity();
+  }
+
+  private void loadIdentity() throws IOException {
+    Files.createDirectories(directory);
+    if (options.startMode() == RaftNode.StartMode.RESTORED) {
+      identity.markCopy();
+    }
+    isCopy = identity.isCopy();
+    if (!isCopy) {
+      identity.markOriginal(); // A new inode also reveals a backup that is copied over this one.
+    }
+  }
+
+  /** Returns whether the log is from a backup, and has not been continued since. */
+  boolean isCopy() {
+    return isCopy;
+  }
+
+  void markOriginal() {
+    if (isCopy) {
+      identity.markOriginal();
+      isCopy = false;
+    }
+  }
+
+  /** Returns the term of the last entry that {@link #prepareFiles} found, or 0. */
+  long getInitialLogTerm() {
+    return initialLogTerm;
   }
 
   private void repairFiles() throws IOException {
@@ -97,10 +131,11 @@ final class RaftDirectory {
         Files.deleteIfExists(snapshot.getDigestPath());
       }
     }
-    prepareVote(
+    initialLogTerm =
         segments.stream()
             .mapToLong(SegmentFile::getLastTerm)
-            .reduce(latest == null ? 0 : latest.getPosition().getTerm(), Math::max));
+            .reduce(latest == null ? 0 : latest.getPosition().getTerm(), Math::max);
+    prepareVote(initialLogTerm);
   }
 
   /** Returns whether the log is known to lack entries that this node may have acknowledged. */

@@ -59,6 +59,10 @@ public final class RaftNode implements AutoCloseable {
     /** The directory may be missing, corrupt or out of date. */
     REJOIN,
     /**
+     * Like {@link #REJOIN}, with a directory from a backup, even if it does not look like a copy.
+     */
+    RESTORED,
+    /**
      * An intact directory is current, so the member counts towards the majority that it waits for.
      * If a majority has lost its logs, the member accepts the longest log of all members.
      */

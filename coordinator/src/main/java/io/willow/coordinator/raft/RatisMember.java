@@ -65,6 +65,7 @@ final class RatisMember implements AutoCloseable {
   private final Options options;
   private final List<String> peerIds;
   private final PeerTransport transport;
+  private final LogConsumer consumer;
   private final AtomicLong consumedIndex;
   private final RaftDirectory directory;
   private final RejoinGuard guard;
@@ -83,12 +84,16 @@ final class RatisMember implements AutoCloseable {
   private final WriteProgress logProgress = new WriteProgress();
   private final WriteProgress voteProgress = new WriteProgress();
 
+  /** Confined to the thread that applies entries. */
+  private boolean hasReachedNewTerm;
+
   /** {@code consumedIndex} is the last index that {@code consumer} has from any member. */
   RatisMember(
       Options options, PeerTransport transport, LogConsumer consumer, AtomicLong consumedIndex)
       throws IOException {
     this.options = options;
     this.transport = transport;
+    this.consumer = consumer;
     this.consumedIndex = consumedIndex;
     peerIds = options.memberIds().stream().filter(id -> !id.equals(options.nodeId())).toList();
     directory = new RaftDirectory(options, consumer::isSnapshotIntact);
@@ -103,7 +108,7 @@ final class RatisMember implements AutoCloseable {
             new AppliedIndexFile(options.directory()),
             this::findReplicatedIndex,
             sync,
-            rpc::publishCommitIndex,
+            this::onEntryCommitted,
             this::requestSnapshot);
     Parameters parameters = new Parameters();
     parameters.put(RatisRpcType.FACTORY_PARAMETER, rpc, RatisRpc.class);
@@ -127,6 +132,21 @@ final class RatisMember implements AutoCloseable {
     executor.execute(this::recover);
   }
 
+  private void onEntryCommitted(long term) {
+    rpc.publishCommitIndex();
+    if (!hasReachedNewTerm && term > directory.getInitialLogTerm()) {
+      hasReachedNewTerm = true;
+      if (isClusterRestored()) {
+        consumer.onBackupApplied(() -> executeUnlessClosed(directory::markOriginal));
+      }
+    }
+  }
+
+  /** A single member elects itself without waiting for its guard. */
+  private boolean isClusterRestored() {
+    return peerIds.isEmpty() ? directory.isCopy() : guard.isClusterRestored();
+  }
+
   private void recover() {
     try {
       for (int round = 1; !tryRejoin(); round++) {
@@ -142,6 +162,9 @@ final class RatisMember implements AutoCloseable {
         refreshReports();
       }
       rejoinWaitReason = null;
+      if (!isClusterRestored()) {
+        directory.markOriginal();
+      }
       if (directory.wasDamaged()) {
         directory.markRecovered();
       }
@@ -331,6 +354,7 @@ final class RatisMember implements AutoCloseable {
         hasLostLog,
         hasLostVote,
         guard.hasRecovered(),
+        directory.isCopy(),
         stateMachine.getHistory());
   }
 

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -42,7 +43,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final AppliedIndexFile appliedIndexFile;
   private final LongSupplier replicatedIndex;
   private final StorageSync sync;
-  private final Runnable commitListener;
+  private final LongConsumer commitListener;
   private final Runnable snapshotRequester;
   private volatile @Nullable PendingSnapshot pendingSnapshot;
   private volatile @Nullable Throwable logFailure;
@@ -51,14 +52,17 @@ final class RatisStateMachine extends BaseStateMachine {
   private long snapshotBytes;
   private long bytesSinceSnapshot;
 
-  /** {@code consumedIndex} is the last index that {@code consumer} has from any state machine. */
+  /**
+   * {@code consumedIndex} is the last index that {@code consumer} has from any state machine.
+   * {@code commitListener} receives the term of each entry before it is applied.
+   */
   RatisStateMachine(
       LogConsumer consumer,
       AtomicLong consumedIndex,
       AppliedIndexFile appliedIndexFile,
       LongSupplier replicatedIndex,
       StorageSync sync,
-      Runnable commitListener,
+      LongConsumer commitListener,
       Runnable snapshotRequester) {
     this.consumedIndex = consumedIndex;
     this.appliedIndexFile = appliedIndexFile;
@@ -129,7 +133,7 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    commitListener.run();
+    commitListener.accept(entry.getTerm());
     byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
     if (entry.getIndex() > history.getLastIndex()) {
       AppliedHistory extended =

@@ -22,6 +22,7 @@ final class RejoinGuard {
   private final int clusterSize;
   private final boolean isForced;
   private volatile @Nullable Bounds bounds;
+  private volatile boolean isClusterRestored;
 
   /** See {@link RaftNode.StartMode#FORCE_REJOIN} for {@code isForced}. */
   RejoinGuard(int clusterSize, boolean isForced) {
@@ -38,6 +39,11 @@ final class RejoinGuard {
     long term = findGreatestTerm(reports);
     // A peer that did not report may be a candidate for term + 1 and hold this node's vote.
     long voteTerm = term + (reports.size() == clusterSize - 1 ? 1 : 2);
+    List<PeerStatus> statuses = Stream.concat(reports.stream(), Stream.of(own)).toList();
+    isClusterRestored =
+        statuses.stream().anyMatch(PeerStatus::isCopy)
+            && reports.stream().noneMatch(PeerStatus::knowsLeader)
+            && !isMajority(statuses, status -> !status.isCopy() && !status.hasLostLog());
     bounds = new Bounds(term, voteTerm, findGreatestEntry(reports));
     return true;
   }
@@ -58,6 +64,14 @@ final class RejoinGuard {
       bounds = new Bounds(current.minimumLeaderTerm(), current.minimumVoteTerm(), lastEntry);
     }
     return true;
+  }
+
+  /**
+   * Returns whether the next leader's log may be from a backup. That is true on each member that
+   * elects it, unless a majority has its original log.
+   */
+  boolean isClusterRestored() {
+    return isClusterRestored;
   }
 
   boolean hasRecovered() {

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reports the state of every node as this coordinator sees it. */
 public final class ClusterReporter {
+  private static final String FAILED_DISK_REASON =
+      "Its drain waits, because its failed disk may hold files that lack copies. Repair the disk, or"
+          + " drop the tables that lack files and cancel the jobs that read them";
 
   private final ControlAccess access;
   private final ClusterState state;
@@ -86,7 +89,8 @@ public final class ClusterReporter {
                           describeWorker(
                               worker,
                               drainingIds.contains(worker.id())
-                                  && !census.hasBlockOnWorker(state, worker.id()))));
+                                  && !census.hasBlockOnWorker(state, worker.id()),
+                              census)));
           return new ClusterStatus(nodes, underReplicatedCount);
         });
   }
@@ -120,7 +124,8 @@ public final class ClusterReporter {
         readiness == null ? null : readiness.waitReason());
   }
 
-  private NodeStatus describeWorker(WorkerInfo registered, boolean areBlocksCopied) {
+  private NodeStatus describeWorker(
+      WorkerInfo registered, boolean areBlocksCopied, ReplicationCensus census) {
     WorkerSession session = workers.findAvailable(registered.id());
     WorkerInfo info = session == null ? registered : session.getInfo();
     WorkerEvent.Heartbeat heartbeat = session == null ? null : session.getHeartbeat();
@@ -138,7 +143,8 @@ public final class ClusterReporter {
             .filter(refusal -> refusal.worker().id().equals(info.id()))
             .map(refusal -> NodeStatus.formatRefusal(refusal.worker().pid()) + refusal.reason())
             .reduce((first, second) -> first + ". " + second)
-            .orElse(null));
+            .orElse(
+                session != null && census.needsFailedDisk(session) ? FAILED_DISK_REASON : null));
   }
 
   private WorkerLoad describeLoad(

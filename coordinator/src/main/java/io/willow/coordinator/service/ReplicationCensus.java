@@ -9,11 +9,9 @@ import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.ManifestCursor;
 import io.willow.coordinator.state.Members;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The stored files with too few copies on available workers that are not draining. */
 final class ReplicationCensus {
@@ -24,9 +22,6 @@ final class ReplicationCensus {
 
   /** Draining workers that may hold a needed copy which the catalog does not record. */
   private final Set<String> unlistedWorkerIds = new HashSet<>();
-
-  /** Collected at the first use. */
-  private @Nullable Set<Manifest> tableManifests;
 
   /** Whether a draining worker may have a file's only copy on a second disk. */
   private boolean mayLackSecondDisk;
@@ -80,31 +75,26 @@ final class ReplicationCensus {
               }
             });
     if (!belowCommitCount.isEmpty()) {
-      addUnlistedWorkers(state, workers, belowCommitCount);
+      addUnlistedWorkers(state, workers);
     }
     return hasMore;
   }
 
   /** A listing omits the disks that are out of use, whose files may well be intact. */
-  private void addUnlistedWorkers(
-      ClusterState state, WorkerRegistry workers, Set<Manifest> manifests) {
+  private void addUnlistedWorkers(ClusterState state, WorkerRegistry workers) {
     Members members = state.getMembers();
     for (WorkerSession worker : workers.listAvailable()) {
       if (members.isDraining(worker.getId())
           && !(worker.hasAllDisks()
-              && members.isInventoryConfirmed(worker.getId(), worker.getDiskIncarnation()))
-          && isAnyInTable(state, manifests)) {
+              && members.isInventoryConfirmed(worker.getId(), worker.getDiskIncarnation()))) {
         unlistedWorkerIds.add(worker.getId());
       }
     }
   }
 
-  /** A reader of a dropped table waits for the failed disk, so the drain must not wait for it. */
-  private boolean isAnyInTable(ClusterState state, Set<Manifest> manifests) {
-    if (tableManifests == null) {
-      tableManifests = state.getCatalog().collectTableManifests();
-    }
-    return !Collections.disjoint(tableManifests, manifests);
+  /** Returns whether a disk of the draining worker that is out of use may hold a needed copy. */
+  boolean needsFailedDisk(WorkerSession worker) {
+    return unlistedWorkerIds.contains(worker.getId()) && !worker.hasAllDisks();
   }
 
   long getBlockCount() {

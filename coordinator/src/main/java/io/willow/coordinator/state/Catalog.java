@@ -20,8 +20,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,17 +71,6 @@ public final class Catalog {
 
   public List<TableVersion> listTables() {
     return currentVersionIds.values().stream().map(this::getVersion).toList();
-  }
-
-  /** Omits the manifests that only the snapshots of running jobs retain. */
-  public Set<Manifest> collectTableManifests() {
-    return listTables().stream()
-        .flatMap(
-            table ->
-                Stream.concat(Stream.of(table), table.history().stream().map(this::getVersion)))
-        .flatMap(version -> version.segments().stream())
-        .map(Segment::getManifest)
-        .collect(Collectors.toSet());
   }
 
   public TableVersion getVersion(long versionId) {

@@ -1,9 +1,11 @@
 package io.willow.coordinator.state;
 
 import io.willow.api.JobState;
+import io.willow.columnar.ErrorCode;
 import io.willow.rpc.control.CatalogHistory;
 import io.willow.scheduler.ProfileStore;
 import io.willow.scheduler.StageProfile;
+import io.willow.spi.CommitLog;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -197,6 +199,8 @@ public final class ClusterState {
         jobs.endJob(
             cancel.jobId(), JobOutcome.ofError(JobState.CANCELLED, cancel.reason()), timeMillis);
       }
+      case Command.FailRestoredJobs fail ->
+          fail.jobIds().forEach(jobId -> failRestoredJob(jobId, timeMillis));
       case Command.UpdateReplicas update -> {
         update
             .added()
@@ -218,6 +222,24 @@ public final class ClusterState {
         applyCommand(new Command.CancelJob(jobId, command.reason()), timeMillis);
       }
     }
+  }
+
+  private void failRestoredJob(long jobId, long timeMillis) {
+    String reason =
+        "The job was unfinished in a restored backup, and may have committed outside the cluster"
+            + " since. Check its target before repeating the statement";
+    if (catalog.findPendingCommit(jobId) instanceof PendingCommit commit
+        && !commit.intent().containsKey(CommitLog.ATOMIC)) {
+      // A driver must complete or undo a commit of several steps, but starts no other.
+      catalog.recordCancellation(jobId, reason);
+      return;
+    }
+    catalog.removePendingCommit(jobId);
+    jobs.endJob(
+        jobId,
+        new JobOutcome(
+            JobState.FAILED, ErrorCode.COMMIT_OUTCOME_UNKNOWN, reason, JobOutcome.Counters.ZERO),
+        timeMillis);
   }
 
   private void endJob(Command.EndJob command, long timeMillis) {

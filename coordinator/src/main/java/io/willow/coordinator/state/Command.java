@@ -104,6 +104,9 @@ public sealed interface Command {
 
   record CancelJob(long jobId, String reason) implements Command {}
 
+  /** Ends unfinished jobs of a backup, which the original cluster may have committed since. */
+  record FailRestoredJobs(List<Long> jobIds) implements Command {}
+
   /** Adds what only its driver knows to the outcome of a job that has been cancelled. */
   record SaveCounters(long jobId, JobOutcome.Counters counters) implements Command {}
 

@@ -505,6 +505,29 @@ class RaftNodeTest {
   }
 
   @Test
+  void memberThatWasNotRestoredWaitsAlthoughAnotherWasDownSinceTheBackup() throws Exception {
+    commitValuesAndStop(1);
+    copyDisk("a", "backup-a");
+    copyDisk("b", "backup-b");
+    restartMode = RaftNode.StartMode.FORCE_REJOIN;
+    startMember("a", "a");
+    startMember("c", "c");
+    commitValue("abandoned", 0);
+    stopMembers();
+    restartMode = RaftNode.StartMode.REJOIN;
+
+    startMember("a", "backup-a");
+    startMember("b", "backup-b");
+    startMember("c", "c");
+
+    waitUntil(() -> hasWaitReason("Cannot verify its log: a has a much older log, b has a much"));
+    stopMember("c");
+    startMember("c", "empty");
+    commitValue("after-restore", 0);
+    assertThat(members.get("c").state().values).containsOnly("value-0", "after-restore");
+  }
+
+  @Test
   @ExpectedToFail("A restarted member cannot tell that its disk is current without both peers")
   void majorityCommitsAfterOneOfItsMembersRestarts() throws Exception {
     startAllMembers();

@@ -11,10 +11,18 @@ import org.junit.jupiter.api.Test;
 class RejoinGuardTest {
   private static final TermIndex LAST_ENTRY = TermIndex.valueOf(4, 100);
   private static final PeerStatus LEADER =
-      new PeerStatus(4, LAST_ENTRY, true, true, false, false, false, AppliedHistory.EMPTY);
+      new PeerStatus(4, LAST_ENTRY, true, true, false, false, false, false, AppliedHistory.EMPTY);
   private static final PeerStatus FOLLOWER =
       new PeerStatus(
-          4, TermIndex.valueOf(4, 90), false, true, false, false, false, AppliedHistory.EMPTY);
+          4,
+          TermIndex.valueOf(4, 90),
+          false,
+          true,
+          false,
+          false,
+          false,
+          false,
+          AppliedHistory.EMPTY);
 
   @Test
   void takesNoPartBeforeMajorityOfOthersHasReported() {
@@ -51,7 +59,7 @@ class RejoinGuardTest {
   void majorityOfLostLogsNeedsAnOperator() {
     PeerStatus lost =
         new PeerStatus(
-            0, PeerStatus.EMPTY_LOG, false, false, true, false, false, AppliedHistory.EMPTY);
+            0, PeerStatus.EMPTY_LOG, false, false, true, false, false, false, AppliedHistory.EMPTY);
 
     assertThat(new RejoinGuard(3, false).tryRecover(List.of(FOLLOWER, lost), FOLLOWER)).isTrue();
     assertThat(new RejoinGuard(3, false).tryRecover(List.of(FOLLOWER, lost), lost)).isFalse();
@@ -101,13 +109,43 @@ class RejoinGuardTest {
       history = history.withEntry(term, term * 1_000L, new byte[0]);
     }
     return new PeerStatus(
-        200, TermIndex.valueOf(200, 200_000), false, false, false, false, hasRejoined, history);
+        200,
+        TermIndex.valueOf(200, 200_000),
+        false,
+        false,
+        false,
+        false,
+        hasRejoined,
+        false,
+        history);
+  }
+
+  @Test
+  void clusterIsRestoredOnlyWithoutALeaderAndAMajorityOfOriginalLogs() {
+    PeerStatus original =
+        new PeerStatus(
+            4, LAST_ENTRY, false, false, false, false, false, false, AppliedHistory.EMPTY);
+    PeerStatus copy =
+        new PeerStatus(
+            4, LAST_ENTRY, false, false, false, false, false, true, AppliedHistory.EMPTY);
+
+    assertThat(isClusterRestored(3, copy, copy, copy)).isTrue();
+    assertThat(isClusterRestored(3, original, copy, copy)).isTrue();
+    assertThat(isClusterRestored(3, copy, original, original)).isFalse();
+    assertThat(isClusterRestored(5, copy, copy, LEADER, FOLLOWER)).isFalse();
+  }
+
+  private static boolean isClusterRestored(int clusterSize, PeerStatus own, PeerStatus... reports) {
+    RejoinGuard guard = new RejoinGuard(clusterSize, false);
+    assertThat(guard.tryRecover(List.of(reports), own)).isTrue();
+    return guard.isClusterRestored();
   }
 
   @Test
   void peerWithoutItsVoteCountsOnlyIfAllHaveReported() {
     PeerStatus voteless =
-        new PeerStatus(4, LAST_ENTRY, false, false, false, true, false, AppliedHistory.EMPTY);
+        new PeerStatus(
+            4, LAST_ENTRY, false, false, false, true, false, false, AppliedHistory.EMPTY);
     RejoinGuard guard = new RejoinGuard(5, false);
 
     assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER, voteless), FOLLOWER)).isFalse();
@@ -119,7 +157,7 @@ class RejoinGuardTest {
   void onlySufficientReportsLowerTheLastEntryAndTermsStay() throws IOException {
     PeerStatus lost =
         new PeerStatus(
-            0, PeerStatus.EMPTY_LOG, false, false, true, false, false, AppliedHistory.EMPTY);
+            0, PeerStatus.EMPTY_LOG, false, false, true, false, false, false, AppliedHistory.EMPTY);
     RejoinGuard guard = new RejoinGuard(3, true);
     assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER), FOLLOWER)).isTrue();
 

@@ -158,7 +158,7 @@ final class SimulatedWorker extends SimulatedNode {
         channels.put(coordinator.id, channel);
         channel.send(
             new WorkerEvent.Register(
-                info, getJobEpochs(_ -> true), List.of(), false, List.of(), null));
+                info, getJobEpochs(_ -> true), List.of(), false, false, List.of(), null));
       }
     }
   }

@@ -19,6 +19,7 @@ public sealed interface WorkerEvent {
    * @param jobEpochs the highest driver epoch of each job for which the worker holds state
    * @param diskMarks one for each usable data directory
    * @param isRestored whether an operator has confirmed that the catalog may be behind the disks
+   * @param hasCopiedDisk whether a disk is from a backup, whose files the catalog may have dropped
    * @param allowedPaths the locations that its tasks may read and write
    * @param conflict the reason of an earlier {@link WorkerCommand.RecordConflict}
    */
@@ -27,6 +28,7 @@ public sealed interface WorkerEvent {
       Map<Long, Long> jobEpochs,
       List<DiskMark> diskMarks,
       boolean isRestored,
+      boolean hasCopiedDisk,
       List<String> allowedPaths,
       @Nullable String conflict)
       implements WorkerEvent {}

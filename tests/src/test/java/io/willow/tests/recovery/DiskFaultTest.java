@@ -150,19 +150,55 @@ class DiskFaultTest {
   }
 
   @Test
-  void readerOfADroppedTableDoesNotBlockTheDrainOfAFailedDisk() throws IOException {
+  void drainOfAFailedDiskEndsOnceItsTableIsDroppedAndItsReaderCancelled() throws IOException {
     try (TestCluster cluster =
         SmallClusters.startCluster("--workers=1", "--data-dir=" + disks.resolve("a"))) {
       cluster.queryRows(SmallClusters.CREATE_TABLE);
       breakDisk("a");
       awaitDisks(cluster, false);
       cluster.runCommand("cluster", "up", "--workers=2");
-      cluster.submitJobs(List.of(SmallClusters.SUM_QUERY));
+      String runId = cluster.submitJobs(List.of(SmallClusters.SUM_QUERY));
       cluster.getClient().forceDrain("worker-1");
 
       cluster.queryRows("DROP TABLE t");
+      TestCluster.waitUntil(
+          "the status has the remedy",
+          () -> cluster.runCommand("cluster", "status").contains("cancel the jobs that read them"));
+      cluster.getClient().cancelRun(runId);
 
       TestCluster.waitUntil("worker-1 is drained", () -> isAnyWorkerDrained(cluster));
+    }
+  }
+
+  @Test
+  void workerIsNotDrainedWhileAFailedDiskHoldsTheSnapshotOfARunningJob() throws IOException {
+    try (TestCluster cluster =
+        SmallClusters.startCluster("--workers=1", "--data-dir=" + disks.resolve("a"))) {
+      cluster.queryRows(SmallClusters.CREATE_TABLE);
+      Path probe = getDirectory("a").resolve("probe");
+      do {
+        Files.deleteIfExists(probe);
+      } while (!probe.toFile().mkdir());
+      awaitDisks(cluster, false);
+      cluster.runCommand("cluster", "up", "--workers=2");
+      String runId = cluster.submitJobs(List.of("CREATE TABLE archive AS TABLE t"));
+      cluster.queryRows("DROP TABLE t");
+
+      cluster.getClient().forceDrain("worker-1");
+
+      double startSeconds = cluster.getClient().getRun(runId, 0).seconds();
+      TestCluster.waitUntil(
+          "the drain has had 5 s",
+          () -> {
+            assertThat(isAnyWorkerDrained(cluster)).isFalse();
+            return cluster.getClient().getRun(runId, 200).seconds() > startSeconds + 5;
+          });
+      Files.delete(probe);
+      TestCluster.waitUntil("worker-1 is drained", () -> isAnyWorkerDrained(cluster));
+      cluster.runCommand("cluster", "stop-node", "worker-1");
+      cluster.awaitRun(runId);
+      assertThat(cluster.queryRows("SELECT sum(id) FROM archive"))
+          .isEqualTo(SmallClusters.EXPECTED_SUM);
     }
   }
 

@@ -8,16 +8,25 @@ import static io.willow.tests.recovery.SmallClusters.listNodeProcesses;
 import static io.willow.tests.recovery.SmallClusters.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import io.willow.api.NodeStatus;
+import io.willow.client.WillowClient;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -403,6 +412,69 @@ class LauncherTest {
         }
       }
     }
+  }
+
+  @Test
+  void supervisorRepeatsAFailedUndrainOfANewHost() throws Exception {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      cluster.runCommand("cluster", "drain", "worker-1", "--force");
+      cluster.runCommand("cluster", "stop-node", "worker-1");
+      Files.delete(cluster.getDirectory().resolve("bootstrapped"));
+      WillowClient client = cluster.getClient();
+      Path urlFile = cluster.getDirectory().resolve("coordinator-urls");
+      HttpServer proxy = startProxyThatFailsFirstUpdate(Files.readString(urlFile).strip());
+      Files.writeString(urlFile, "http://127.0.0.1:" + proxy.getAddress().getPort());
+      Process supervisor = startCommand(cluster, "cluster", "up", "--supervise");
+      try {
+        assertThat(supervisor.errorReader().lines().anyMatch(line -> line.startsWith("Ready")))
+            .isTrue();
+        assertThat(client.getClusterStatus().nodes())
+            .noneMatch(node -> node.load() != null && node.load().draining());
+        killAndAwaitRestart(cluster, "worker-1");
+      } finally {
+        supervisor.destroyForcibly().waitFor();
+        proxy.stop(0);
+      }
+    }
+  }
+
+  private static HttpServer startProxyThatFailsFirstUpdate(String targetUrl) throws IOException {
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    proxy.createContext(
+        "/",
+        exchange -> {
+          try (exchange;
+              HttpClient client = HttpClient.newHttpClient()) {
+            if (!exchange.getRequestMethod().equals("GET") && !hasFailed.getAndSet(true)) {
+              // The client reports this error at once, and an outage only after its retries.
+              exchange.getRequestHeaders().remove("Authorization");
+            }
+            HttpRequest.Builder request =
+                HttpRequest.newBuilder(URI.create(targetUrl + exchange.getRequestURI()))
+                    .method(
+                        exchange.getRequestMethod(),
+                        HttpRequest.BodyPublishers.ofByteArray(
+                            exchange.getRequestBody().readAllBytes()));
+            exchange
+                .getRequestHeaders()
+                .forEach(
+                    (name, values) -> {
+                      if (!List.of("Connection", "Content-length", "Host").contains(name)) {
+                        request.header(name, values.getFirst());
+                      }
+                    });
+            HttpResponse<byte[]> response =
+                client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
+            exchange.getResponseHeaders().putAll(response.headers().map());
+            exchange.sendResponseHeaders(response.statusCode(), response.body().length);
+            exchange.getResponseBody().write(response.body());
+          }
+        });
+    proxy.setExecutor(Thread::startVirtualThread);
+    proxy.start();
+    return proxy;
   }
 
   @Test

@@ -20,8 +20,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts workers' files together with a catalog that did not write them. */
@@ -147,17 +150,27 @@ class RestoreTest {
 
   @Test
   void restoredJobKeepsTheFilesThatItHasCommittedOutside() throws Exception {
-    assertThat(queryAfterRenameAndRestore("SELECT sum(id) FROM lake.db.published"))
+    assertThat(
+            queryAfterRenameAndRestore(
+                "SELECT sum(id) FROM lake.db.published", /* isVolumeSnapshot= */ true))
         .isEqualTo(EXPECTED_SUM);
   }
 
   @Test
-  @ExpectedToFail("The job cannot find its commit under the table's former name")
   void restoredJobDoesNotRecreateARenamedOutsideTable() throws Exception {
-    assertThat(queryAfterRenameAndRestore("SHOW TABLES IN lake.db")).hasSize(1);
+    assertThat(queryAfterRenameAndRestore("SHOW TABLES IN lake.db", /* isVolumeSnapshot= */ false))
+        .hasSize(1);
   }
 
-  private List<List<String>> queryAfterRenameAndRestore(String query) throws Exception {
+  @Test
+  @ExpectedToFail("Without --restored, a snapshot of a volume looks like an ordinary restart")
+  void jobOfAVolumeSnapshotDoesNotRecreateARenamedOutsideTable() throws Exception {
+    assertThat(queryAfterRenameAndRestore("SHOW TABLES IN lake.db", /* isVolumeSnapshot= */ true))
+        .hasSize(1);
+  }
+
+  private List<List<String>> queryAfterRenameAndRestore(String query, boolean isVolumeSnapshot)
+      throws Exception {
     try (RestCatalogServer catalog = new RestCatalogServer();
         TestCluster cluster =
             startCluster("--workers=1", "--set=catalog.lake.uri=" + catalog.getUri())) {
@@ -165,7 +178,8 @@ class RestoreTest {
       runBeforeAndAfterRestore(
           cluster,
           "CREATE TABLE lake.db.staging AS TABLE t",
-          "ALTER TABLE lake.db.staging RENAME TO lake.db.published");
+          "ALTER TABLE lake.db.staging RENAME TO lake.db.published",
+          isVolumeSnapshot);
       return cluster.queryRows(query);
     }
   }
@@ -180,35 +194,138 @@ class RestoreTest {
           "CREATE TABLE lake.db.appended (id BIGINT); CREATE TABLE replaced (id BIGINT) USING parquet LOCATION '%s'"
               .formatted(cluster.getFilesDirectory().resolve("replaced")));
 
-      runBeforeAndAfterRestore(
-          cluster,
-          "CREATE TABLE copy AS TABLE t; INSERT INTO lake.db.appended VALUES (1); INSERT OVERWRITE replaced VALUES (1)",
-          "INSERT OVERWRITE replaced VALUES (2)");
+      List<JobState> states =
+          runBeforeAndAfterRestore(
+              cluster,
+              "CREATE TABLE copy AS TABLE t; INSERT INTO lake.db.appended VALUES (1); INSERT OVERWRITE replaced VALUES (1)",
+              "INSERT OVERWRITE replaced VALUES (2)",
+              /* isVolumeSnapshot= */ true);
 
+      assertThat(states).containsOnly(JobState.COMMITTED);
       assertThat(cluster.queryRows("TABLE lake.db.appended")).containsExactly(List.of("1"));
       assertThat(cluster.queryRows("TABLE replaced")).containsExactly(List.of("2"));
     }
   }
 
-  /** Takes a backup while {@code script} is unfinished, and restores it after {@code statement}. */
-  private void runBeforeAndAfterRestore(TestCluster cluster, String script, String statement)
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, false", "3, true"})
+  void onlyARestoreFailsUnfinishedJobsAndOnlyThoseThatWriteOutside(
+      int coordinatorCount, boolean isVolumeSnapshot) throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(
+            "--coordinators=" + coordinatorCount,
+            "--workers=1",
+            "--worker-memory=256m",
+            "--worker-cores=1",
+            "--aot-cache=off")) {
+      Path location = cluster.getFilesDirectory().resolve("appended");
+      cluster.queryRows(CREATE_TABLE);
+      cluster.queryRows(
+          "CREATE TABLE appended (id BIGINT) USING parquet LOCATION '" + location + "'");
+      String insert = "INSERT INTO appended SELECT sum(id) FROM t";
+      String runId = submitWithoutWorker(cluster, insert, "CREATE TABLE copy AS TABLE t");
+      Path backup = createBackup(cluster, cluster.getDirectory(), "backup");
+      cluster.awaitRun(runId);
+      ClusterDirectory.deleteTree(location);
+
+      if (isVolumeSnapshot) {
+        deleteIdentityFiles(backup);
+        restoreBackup(cluster, backup);
+        cluster.runCommand("cluster", "up", "--restored");
+      } else {
+        restoreBackup(cluster, backup);
+        cluster.runCommand("cluster", "up");
+      }
+
+      assertThat(awaitJobStates(cluster, runId))
+          .containsExactly(JobState.FAILED, JobState.COMMITTED);
+      assertThat(cluster.getClient().getRun(runId, 0).jobs().getFirst().error())
+          .contains("restored backup");
+      assertThat(location).doesNotExist();
+
+      String laterRunId = submitWithoutWorker(cluster, insert);
+      cluster.runCommand("cluster", "down");
+      cluster.runCommand("cluster", "up");
+      assertThat(awaitJobStates(cluster, laterRunId)).containsExactly(JobState.COMMITTED);
+      assertThat(cluster.queryRows("TABLE appended")).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  void catalogThatWasNotRestoredDeletesNoRestoredFile() throws IOException {
+    Path disk = directory.resolve("disk");
+    try (TestCluster cluster = startCluster("--data-dir=" + disk)) {
+      cluster.queryRows(CREATE_TABLE + "; CREATE TABLE kept AS SELECT 7 AS id");
+      List<String> files = listCopies(disk, "blocks", listTableFiles(cluster, "t"));
+      List<String> keptFiles = listTableFiles(cluster, "kept");
+      Path diskBackup = createBackup(cluster, disk, "disk-backup");
+      cluster.queryRows("DROP TABLE t");
+      cluster.runCommand("cluster", "down");
+      ClusterDirectory.deleteTree(disk);
+      Files.move(diskBackup, disk);
+
+      cluster.runCommand("cluster", "up");
+
+      assertThat(cluster.queryRows("TABLE kept")).containsExactly(List.of("7"));
+      cluster.queryRows("DROP TABLE kept");
+      TestCluster.waitUntil("the files are collected", () -> listFiles(disk, "blocks").isEmpty());
+      assertThat(listCopies(disk, "blocks-unknown", files)).isNotEmpty().isEqualTo(files);
+      assertThat(listCopies(disk, "blocks-unknown", keptFiles)).isEmpty();
+    }
+  }
+
+  /**
+   * Takes a backup while {@code script} is unfinished, and restores it after {@code statement}.
+   * Returns the final states of the script's jobs.
+   */
+  private List<JobState> runBeforeAndAfterRestore(
+      TestCluster cluster, String script, String statement, boolean isVolumeSnapshot)
       throws IOException {
     cluster.queryRows(CREATE_TABLE);
-    cluster.runCommand("cluster", "stop-node", "worker-1");
-    String runId = cluster.submitJobs(List.of(script));
-    TestCluster.waitUntil(
-        "the first job runs",
-        () ->
-            cluster.getClient().getRun(runId, 1_000).jobs().getFirst().state() == JobState.RUNNING);
+    String runId = submitWithoutWorker(cluster, script);
     Path backup = createBackup(cluster, cluster.getDirectory(), "backup");
     cluster.awaitRun(runId);
     cluster.queryRows(statement);
 
+    if (isVolumeSnapshot) {
+      deleteIdentityFiles(backup);
+    }
+    restoreBackup(cluster, backup);
+    cluster.runCommand("cluster", "up");
+    return awaitJobStates(cluster, runId);
+  }
+
+  private static String submitWithoutWorker(TestCluster cluster, String... scripts) {
+    cluster.runCommand("cluster", "stop-node", "worker-1");
+    String runId = cluster.submitJobs(List.of(scripts));
+    TestCluster.waitUntil(
+        "the first job runs",
+        () ->
+            cluster.getClient().getRun(runId, 1_000).jobs().getFirst().state() == JobState.RUNNING);
+    return runId;
+  }
+
+  private static List<JobState> awaitJobStates(TestCluster cluster, String runId) {
+    TestCluster.waitUntil(
+        "the run ends", () -> cluster.getClient().getRun(runId, 1_000).finished());
+    return cluster.getClient().getRun(runId, 0).jobs().stream().map(job -> job.state()).toList();
+  }
+
+  private static void restoreBackup(TestCluster cluster, Path backup) throws IOException {
     cluster.runCommand("cluster", "down");
     ClusterDirectory.deleteTree(cluster.getDirectory());
     copyDirectory(cluster, backup, cluster.getDirectory());
-    cluster.runCommand("cluster", "up");
-    assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.state() == JobState.COMMITTED);
+  }
+
+  /**
+   * The nodes then cannot tell {@code backup} from the original, as with a snapshot of a volume.
+   */
+  private static void deleteIdentityFiles(Path backup) throws IOException {
+    try (Stream<Path> files = Files.walk(backup)) {
+      for (Path file : files.filter(path -> path.endsWith("identity")).toList()) {
+        Files.delete(file);
+      }
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import io.willow.filesystem.DirectoryIdentity;
 import io.willow.memory.DirectIo;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.CatalogHistory;
@@ -49,6 +50,8 @@ public final class DataDisk {
   /** Whether the catalog's history is known to cover the blocks. */
   private volatile boolean isVerified;
 
+  private volatile boolean isCopy;
+
   /** Guarded by {@link #probeLock}. */
   private boolean isMarkLoaded;
 
@@ -57,6 +60,7 @@ public final class DataDisk {
 
   private final boolean requiresExistingRoot;
   private final DiskOwnership ownership;
+  private final DirectoryIdentity identity;
   private final Supplier<@Nullable CatalogHistory> history;
   private final AtomicLong colocatedWriteCount = new AtomicLong();
 
@@ -69,6 +73,7 @@ public final class DataDisk {
     this.history = history;
     this.requiresExistingRoot = requiresExistingRoot;
     this.ownership = new DiskOwnership(root);
+    this.identity = new DirectoryIdentity(root);
     this.root = root;
     this.changeListener = changeListener;
   }
@@ -136,6 +141,11 @@ public final class DataDisk {
         jobId);
   }
 
+  /** Returns whether the directory is from a backup, and no catalog has adopted it since. */
+  public boolean isCopy() {
+    return isCopy;
+  }
+
   /** Gives the remaining blocks to {@code restored}. */
   public void adoptHistory(CatalogHistory restored) throws IOException {
     if (Files.exists(getUnknownDirectory())) {
@@ -143,7 +153,11 @@ public final class DataDisk {
     }
     syncDirectory(getBlockDirectory());
     ownership.loadMark(getBlockDirectory());
-    ownership.advanceMark(restored::getLatestEpochId, DiskMark.NO_JOB);
+    if (!restored.coversDisk(getMark())) {
+      ownership.advanceMark(restored::getLatestEpochId, DiskMark.NO_JOB);
+    }
+    identity.markOriginal();
+    isCopy = false;
   }
 
   /** Takes the disk out of use if it has blocks that {@code current} did not write. */
@@ -236,6 +250,12 @@ public final class DataDisk {
       if (isMarkLoaded && !ownership.isFileUnchanged()) {
         isMarkLoaded = false;
         recordFault(isLayoutIntact() ? "was erased or replaced" : "was erased");
+      }
+      if (!isMarkLoaded) {
+        isCopy = identity.isCopy();
+        if (!isCopy) {
+          identity.markOriginal();
+        }
       }
       // An operator may have removed the blocks for which the disk is refused.
       if (!isMarkLoaded || (!isVerified && !isUsable())) {

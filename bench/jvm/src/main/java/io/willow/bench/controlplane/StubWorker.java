@@ -66,7 +66,7 @@ final class StubWorker {
     Session session =
         new Session(new MessageChannel<>(connection, WorkerCommand.class, WorkerEvent.class));
     session.channel.send(
-        new WorkerEvent.Register(info, Map.of(), List.of(), false, List.of("/"), null));
+        new WorkerEvent.Register(info, Map.of(), List.of(), false, false, List.of("/"), null));
     session.sendHeartbeat();
     Thread.startVirtualThread(() -> session.channel.receiveUntilClosed(session::handleCommand));
   }

@@ -160,12 +160,17 @@ final class RaftDirectory {
 
   /**
    * The recovered log supersedes the quarantined ones, unless the recovery was forced. The latest
-   * of them stays for diagnosis.
+   * of them stays for diagnosis, without its corrupt snapshots, each as large as the catalog.
    */
   synchronized void markRecovered() throws IOException {
     if (options.startMode() != RaftNode.StartMode.FORCE_REJOIN) {
       for (Path path : listQuarantines().reversed().stream().skip(1).toList()) {
         FileUtils.deleteFully(path);
+      }
+      for (Path latest : listQuarantines()) {
+        for (Path snapshot : listFiles(latest, SnapshotFile::isSnapshot)) {
+          Files.delete(snapshot);
+        }
       }
     }
     Files.deleteIfExists(lossMarker);

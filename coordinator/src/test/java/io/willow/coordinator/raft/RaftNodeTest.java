@@ -3,6 +3,7 @@ package io.willow.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
@@ -182,6 +183,28 @@ class RaftNodeTest {
       Thread.sleep(5);
     }
     assertThat(findFiles("", "a-corrupt-.*")).as("quarantined logs after recovery").hasSize(1);
+  }
+
+  @Test
+  void corruptSnapshotIsDeletedOnceTheLogHasRecovered() throws Exception {
+    startAllMembers();
+    for (int index = 0; index < 10; index++) {
+      commitValue("value-" + index, 0);
+    }
+    stopMember("a");
+    for (Path snapshot : findFiles("a", "snapshot\\.[\\d_]+")) {
+      Files.writeString(snapshot, "corrupt");
+    }
+    startMember("a", "a");
+    commitValue("last", 0);
+
+    assertThat(members.get("a").state().values).hasSize(11);
+    File quarantine = directory.toFile().listFiles((_, name) -> name.startsWith("a-corrupt-"))[0];
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (quarantine.list((_, name) -> name.startsWith("snapshot.")).length > 0) {
+      assertThat(Instant.now()).as("the time with a corrupt snapshot").isBefore(deadline);
+      Thread.sleep(20);
+    }
   }
 
   @Test

@@ -201,11 +201,19 @@ class SparkCompatibilityTest {
   }
 
   @Test
-  @ExpectedToFail("The linear engine, which takes long text, repeats a group after an empty match")
   void countedGroupDoesNotDependOnTheLengthOfTheText() {
     assertThat(
             cluster.queryRows(
-                "SELECT length(regexp_extract(repeat('a', n), '(?:(?:^|,)([^,]*)){2}', 1)) FROM VALUES (10), (5000) t(n)"))
-        .containsExactly(List.of("0"), List.of("0"));
+                "SELECT length(regexp_extract(repeat('a', n), '(?:(?:^|,)([^,]*)){2}', 1)) FROM VALUES (10), (5000), (100000) t(n)"))
+        .containsExactly(List.of("0"), List.of("0"), List.of("0"));
+  }
+
+  @Test
+  @ExpectedToFail("The linear engine, which takes text above 150 KB, repeats after an empty match")
+  void countedGroupEndsAtAnEmptyMatchInTextTooLongToBacktrack() {
+    assertThat(
+            cluster.queryRows(
+                "SELECT length(regexp_extract(repeat('a', n), '(?:(?:^|,)([^,]*)){2}', 1)) FROM VALUES (200000) t(n)"))
+        .containsExactly(List.of("0"));
   }
 }

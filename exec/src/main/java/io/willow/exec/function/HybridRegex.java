@@ -67,6 +67,7 @@ final class HybridRegex implements Regex {
   private final @Nullable BacktrackingRegex backtracking;
   private final int patternLength;
   private final boolean alwaysPrefersBacktracking;
+  private final boolean hasCountedGroup;
   private final boolean hasEndAnchor;
   private final boolean hasWordBoundary;
   private int remainingBacktrackedTextCount;
@@ -77,7 +78,8 @@ final class HybridRegex implements Regex {
    */
   HybridRegex(int index, String pattern, long programBytes, boolean avoidsCompilation) {
     // The JDK ends a counted repetition at an empty match, even below its count. SafeRE does not.
-    alwaysPrefersBacktracking = avoidsCompilation || pattern.contains("){");
+    hasCountedGroup = pattern.contains("){");
+    alwaysPrefersBacktracking = avoidsCompilation || hasCountedGroup;
     linear =
         new ParsedArgument<>(
             index,
@@ -156,7 +158,7 @@ final class HybridRegex implements Regex {
       int textBytes, boolean allowsDepthChecks) {
     return backtracking != null
             && backtracking.computeHeapBytes(textBytes) <= MAX_BACKTRACKING_HEAP_BYTES
-            && (allowsDepthChecks || !backtracking.checksDepth(textBytes))
+            && (allowsDepthChecks || hasCountedGroup || !backtracking.checksDepth(textBytes))
         ? backtracking
         : null;
   }

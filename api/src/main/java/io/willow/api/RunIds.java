@@ -34,6 +34,16 @@ public final class RunIds {
     return WRITE_SUFFIX.matcher(runId).find();
   }
 
+  /** The inverse of {@link #deriveWriteId}. */
+  public static String getRequestId(String writeId) {
+    return isWriteId(writeId) ? removeSuffix(writeId) : writeId;
+  }
+
+  /** Returns the prefix of the ids of a script's queries and later writes. */
+  public static String getStatementPrefix(String requestId) {
+    return requestId + STATEMENT_SEPARATOR;
+  }
+
   /** Returns a new id for the run of one of a script's queries. */
   public static String generateQueryId(String requestId) {
     return requestId + STATEMENT_SEPARATOR + UUID.randomUUID();

@@ -15,6 +15,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -51,7 +52,13 @@ public final class HivePartitions {
       String text = requireNonNull(values.get(toKey(column.name())));
       if (column.type().equals(DataType.TIMESTAMP)
           && parseValue(column, text) instanceof LocalDateTime time) {
-        text = formatValue(LocalDateTime.ofInstant(time.toInstant(ZoneOffset.UTC), zone));
+        ZonedDateTime local = time.toInstant(ZoneOffset.UTC).atZone(zone);
+        // Without an offset, a time in a repeated hour stands for the earlier instant.
+        text =
+            formatValue(local.toLocalDateTime())
+                + (local.equals(local.withEarlierOffsetAtOverlap())
+                    ? ""
+                    : local.getOffset().getId());
       }
       path.append(escape(column.name())).append('=').append(escape(text)).append('/');
     }

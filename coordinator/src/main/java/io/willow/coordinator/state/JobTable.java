@@ -3,6 +3,7 @@ package io.willow.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
+import io.willow.api.RunIds;
 import io.willow.columnar.Schema;
 import io.willow.spi.RowScope;
 import java.util.AbstractList;
@@ -64,7 +65,7 @@ public final class JobTable {
   private final QueueTable queues = new QueueTable();
   private final FenceTable fences = new FenceTable();
   private final FormerSchemas formerSchemas = new FormerSchemas();
-  private final Set<String> unfinishedRunIds = new TreeSet<>();
+  private final NavigableSet<String> unfinishedRunIds = new TreeSet<>();
 
   private TableLocks locks = new TableLocks();
   private long nextJobId = 1;
@@ -401,6 +402,7 @@ public final class JobTable {
   /** Ends a job unless it has ended, and skips the transitive dependents of an unsuccessful one. */
   void endJob(long jobId, JobOutcome outcome, long timeMillis) {
     SequencedMap<Long, JobOutcome> ending = new TreeMap<>(Map.of(jobId, outcome));
+    String endedRunId = hasEnded(jobId) ? "" : getJob(jobId).runId();
     List<Long> candidates = new ArrayList<>();
     while (!ending.isEmpty()) {
       Map.Entry<Long, JobOutcome> next = ending.pollFirstEntry();
@@ -429,7 +431,22 @@ public final class JobTable {
       recordOutcome(job, next.getValue(), timeMillis);
     }
     notifyReadyJobs(candidates);
-    retention.expireRuns(timeMillis, this::removeRun);
+    retention.expireRuns(
+        timeMillis, runId -> isWriteOfRunningScript(runId, endedRunId), this::removeRun);
+  }
+
+  /**
+   * A script that fails over passes through its finished writes again. Between two statements it
+   * has no unfinished run, so {@code endedRunId} counts as one.
+   */
+  private boolean isWriteOfRunningScript(String runId, String endedRunId) {
+    String prefix = RunIds.getStatementPrefix(RunIds.getRequestId(runId));
+    return (endedRunId.startsWith(prefix)
+            || (unfinishedRunIds.ceiling(prefix) instanceof String next && next.startsWith(prefix)))
+        // A replay must expire the runs of earlier releases, which have no origin, as they did.
+        && requireNonNull(findRun(runId))
+            .getJobIds()
+            .anyMatch(jobId -> getJob(jobId).spec().origin() != null);
   }
 
   /** A later writer depends on an earlier one only within a run, so that a rerun is not skipped. */

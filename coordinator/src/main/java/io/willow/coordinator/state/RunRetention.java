@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Decides which finished runs stay in the {@link JobTable}, and remembers the ids of the others.
@@ -80,12 +81,22 @@ public final class RunRetention {
     }
   }
 
-  /** Calls {@code remover} for the oldest runs beyond the budgets; it returns the removed run. */
-  void expireRuns(long timeMillis, Function<String, Run> remover) {
+  /**
+   * Calls {@code remover} for the oldest runs beyond the budgets; it returns the removed run. A run
+   * that {@code isNeeded} becomes the newest instead.
+   */
+  void expireRuns(long timeMillis, Predicate<String> isNeeded, Function<String, Run> remover) {
     finishedRuns.forEach(
         (category, runs) -> {
-          while (runs.jobCount > category.maxJobCount && runs.jobCountsByRunId.size() > 1) {
-            String runId = runs.jobCountsByRunId.firstEntry().getKey();
+          for (int remaining = runs.jobCountsByRunId.size();
+              runs.jobCount > category.maxJobCount && remaining > 1;
+              remaining--) {
+            Map.Entry<String, Integer> oldest = runs.jobCountsByRunId.firstEntry();
+            String runId = oldest.getKey();
+            if (isNeeded.test(runId)) {
+              runs.jobCountsByRunId.putLast(runId, oldest.getValue());
+              continue;
+            }
             removeFinishedRun(runId);
             if (!remover.apply(runId).spec().hasOwner()) {
               getExpiredIds(runId).addId(runId, timeMillis);

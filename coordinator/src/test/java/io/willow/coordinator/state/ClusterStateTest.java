@@ -247,6 +247,31 @@ class ClusterStateTest {
   }
 
   @Test
+  void finishedWritesOfAScriptStayUntilTheScriptHasEnded() {
+    String scriptId = RunIds.generateId();
+    List<String> writeIds =
+        IntStream.range(0, 3).mapToObj(index -> RunIds.deriveWriteId(scriptId, index)).toList();
+    for (String id : writeIds) {
+      apply(
+          new Command.SubmitRun(
+              createRun(id), List.of(createJob(id).withOrigin(new JobSpec.Origin("", 0, 0)))));
+    }
+    apply(new Command.CancelRun(writeIds.get(0), 1, "cancelled"));
+    apply(new Command.CancelRun(writeIds.get(1), 1, "cancelled"));
+    for (int index = 0; index < 11_000; index++) {
+      runAndCancel(RunIds.generateId());
+    }
+    assertThat(writeIds).allMatch(id -> state.getJobs().findRun(id) != null);
+
+    apply(new Command.CancelRun(writeIds.get(2), 1, "cancelled"));
+    for (int index = 0; index < 5_000; index++) {
+      runAndCancel(RunIds.generateId());
+    }
+    assertThat(writeIds).allMatch(state.getJobs().getRetention()::isExpired);
+    assertThat(state.getJobs().getJobs()).hasSize(5_000);
+  }
+
+  @Test
   void retryKeepsCommittedJobsAndIgnoresAnOutdatedSelection() {
     apply(
         new Command.SubmitRun(

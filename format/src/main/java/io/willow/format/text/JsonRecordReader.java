@@ -231,6 +231,12 @@ final class JsonRecordReader implements RecordReader {
               .formatted(column.name(), type));
     }
     if (values.tryParsePattern(type, text) instanceof Object key) {
+      if (type.kind() == TypeKind.DATE && text.matches("[1-9]\\d{0,4}")) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "Key %s of column %s is %s by its dateFormat and %s as an epoch day; declare the keys as STRING"
+                .formatted(text, column.name(), key, LocalDate.ofEpochDay(Long.parseLong(text))));
+      }
       return key;
     }
     if (type.isInterval()

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which files the statements on a directory table read, write and delete. */
 class DirectoryTableTest {
@@ -240,12 +239,26 @@ class DirectoryTableTest {
   }
 
   @Test
-  @ExpectedToFail("A key is written as its epoch day, which also matches a pattern of five digits")
-  void jsonDateKeyKeepsItsValueUnderAFiveDigitPattern() {
-    assertThat(
-            queryText(
-                "CREATE TABLE $table (m MAP<DATE, INT>) USING json OPTIONS (dateFormat 'yyDDD') LOCATION '$root'; INSERT INTO $table SELECT map(DATE '2024-11-01', 1); SELECT map_keys(m)[0] FROM $table"))
-        .isEqualTo("[[2024-11-01]]");
+  void jsonDateKeyThatIsBothAnEpochDayAndAPatternMatchIsRefused() {
+    assertRefused(
+        "CREATE TABLE $table (m MAP<DATE, INT>) USING json OPTIONS (dateFormat 'yyDDD') LOCATION '$root'; INSERT INTO $table SELECT map(DATE '2024-11-01', 1); SELECT map_keys(m)[0] FROM $table",
+        "2020-01-28 by its dateFormat and 2024-11-01");
+  }
+
+  @Test
+  void timestampPartitionsOfARepeatedHourStayApart() {
+    String zone = "SET TIME ZONE 'Europe/Berlin'; ";
+    queryText(
+        zone
+            + "CREATE TABLE $table (id BIGINT, ts TIMESTAMP) USING parquet PARTITIONED BY (ts) LOCATION '$root'; INSERT INTO $table SELECT id, timestamp_seconds(1792886400 + 3600 * id) FROM range(3)");
+    queryText(
+        zone + "INSERT OVERWRITE $table PARTITION (ts = '2026-10-25 02:00:00+01:00') SELECT 7");
+
+    assertThat(queryText(zone + "SELECT id, unix_seconds(ts) FROM $table ORDER BY ts"))
+        .isEqualTo("[[0, 1792886400], [7, 1792890000], [2, 1792893600]]");
+    assertThat(queryText(zone + "SELECT id FROM $table WHERE ts = timestamp_seconds(1792890000)"))
+        .isEqualTo("[[7]]");
+    assertThat(root.resolve("ts=2026-10-25 02%3A00%3A00")).isDirectory();
   }
 
   @Test

@@ -1,14 +1,14 @@
 # CACHE TABLE did not keep current_timestamp()
 
-Found by a model that did not write the code (vlake-16).
+Found by models that did not write the code (vlake-16, wsql-1, wsql-2).
 
 - **Symptom:** A script loaded rows with a cached load time, deleted the rows older than that time, and so emptied the table.
-- **Cause:** Each statement evaluates a cached query again. Only random values were refused.
-- **Fix:** `CACHE TABLE` refuses a query that reads the time of day, and names `CREATE TABLE AS`.
-  The current date stays allowed and is documented: it changes only at midnight, and many harmless filters use it.
-- **Regression of the fix (wsql-1):** At first only the reader failed, possibly after a `TRUNCATE`, and so did jobs of earlier releases.
-- **Status:** open if a stored view reads the clock (wsql-2). The statement starts no job, so nothing reads the view's text. Refusing its first reader was undone, because a `TRUNCATE` may precede that.
-  `ScriptTest.cachedStoredViewKeepsItsTime` is expected to fail.
-- **Rejected:** The run's start as the cached time would change in a retry, which then deletes the same rows.
-- **Test:** `ScriptTest.cachedQueryThatReadsTheClockIsRefused`.
-- **Cost:** Such scripts need a table.
+- **Cause:** Each statement evaluates a cached query again, with its own time.
+- **Fix:** Each job's text has a `CacheHistory`: the statements at which Spark would evaluate or discard a cached view. The binder gives the view,
+  and the views and functions inside it, the start time of the first job after that statement. A run finds it among the job's predecessors, a retry
+  among the committed jobs, a request among its writes, and a JDBC connection keeps it in its session text. The same job seeds `uuid()` in a stored view.
+- **Failed attempts:** Refusing the first reader came too late, after a `TRUNCATE`. Refusing `CACHE TABLE` itself could not see into stored views.
+  The run's start as the cached time would change in a retry.
+- **Limit:** Only the session's own writes renew the time. The rows are always those of the current tables.
+- **Test:** `CachedViewTest`.
+- **Cost:** While a view is cached, a script's statements are parsed once more, and a JDBC statement takes up to two more requests.

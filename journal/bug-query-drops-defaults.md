@@ -1,9 +1,9 @@
-# CREATE TABLE AS drops the defaults of the columns that it copies
+# CREATE TABLE AS dropped the defaults of the columns that it copies
 
 Found by a model that did not write the code (wsql-8).
 
-- **Status:** open
-- **Symptom:** After `CREATE TABLE t AS SELECT * FROM d`, an insert that omits a column stores NULL. Spark's Parquet table stores the default of `d`.
-- **Cause:** A query passes on only the declared length of a column.
-- **Attempts:** None.
-- **Test:** `ScriptTest.tableFromAQueryInheritsColumnDefaults`, expected to fail.
+- **Symptom:** After `CREATE TABLE t AS SELECT * FROM d`, an insert that omitted a column stored NULL. Spark's Parquet table stores the default of `d`.
+- **Cause:** A query passed on only the declared length of a column.
+- **Fix:** `ColumnAllocator` also records defaults. As in Spark, they pass through aliases, joins, grouping keys, views and the first input of a
+  set operation, but through no expression, and not into an Iceberg table.
+- **Test:** `ScriptTest.tableFromAQueryInheritsColumnDefaults`.

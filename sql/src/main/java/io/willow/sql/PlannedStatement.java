@@ -37,9 +37,13 @@ public sealed interface PlannedStatement {
    * @param overwrite whether existing rows are replaced
    * @param staticPartition the values, as text, of the partitions to replace; if null, the
    *     partitions that receive rows are replaced
+   * @param partitionConstants the values, as text, that all added and replaced rows have
    */
   record Insert(
-      JobPlan plan, boolean overwrite, @Nullable Map<String, @Nullable String> staticPartition)
+      JobPlan plan,
+      boolean overwrite,
+      @Nullable Map<String, @Nullable String> staticPartition,
+      Map<String, @Nullable String> partitionConstants)
       implements PlannedStatement {}
 
   /** Deletes the partitions that have all of {@code values}, which are given as text. */

@@ -7,7 +7,9 @@ import io.willow.plan.PlanNode;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
+import io.willow.sql.parser.CacheHistory;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +60,16 @@ public interface PlanningContext {
    */
   default Optional<Schema> findFormerSchema(String key) {
     return Optional.empty();
+  }
+
+  /** Returns {@code names} and the names that they reach through stored views. */
+  default Collection<String> expandViews(List<String> names) {
+    return names;
+  }
+
+  /** Returns a history in which each event has its evaluation. */
+  default CacheHistory getCacheHistory() {
+    return CacheHistory.EMPTY;
   }
 
   /** Returns the value of {@code now()}. */

@@ -122,6 +122,18 @@ class FormerRulesTest {
   }
 
   @Test
+  void viewOfTheLastReleaseKeepsItsNegatedInFlag() {
+    cluster.queryRows(
+        """
+        SET willow.earlierRelease=true;
+        CREATE VIEW former_flags AS SELECT id IN (SELECT int(NULL)) AS f FROM range(1);
+        CREATE VIEW former_negation AS SELECT * FROM former_flags WHERE NOT f
+        """);
+    assertThat(cluster.queryRows("TABLE former_negation")).hasSize(1);
+    assertThat(cluster.queryRows("SELECT * FROM former_flags WHERE NOT f")).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail("The kernels have only their current rules for unusual values")
   void viewKeepsItsFormerResultsForUnusualValues() throws IOException {
     assertThat(readAsFormerView("SELECT array(-0D), TRY_CAST('2026-03-01 10:00Z' AS TIMESTAMP)"))

@@ -1,7 +1,6 @@
 package io.willow.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,14 +56,6 @@ class RepeatedEvaluationTest {
         """
             .formatted(NUMBERED),
         "10");
-  }
-
-  @Test
-  void cachedTableRefusesTheUuidsOfAStoredView() {
-    CLUSTER.queryRows("CREATE VIEW stored_uuids AS SELECT uuid() AS u FROM tied_values");
-
-    assertThatThrownBy(() -> CLUSTER.queryRows("CACHE TABLE c AS TABLE stored_uuids; TABLE c"))
-        .hasMessageContaining("CACHE TABLE with uuid()");
   }
 
   @ParameterizedTest

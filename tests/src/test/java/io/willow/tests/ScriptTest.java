@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -182,69 +183,47 @@ class ScriptTest {
         .isEqualTo("[[3]]");
   }
 
-  @Test
-  void multiInsertThatWouldReadItsOwnRowsIsRefusedBeforeItWrites() {
-    Path directory = cluster.getFilesDirectory().resolve("reread");
-    cluster.queryRows(
-        "CREATE TABLE reread USING parquet LOCATION '"
-            + directory
-            + "' AS SELECT 1 AS id; CREATE VIEW reread_view AS TABLE reread; CREATE TABLE reread_copy (id INT)");
-    for (String statement :
-        List.of(
-            "FROM reread INSERT INTO reread SELECT id INSERT INTO reread SELECT -id",
-            "FROM range(1) INSERT INTO reread SELECT id INSERT INTO reread_copy SELECT (SELECT count(*) FROM reread_view)",
-            "FROM range(1) INSERT INTO reread SELECT id INSERT INTO reread_copy SELECT (SELECT count(*) FROM parquet.`"
-                + directory
-                + "/*`)",
-            "FROM reread_view INSERT INTO reread SELECT id INSERT INTO reread_copy SELECT id",
-            "FROM parquet.`"
-                + directory
-                + "` INSERT INTO reread SELECT id INSERT INTO reread_copy SELECT id")) {
-      assertThatThrownBy(() -> cluster.queryRows(statement), "%s", statement)
-          .hasMessageContaining("the source in a table first");
-    }
-    assertThat(queryText("TABLE reread")).isEqualTo("[[1]]");
-  }
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      AS TABLE default_source | x
+      PARTITIONED BY (z) AS SELECT max(id) AS id, s AS z FROM default_source GROUP BY ROLLUP(s) | x
+      AS TABLE default_source UNION SELECT 1, 'a' WHERE false | x
+      AS SELECT id, CAST(s AS STRING) AS s FROM default_source | null
+      USING iceberg AS TABLE default_source | null
+      """)
+  void tableFromAQueryInheritsColumnDefaults(String clauses, String expected) throws IOException {
+    Path location = Files.createTempDirectory(cluster.getFilesDirectory(), "defaults");
 
-  @Test
-  void cachedQueryThatReadsTheClockIsRefused() {
-    cluster.queryRows("CREATE TABLE cache_loaded AS SELECT 1 AS id");
-    for (String script :
-        List.of(
-            "CACHE TABLE batch AS SELECT current_timestamp AS t; TRUNCATE TABLE cache_loaded; TABLE batch",
-            "CACHE TABLE batch AS SELECT timestamp('now') AS t; TABLE batch",
-            "CREATE TEMPORARY FUNCTION f() RETURN now(); CACHE TABLE batch AS SELECT f() AS t; TABLE batch")) {
-      assertThatThrownBy(() -> queryText(script))
-          .hasMessageContaining("each statement would get another time");
-    }
-    assertThat(
-            queryText(
-                "CACHE TABLE batch AS SELECT id FROM cache_loaded WHERE to_date(now()) > '2000-01-01'; TABLE batch"))
-        .isEqualTo("[[1]]");
-  }
-
-  @Test
-  @ExpectedToFail("CACHE TABLE starts no job, so it cannot check a stored view")
-  void cachedStoredViewKeepsItsTime() {
     assertThat(
             queryText(
                 """
-  CREATE VIEW batch_time AS SELECT now() AS t; CACHE TABLE batch_time;
-  CREATE TABLE batch_copy AS TABLE batch_time; SELECT count(*) FROM batch_copy JOIN batch_time USING (t)
-  """))
-        .isEqualTo("[[1]]");
+        CREATE OR REPLACE TABLE default_source (id INT, s STRING DEFAULT 'x'); DROP TABLE IF EXISTS default_copy;
+        CREATE TABLE default_copy %s; INSERT INTO default_copy (id) VALUES (1); TABLE default_copy
+        """
+                    .formatted(clauses.replace("iceberg", "iceberg LOCATION '" + location + "'"))))
+        .isEqualTo("[[1, " + expected + "]]");
   }
 
-  @Test
-  @ExpectedToFail("A query passes on only the declared length of a column")
-  void tableFromAQueryInheritsColumnDefaults() {
+  @ParameterizedTest
+  @ValueSource(strings = {"VIEW", "TEMPORARY VIEW"})
+  void viewTakesItsEvaluationSettingsFromItsReader(String kind) {
     assertThat(
             queryText(
                 """
-  CREATE TABLE default_source (id INT, s STRING DEFAULT 'x'); CREATE TABLE default_copy AS SELECT * FROM default_source;
-  INSERT INTO default_copy (id) VALUES (1); TABLE default_copy
-  """))
-        .isEqualTo("[[1, x]]");
+        SET spark.sql.ansi.enabled=false;
+        CREATE OR REPLACE %s reader_settings AS
+          SELECT to_date('2026-1-2', 'yyyy-MM-dd') AS d, to_json(named_struct('a', nullif(id, 0))) AS j,
+            map(id, 1, 0, 2)[0] AS m, current_timezone() AS z, hour(timestamp_seconds(id)) AS h FROM range(1);
+        SET spark.sql.legacy.timeParserPolicy=LEGACY; SET spark.sql.jsonGenerator.ignoreNullFields=false;
+        SET spark.sql.mapKeyDedupPolicy=LAST_WIN; SET TIME ZONE 'Asia/Tokyo';
+        TABLE reader_settings
+        """
+                    .formatted(kind)))
+        .isEqualTo("[[2026-01-02, {\"a\":null}, 2, Asia/Tokyo, 0]]");
   }
 
   @Test
@@ -265,7 +244,6 @@ class ScriptTest {
   }
 
   @Test
-  @ExpectedToFail("The text does not prove that these partitions differ")
   void multiInsertMayWriteOtherMonthsOfItsSource() {
     assertThat(
             queryText(
@@ -469,16 +447,17 @@ class ScriptTest {
   }
 
   @Test
-  void functionSettingsApplyToAScriptAndStayWithItsViews() {
+  void functionSettingsApplyToAScriptAndToTheViewsThatItReads() {
     String query =
         "SELECT string(str_to_map('b:1,a:2,b:3,b:4')) AS m, to_json(named_struct('a', int(NULL)))"
             + " AS j, string(map_concat(map(1, 1, 1, 2), map(2, 3), map(2, 4))) AS c";
     assertThatThrownBy(() -> queryText(query)).hasMessageContaining("Duplicate map key");
-    queryText(
-        "SET spark.sql.mapKeyDedupPolicy=LAST_WIN; SET"
-            + " spark.sql.jsonGenerator.ignoreNullFields=false; CREATE VIEW last_values AS "
-            + query);
-    assertThat(queryText("TABLE last_values"))
+    String settings =
+        "SET spark.sql.mapKeyDedupPolicy=LAST_WIN; SET spark.sql.jsonGenerator.ignoreNullFields=false;";
+    queryText(settings + "CREATE VIEW last_values AS " + query);
+    assertThatThrownBy(() -> queryText("TABLE last_values"))
+        .hasMessageContaining("Duplicate map key");
+    assertThat(queryText(settings + "TABLE last_values"))
         .isEqualTo("[[{b -> 4, a -> 2}, {\"a\":null}, {1 -> 2, 2 -> 4}]]");
   }
 

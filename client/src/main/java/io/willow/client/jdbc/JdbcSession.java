@@ -70,7 +70,7 @@ final class JdbcSession {
       throws IOException {
     State current = state;
     QueryRequest request = createRequest(current, requestId, sql, parameters);
-    if (SINGLE_JOB.matcher(sql).matches()) {
+    if (SINGLE_JOB.matcher(sql).matches() && !hasCachedView(current.statements)) {
       return createResult(client.executeQuery(request), current);
     }
     SessionState resolved = client.resolveSession(request);
@@ -78,6 +78,11 @@ final class JdbcSession {
         resolved.hasJobs()
             ? client.executeQuery(request)
             : new QueryResult(List.of(), InputStream.nullInputStream());
+    if (resolved.hasJobs()
+        && hasCachedView(resolved.statements())
+        && !current.statements.equals(resolved.statements())) {
+      resolved = client.resolveSession(request);
+    }
     State next = deriveState(current, request, resolved);
     if (!next.equals(current)) {
       synchronized (this) {
@@ -90,6 +95,13 @@ final class JdbcSession {
       }
     }
     return createResult(rows, next);
+  }
+
+  /**
+   * The time of a cached view is that of a job, and changes when a job writes one of its tables.
+   */
+  private static boolean hasCachedView(@Nullable String statements) {
+    return statements != null && statements.contains("SET willow.cacheHistory=CACHE");
   }
 
   private static QueryRequest createRequest(

@@ -6,6 +6,7 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.sql.parser.CacheHistory;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ public interface JobPreparer {
       int workerCount,
       long minPoolBytes,
       long statementStartMillis,
-      Map<String, Schema> formerSchemas) {}
+      Map<String, Schema> formerSchemas,
+      CacheHistory cacheHistory) {}
 
   /** No worker with a copy of an input file is reachable now. The driver tries again later. */
   final class InputUnavailableException extends RuntimeException {

@@ -11,12 +11,14 @@ import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.parser.BranchMarkers;
+import io.willow.sql.parser.CacheHistory;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -68,7 +70,8 @@ final class PreparationAttempts {
                 members.getActiveWorkerCount(),
                 minPoolBytes,
                 findStatementStartMillis(),
-                state.getJobs().getFormerSchemas().getSchemas()));
+                state.getJobs().getFormerSchemas().getSchemas(),
+                findCacheHistory()));
     var _ =
         attempt.whenComplete(
             (result, failure) -> {
@@ -98,6 +101,21 @@ final class PreparationAttempts {
     // A client can write a marker too, so it never moves the time forward.
     return Math.min(
         first.startedAtMillis(), BranchMarkers.findStartMillis(sql).orElse(Long.MAX_VALUE));
+  }
+
+  private CacheHistory findCacheHistory() {
+    String sql = job.spec().describeStatement();
+    CacheHistory history = CacheHistory.parseJob(sql);
+    if (history.events().isEmpty()) {
+      return history;
+    }
+    NavigableMap<Integer, CacheHistory.Evaluation> startedJobs = new TreeMap<>();
+    for (Job started = job;
+        started != null;
+        started = state.getJobs().findJob(started.getPredecessorId())) {
+      startedJobs.put(-startedJobs.size(), started.getCacheEvaluation());
+    }
+    return history.resolveEvents(-BranchMarkers.findIndex(sql), startedJobs);
   }
 
   static Throwable unwrapFailure(Throwable failure) {

@@ -67,9 +67,16 @@ public final class JobOrdering {
     StatementSummary summary;
     int index;
     JobSpec.Statement statement;
+
+    /** Unlike {@link #statement}, stays valid if the job is on a cycle. */
+    JobSpec.Statement listedStatement;
+
     long inputBytes;
     long downstreamBytes;
     List<LocationLock> locationLocks = List.of();
+
+    /** The inputs, with those behind their views. */
+    List<String> reachedInputs = List.of();
 
     /** Unlike the summary, omits the tables that the job also reads through a view. */
     Map<String, RowScope> readScopes = Map.of();
@@ -98,6 +105,7 @@ public final class JobOrdering {
     Node(SourceFile file, String queryName, JobSpec.Statement statement, StatementSummary summary) {
       this.file = file;
       this.statement = statement;
+      listedStatement = statement;
       this.summary = summary;
       name = Objects.requireNonNullElse(summary.target(), queryName);
       statementHash =
@@ -198,18 +206,85 @@ public final class JobOrdering {
     committedFinder.apply(listedJobs).stream()
         .forEach(index -> nodes.get(index).isCommitted = true);
     orderByName(nodes, definitions.copyDefinitions());
+    if (orderBranches(files, run.request().parameters())) {
+      resolveImpliedInputs(files, definitions);
+      nodes.sort(Comparator.comparingInt(node -> node.index));
+      orderByName(nodes, definitions.copyDefinitions());
+    }
     // Only an order gives the jobs their locations, and those can revoke a reader's move.
     if (LocationOrdering.markWrittenInputs(nodes)) {
-      nodes.forEach(node -> node.statement = listedJobs.get(node.index).statement());
+
       orderByName(nodes, definitions);
     }
     LocationOrdering.addLocationEdges(nodes);
     orderedNodes = sortTopologically(nodes);
   }
 
+  /** Returns whether any multi-insert has changed. Its jobs must have their locks. */
+  private static boolean orderBranches(List<ParsedFile> files, Map<String, String> parameters) {
+    boolean hasChanged = false;
+    for (ParsedFile file : files) {
+      List<Script.Job> jobs = file.nodes().getFirst().file.jobs();
+      for (int start = 0; start < jobs.size(); start += jobs.get(start).getBranchCount()) {
+        int end = start + jobs.get(start).getBranchCount();
+        hasChanged |=
+            end > start + 1
+                && orderBranches(
+                    file.nodes().subList(start, end), jobs.subList(start, end), parameters);
+      }
+    }
+    return hasChanged;
+  }
+
+  private static boolean orderBranches(
+      List<Node> nodes, List<Script.Job> jobs, Map<String, String> parameters) {
+    int firstIndex = nodes.getFirst().index;
+    List<Node> invalidNodes =
+        nodes.stream().filter(node -> node.listedStatement instanceof JobSpec.Invalid).toList();
+    BranchOrder order =
+        BranchOrder.orderBranches(
+            nodes.stream()
+                .map(
+                    node ->
+                        new JobSpec(
+                            node.name,
+                            node.statement,
+                            node.summary.target(),
+                            node.reachedInputs,
+                            0,
+                            new JobSpec.Locks(
+                                node.readScopes,
+                                node.summary.writeScope(),
+                                null,
+                                node.locationLocks)))
+                .toList(),
+            Stream.concat(nodes.stream().filter(node -> node.isCommitted), invalidNodes.stream())
+                .map(node -> node.index - firstIndex)
+                .distinct()
+                .toList());
+    boolean hasChanged = false;
+    for (int position = 0; position < nodes.size(); position++) {
+      Node node = nodes.get(order.indexes().get(position));
+      if (node.index == firstIndex + position && position != order.checkPosition()) {
+        continue;
+      }
+      hasChanged = true;
+      node.index = firstIndex + position;
+      if (invalidNodes.isEmpty()) {
+        String sql = order.formatJob(jobs, position);
+        node.listedStatement = new JobSpec.Sql(sql);
+        node.summary =
+            PlanningHeap.SHARED.callWithinBudget(
+                sql, () -> SqlPlanner.summarizeStatement(sql, parameters));
+      }
+    }
+    return hasChanged;
+  }
+
   /** Replaces the edges by those of files and table names, and derives the location locks. */
   private void orderByName(List<Node> nodes, NameDefinitions definitions) {
     for (Node node : nodes) {
+      node.statement = node.listedStatement;
       node.predecessors.clear();
       node.successors.clear();
       if (node.index > 0 && nodes.get(node.index - 1).file.key().equals(node.file.key())) {
@@ -225,6 +300,7 @@ public final class JobOrdering {
       JobSpec locked =
           node.isCommitted ? definitions.deriveLocks(job, files) : definitions.addLocks(job, files);
       node.locationLocks = locked.locks().locations();
+      node.reachedInputs = locked.inputs();
       node.readScopes = locked.locks().readScopes();
       node.viewInputs.forEach(definitions::defineView);
       node.successors.forEach(successor -> successor.predecessors.add(node));

@@ -8,39 +8,31 @@ import io.willow.columnar.WillowException;
 import io.willow.connector.hive.HiveConnector;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
-import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.FormerSchemas;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
-import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
-import io.willow.format.HivePartitions;
 import io.willow.plan.PlanPrinter;
 import io.willow.spi.TableChange;
-import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.spi.WriteMode;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlannedStatement;
-import io.willow.sql.parser.BranchMarkers;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.TableScope;
 import io.willow.sql.statement.SqlPlanner;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,42 +93,10 @@ final class JobPreparation {
 
   private PreparedJob prepareSql(String sql) {
     checkCurrentCatalog(sql);
-    if (spec.target() != null) {
-      checkSourceIsUnchanged(
-          Catalog.expandViews(BranchMarkers.listLaterInputs(sql), this::listViewInputs));
-    }
     context.prefetchTables();
+    new BranchCheck(context, spec.locks().locations()).checkLaterBranches(sql);
     Map<String, Schema> formerSchemas = findFormerSchemas(sql);
     return planSql(sql).withFormerSchemas(formerSchemas);
-  }
-
-  /**
-   * A multi-insert's branches are ordered by the names in its text, which can hide their tables.
-   */
-  private void checkSourceIsUnchanged(Collection<String> laterInputs) {
-    List<LocationLock> locations = spec.locks().locations();
-    // Locks may overlap without a common file, which would refuse a valid statement here.
-    List<LocationLock> narrowed =
-        locations.stream()
-            .flatMap(lock -> lock.isWrite() ? Stream.of(lock) : lock.expandAlternatives())
-            .filter(
-                lock ->
-                    lock.isWrite()
-                        || !locations.stream()
-                            .filter(LocationLock::isWrite)
-                            .allMatch(write -> write.isHiddenIn(lock)))
-            .toList();
-    if (spec.withLocationLocks(narrowed).locks().writesFilesOf(laterInputs)
-        || laterInputs.stream()
-            .anyMatch(input -> listViewInputs(input).contains(getTargetName()))) {
-      throw new WillowException(
-          ErrorCode.UNSUPPORTED,
-          "The statement reads %1$s through a view or a location, so its later INSERT clauses would see the new rows. Make the clause of %1$s the last one, or store the source in a table first"
-                  .formatted(spec.target())
-              + (BranchMarkers.findIndex(spec.describeStatement()) > 0
-                  ? ". Omit the earlier clauses, which have committed"
-                  : ""));
-    }
   }
 
   private Map<String, Schema> findFormerSchemas(String sql) {
@@ -240,19 +200,12 @@ final class JobPreparation {
 
   private PreparedJob prepareView(PlannedStatement.CreateView view) {
     List<String> inputs = StatementParser.parseView(view.query()).listTableNames();
-    if (Catalog.expandViews(inputs, this::listViewInputs).contains(spec.target())) {
+    if (context.expandViews(inputs).contains(spec.target())) {
       throw new WillowException(
           ErrorCode.DEPENDENCY_CYCLE, "View " + spec.target() + " refers to itself");
     }
     return PreparedJob.ofChange(
         new CatalogChange.Put(new TableDefinition.View(view.schema(), view.query(), inputs)));
-  }
-
-  private List<String> listViewInputs(String name) {
-    return request.tables().get(name) instanceof TableVersion table
-            && table.definition() instanceof TableDefinition.View view
-        ? view.referencedTables()
-        : List.of();
   }
 
   private PreparedJob prepareInsert(PlannedStatement.Insert insert) {
@@ -267,7 +220,7 @@ final class JobPreparation {
   }
 
   private PreparedJob prepareDeletion(PlannedStatement.DeletePartitions delete) {
-    if (isDirectoryTable()) {
+    if (context.isDirectoryTable(getTargetName())) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
           "TRUNCATE and DROP PARTITION are not supported for a table with a LOCATION, whose files Spark would keep. INSERT OVERWRITE replaces them");
@@ -282,34 +235,12 @@ final class JobPreparation {
     return statements.changeTable(new TableChange.AddPartitions(locations, add.ifExists()));
   }
 
-  private boolean isDirectoryTable() {
-    return target != null
-        && target.definition().findRecord() instanceof TableRecord record
-        && record.connector().equals(HiveConnector.NAME);
-  }
-
   private String getTargetName() {
     return requireNonNull(spec.target());
   }
 
-  /** Returns partition values in the form in which the target's files have them. */
   private Map<String, String> normalizeValues(Map<String, @Nullable String> staticPartition) {
-    Schema schema = context.getMetadata(getTargetName()).schema();
-    Map<String, String> values = new TreeMap<>();
-    for (String column : staticPartition.keySet()) {
-      String text = staticPartition.get(column);
-      Object value =
-          text == null
-              ? null
-              : HivePartitions.parseValue(schema.field(schema.indexOf(column)), text);
-      values.put(
-          HivePartitions.toKey(column),
-          isDirectoryTable()
-                  || (target != null && target.definition() instanceof TableDefinition.Managed)
-              ? HivePartitions.formatValue(value)
-              : HivePartitions.formatExactValue(value));
-    }
-    return values;
+    return context.normalizePartition(getTargetName(), staticPartition);
   }
 
   private PreparedJob prepareDrop(PlannedStatement.Drop drop) {

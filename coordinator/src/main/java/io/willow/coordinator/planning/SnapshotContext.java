@@ -7,15 +7,18 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.connector.hive.DirectorySnapshot;
+import io.willow.connector.hive.HiveConnector;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.SplitList;
 import io.willow.coordinator.runtime.ThreadEventLoop;
+import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.FormerSchemas;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.format.HivePartitions;
 import io.willow.format.SparkValues;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.Expression;
@@ -26,17 +29,20 @@ import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
 import io.willow.spi.ScanRequest;
 import io.willow.spi.SnapshotSelector;
+import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.sql.BroadcastPolicy;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
+import io.willow.sql.parser.CacheHistory;
 import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.statement.SqlPlanner;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -248,11 +254,45 @@ final class SnapshotContext implements PlanningContext {
    */
   @Override
   public String findVersion(String name, SnapshotSelector selector) {
-    // Names are lower-case, but two tags may differ only in case.
-    String version =
-        name + "$" + selector.toString().replaceAll("\\p{Lu}", "^$0").toLowerCase(Locale.ROOT);
+    String version = formatVersionName(name, selector);
     tables.put(version, getTable(name).getSnapshot(selector));
     return version;
+  }
+
+  static String formatVersionName(String name, SnapshotSelector selector) {
+    // Names are lower-case, but two tags may differ only in case.
+    return name + "$" + selector.toString().replaceAll("\\p{Lu}", "^$0").toLowerCase(Locale.ROOT);
+  }
+
+  boolean isDirectoryTable(String name) {
+    return request.tables().get(name) instanceof TableVersion table
+        && table.definition().findRecord() instanceof TableRecord record
+        && record.connector().equals(HiveConnector.NAME);
+  }
+
+  /**
+   * Returns partition values in the form in which the files of the table {@code name} have them.
+   */
+  Map<String, String> normalizePartition(String name, Map<String, @Nullable String> partition) {
+    Schema schema = getMetadata(name).schema();
+    boolean hasHiveValues =
+        isDirectoryTable(name)
+            || (request.tables().get(name) instanceof TableVersion table
+                && table.definition() instanceof TableDefinition.Managed);
+    Map<String, String> values = new TreeMap<>();
+    for (String column : partition.keySet()) {
+      String text = partition.get(column);
+      Object value =
+          text == null
+              ? null
+              : HivePartitions.parseValue(schema.field(schema.indexOf(column)), text);
+      values.put(
+          HivePartitions.toKey(column),
+          hasHiveValues
+              ? HivePartitions.formatValue(value)
+              : HivePartitions.formatExactValue(value));
+    }
+    return values;
   }
 
   @Override
@@ -362,6 +402,23 @@ final class SnapshotContext implements PlanningContext {
   @Override
   public long getRandomSeed() {
     return UUID.fromString(job.id()).getLeastSignificantBits();
+  }
+
+  @Override
+  public Collection<String> expandViews(List<String> names) {
+    return Catalog.expandViews(names, this::listViewInputs);
+  }
+
+  List<String> listViewInputs(String name) {
+    return request.tables().get(name) instanceof TableVersion table
+            && table.definition() instanceof TableDefinition.View view
+        ? view.referencedTables()
+        : List.of();
+  }
+
+  @Override
+  public CacheHistory getCacheHistory() {
+    return request.cacheHistory();
   }
 
   @Override

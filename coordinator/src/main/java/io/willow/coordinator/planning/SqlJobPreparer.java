@@ -13,6 +13,7 @@ import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.plan.CancellableThread;
+import io.willow.sql.parser.CacheHistory;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -197,7 +198,15 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
                 .map(
                     job ->
                         prepareJob(
-                            new Request(job, run, Map.of(), 0, 0, job.startedAtMillis(), Map.of())))
+                            new Request(
+                                job,
+                                run,
+                                Map.of(),
+                                0,
+                                0,
+                                job.startedAtMillis(),
+                                Map.of(),
+                                CacheHistory.EMPTY)))
                 .toArray(CompletableFuture<?>[]::new))
         .exceptionally(
             failure -> {

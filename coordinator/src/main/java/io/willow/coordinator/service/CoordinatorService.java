@@ -242,7 +242,7 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public SessionState resolveSession(QueryRequest request) {
-    return QueryRunner.resolveSession(request);
+    return queryRunner.resolveSession(request);
   }
 
   @Override

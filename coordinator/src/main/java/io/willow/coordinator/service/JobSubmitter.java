@@ -7,6 +7,7 @@ import io.willow.api.RunRequest;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.leader.JobDispatcher;
+import io.willow.coordinator.planning.BranchOrder;
 import io.willow.coordinator.planning.JobOrdering;
 import io.willow.coordinator.planning.JobTextLimit;
 import io.willow.coordinator.planning.SplitRun;
@@ -25,8 +26,10 @@ import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.RunRetention;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.BranchMarkers;
+import io.willow.sql.parser.Script;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,6 +40,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Validates submissions, makes them durable exactly once, and waits for single jobs. */
@@ -248,11 +252,11 @@ public final class JobSubmitter {
   }
 
   /**
-   * Runs one job that writes a table, and returns when it started. Throws unless it commits.
+   * Runs one job that writes a table, and returns its record. Throws unless it commits.
    *
    * @param requestText all that the request specifies; another text under the same id is refused
    */
-  long executeJob(
+  Job executeJob(
       RequestFence fence,
       String id,
       String requestText,
@@ -278,6 +282,40 @@ public final class JobSubmitter {
                 new PendingJobs(
                     job.describeStatement().length(),
                     () -> List.of(definitions.addLocks(job, files)))));
+  }
+
+  /**
+   * Orders the branches of a multi-insert whose jobs take {@code runIds}. Those that a copy of the
+   * request has submitted keep their position, since its later statements may have changed a view.
+   */
+  BranchOrder orderBranches(
+      List<Script.Job> jobs, List<StatementSummary> summaries, List<String> runIds) {
+    access.commit(new Command.Barrier());
+    List<JobSpec> branches =
+        summaries.stream()
+            .map(
+                summary ->
+                    definitions.addLocks(QueryRunner.createJob("", summary), summary.targetFiles()))
+            .toList();
+    List<Long> submittedHashes =
+        access.callOnLoop(
+            () ->
+                runIds.stream()
+                    .map(state.getJobs()::findRun)
+                    .filter(Objects::nonNull)
+                    .flatMap(run -> run.statementHashes().stream())
+                    .toList());
+    List<Integer> submittedIndexes = new ArrayList<>();
+    for (long hash : submittedHashes) {
+      IntStream.range(0, jobs.size())
+          .filter(
+              index ->
+                  !submittedIndexes.contains(index)
+                      && FinishedJob.hashText(jobs.get(index).sql()) == hash)
+          .findFirst()
+          .ifPresent(submittedIndexes::add);
+    }
+    return BranchOrder.orderBranches(branches, submittedIndexes);
   }
 
   /**
@@ -319,8 +357,7 @@ public final class JobSubmitter {
     throw createUsedIdError(id);
   }
 
-  /** Returns the time at which the job started. */
-  private long awaitCommit(String runId, long jobId) {
+  private Job awaitCommit(String runId, long jobId) {
     Job job =
         access.waitForValue(
             () -> {
@@ -332,7 +369,7 @@ public final class JobSubmitter {
     if (outcome.state() != JobState.COMMITTED) {
       throw toException(outcome);
     }
-    return job.startedAtMillis();
+    return job;
   }
 
   private boolean hasRunOfRequest(String requestId) {
@@ -341,7 +378,7 @@ public final class JobSubmitter {
             .anyMatch(run -> run.spec().isPartOfRequest(requestId));
   }
 
-  private boolean isSubmitted(String runId) {
+  boolean isSubmitted(String runId) {
     return access.callOnLoop(
         () ->
             state.getJobs().findRun(runId) != null

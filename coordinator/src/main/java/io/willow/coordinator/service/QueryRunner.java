@@ -14,14 +14,17 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.PreparedJob;
+import io.willow.coordinator.planning.BranchOrder;
 import io.willow.coordinator.planning.JobOrdering;
 import io.willow.coordinator.planning.SplitRun;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.JobTable;
+import io.willow.coordinator.state.Run;
 import io.willow.rpc.data.DataClient;
 import io.willow.sql.StatementSummary;
-import io.willow.sql.parser.BranchMarkers;
+import io.willow.sql.parser.CacheHistory;
 import io.willow.sql.parser.Script;
 import io.willow.sql.parser.SessionText;
 import io.willow.sql.statement.SqlPlanner;
@@ -32,13 +35,21 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Runs single statements and exports, and streams their results from the workers. */
 final class QueryRunner {
   /** A query does not queue behind writers, so an overwrite may delete the files that it reads. */
   private static final int MAX_SELECT_ATTEMPTS = 5;
+
+  /** A client asks for its session right after its query has started, so that is a recent job. */
+  private static final int MAX_SEARCHED_JOB_COUNT = 2_000;
 
   private final ControlAccess access;
   private final ClusterState state;
@@ -72,9 +83,17 @@ final class QueryRunner {
     List<Script.Job> statements = SplitRun.splitScript(request.sql(), request.parameters());
     int writeCount = 0;
     boolean isResuming = true;
-    long statementStartMillis = 0;
+    // Each job is a run of its own. Only the writes have the same time in a repeated request.
+    NavigableMap<Integer, CacheHistory.Evaluation> writes = new TreeMap<>();
+    IntFunction<String> jobFormatter = _ -> "";
+    int nextStatementIndex = 0;
     for (int index = 0; ; index++) {
-      String sql = statements.get(index).sql();
+      if (index == nextStatementIndex) {
+        nextStatementIndex += statements.get(index).getBranchCount();
+        jobFormatter =
+            orderJobs(request, statements.subList(index, nextStatementIndex), index, writeCount);
+      }
+      String sql = Script.inheritTimes(jobFormatter.apply(index), index, writes);
       StatementSummary summary = summarizeStatement(sql, request.parameters());
       JobSpec job = createJob(sql, summary);
       boolean isLast = index == statements.size() - 1;
@@ -85,21 +104,17 @@ final class QueryRunner {
             isResuming
                 && submitter.tryResumeEarlierRelease(earlierId, job, request.parameters(), isLast);
         if (!isResuming) {
-          // Each job is a run of its own, so a later branch of a multi-insert must be given the
-          // time.
-          boolean inheritsStart = statementStartMillis != 0 && BranchMarkers.findIndex(sql) > 0;
-          long startMillis =
-              submitter.executeJob(
-                  fence,
-                  writeId,
-                  request.sql(),
-                  inheritsStart
-                      ? createJob(
-                          BranchMarkers.replaceIndexByStart(sql, statementStartMillis), summary)
-                      : job,
-                  summary.targetFiles(),
-                  request.parameters());
-          statementStartMillis = inheritsStart ? statementStartMillis : startMillis;
+          writes.put(
+              index,
+              submitter
+                  .executeJob(
+                      fence,
+                      writeId,
+                      request.sql(),
+                      job,
+                      summary.targetFiles(),
+                      request.parameters())
+                  .getCacheEvaluation());
         }
         writeCount++;
         if (isLast) {
@@ -113,19 +128,92 @@ final class QueryRunner {
     }
   }
 
+  /**
+   * Returns the texts of one statement's {@code jobs}, by their index in the order of execution.
+   */
+  private IntFunction<String> orderJobs(
+      QueryRequest request, List<Script.Job> jobs, int firstIndex, int firstWriteIndex) {
+    if (jobs.size() == 1) {
+      return _ -> jobs.getFirst().sql();
+    }
+    BranchOrder order =
+        submitter.orderBranches(
+            jobs,
+            jobs.stream().map(job -> summarizeStatement(job.sql(), request.parameters())).toList(),
+            IntStream.range(0, jobs.size())
+                .mapToObj(index -> RunIds.deriveWriteId(request.id(), firstWriteIndex + index))
+                .toList());
+    // Releases up to format version 3 ran the branches in written order, under ids like this.
+    boolean isStartedByEarlierRelease = submitter.isSubmitted(request.id() + "#" + firstIndex);
+    return index ->
+        isStartedByEarlierRelease
+            ? jobs.get(index - firstIndex).sql()
+            : order.formatJob(jobs, index - firstIndex);
+  }
+
   /** A job's text starts with the session, so that of an appended query is the final session. */
-  static SessionState resolveSession(QueryRequest request) {
+  SessionState resolveSession(QueryRequest request) {
     String query = "SELECT 'end of script'";
     List<Script.Job> jobs =
         SplitRun.splitScript(request.sql() + "\n;" + query, request.parameters());
-    Script.Job last = jobs.getLast();
-    return last.statement().equals(query)
-        ? new SessionState(
-            SessionText.compactStatements(
-                last.sql().substring(0, last.sql().length() - query.length()),
-                request.parameters()),
-            jobs.size() > 1)
-        : new SessionState(null, true);
+    if (!jobs.getLast().statement().equals(query)) {
+      return new SessionState(null, true);
+    }
+    String sql = jobs.getLast().sql();
+    if (CacheHistory.parseJob(sql).events().stream()
+        .anyMatch(event -> event.evaluation() == null)) {
+      sql =
+          CacheHistory.resolveJob(
+              sql, jobs.size() - 1, findEvaluations(request, jobs.subList(0, jobs.size() - 1)));
+    }
+    return new SessionState(
+        SessionText.compactStatements(
+            sql.substring(0, sql.length() - query.length()), request.parameters()),
+        jobs.size() > 1);
+  }
+
+  /**
+   * Returns, by index, the evaluations of the writes and of the final query among {@code jobs}, as
+   * far as {@code request} has run them, followed by one with the current time.
+   */
+  private NavigableMap<Integer, CacheHistory.Evaluation> findEvaluations(
+      QueryRequest request, List<Script.Job> jobs) {
+    List<Integer> writeIndexes =
+        IntStream.range(0, jobs.size())
+            .filter(index -> isWrite(jobs.get(index), request))
+            .boxed()
+            .toList();
+    return access.readLatest(
+        () -> {
+          JobTable table = state.getJobs();
+          NavigableMap<Integer, CacheHistory.Evaluation> evaluations = new TreeMap<>();
+          if (!jobs.isEmpty()) {
+            LongStream.rangeClosed(1, MAX_SEARCHED_JOB_COUNT)
+                .mapToObj(age -> table.findJob(table.getNextJobId() - age))
+                .filter(Objects::nonNull)
+                .filter(job -> RunIds.removeSuffix(job.runId()).equals(request.id()))
+                .findFirst()
+                .ifPresent(job -> evaluations.put(jobs.size() - 1, job.getCacheEvaluation()));
+          }
+          for (int index = 0; index < writeIndexes.size(); index++) {
+            if (table.findRun(RunIds.deriveWriteId(request.id(), index)) instanceof Run run
+                && run.jobCount() > 0) {
+              evaluations.put(
+                  writeIndexes.get(index), table.getJob(run.firstJobId()).getCacheEvaluation());
+            }
+          }
+          evaluations.values().removeIf(evaluation -> evaluation.timeMillis() == 0);
+          evaluations.put(jobs.size(), CacheHistory.Evaluation.createCurrent());
+          return evaluations;
+        });
+  }
+
+  private static boolean isWrite(Script.Job job, QueryRequest request) {
+    try {
+      return SqlPlanner.summarizeStatement(job.sql(), request.parameters()).target() != null;
+    } catch (WillowException reportedByItsExecution) {
+      return false;
+    }
   }
 
   private void discardResult(
@@ -145,7 +233,7 @@ final class QueryRunner {
     }
   }
 
-  private static JobSpec createJob(String sql, StatementSummary summary) {
+  static JobSpec createJob(String sql, StatementSummary summary) {
     return new JobSpec(
         Objects.requireNonNullElse(summary.target(), "query"),
         new JobSpec.Sql(sql),

@@ -3,6 +3,7 @@ package io.willow.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
+import io.willow.sql.parser.CacheHistory;
 import io.willow.sql.parser.Script;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,12 @@ import java.util.regex.Pattern;
  *
  * @param textHash the only identity of a job without an {@link JobSpec.Origin}
  */
-public record FinishedJob(long id, JobSpec spec, JobOutcome outcome, long textHash) {
+public record FinishedJob(
+    long id,
+    JobSpec spec,
+    JobOutcome outcome,
+    long textHash,
+    CacheHistory.Evaluation cacheEvaluation) {
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
   public static List<FinishedJob> listJobs(Run run, JobTable jobs) {
@@ -24,7 +30,13 @@ public record FinishedJob(long id, JobSpec spec, JobOutcome outcome, long textHa
           run.statementHashes().isEmpty()
               ? hashText(job.spec().describeStatement())
               : run.statementHashes().get(finished.size());
-      finished.add(new FinishedJob(jobId, job.spec(), requireNonNull(job.outcome()), textHash));
+      finished.add(
+          new FinishedJob(
+              jobId,
+              job.spec(),
+              requireNonNull(job.outcome()),
+              textHash,
+              job.getCacheEvaluation()));
     }
     return finished;
   }
@@ -38,7 +50,7 @@ public record FinishedJob(long id, JobSpec spec, JobOutcome outcome, long textHa
   }
 
   /** Ignores the padding of a job's text. The values are stored, so this must never change. */
-  static long hashText(String text) {
+  public static long hashText(String text) {
     return TextHash.computeHash(
         WHITESPACE.matcher(Script.removePositionMarkers(text)).replaceAll(" ").strip());
   }

@@ -1,6 +1,7 @@
 package io.willow.coordinator.state;
 
 import io.willow.api.JobState;
+import io.willow.sql.parser.CacheHistory;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,11 @@ public record Job(
     return spec.origin() instanceof JobSpec.Origin origin && origin.predecessorDistance() > 0
         ? id - origin.predecessorDistance()
         : 0;
+  }
+
+  /** Returns the time and the seed of the views that are cached just before this job. */
+  public CacheHistory.Evaluation getCacheEvaluation() {
+    return new CacheHistory.Evaluation(startedAtMillis, id);
   }
 
   Job withExecution(Execution newExecution) {

@@ -1,7 +1,6 @@
 package io.willow.coordinator.state;
 
 import io.willow.spi.RowScope;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,23 +70,8 @@ public record JobSpec(
       this(readScopes, writeScope, secondTarget, locations, false);
     }
 
-    RowScope getReadScope(String input) {
+    public RowScope getReadScope(String input) {
       return readScopes.getOrDefault(input, RowScope.ALL);
-    }
-
-    /** Returns whether the job writes files that one of {@code inputs} has under another name. */
-    public boolean writesFilesOf(Collection<String> inputs) {
-      return locations.stream()
-          .filter(LocationLock::isWrite)
-          .anyMatch(
-              write ->
-                  locations.stream()
-                      .anyMatch(
-                          read ->
-                              !read.isWrite()
-                                  && inputs.contains(read.name())
-                                  && !read.name().equals(write.name())
-                                  && LocationLock.mayOverlap(read.location(), write.location())));
     }
 
     /** Returns whether {@code writer} may change files outside the cluster that this job reads. */
@@ -148,6 +132,11 @@ public record JobSpec(
         : withOrigin(
             new Origin(
                 origin.fileKey, origin.statementHash, origin.predecessorDistance, timeMillis));
+  }
+
+  JobSpec withStatement(Statement newStatement) {
+    return new JobSpec(
+        name, newStatement, target, inputs, downstreamBytes, locks, origin, isFromFirstRelease);
   }
 
   public JobSpec withOrigin(Origin newOrigin) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.willow.api.ApiException;
 import io.willow.spi.RowScope;
+import io.willow.sql.parser.CacheHistory;
+import io.willow.sql.parser.Script;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -35,6 +38,7 @@ public final class RetrySelection {
   private final List<FinishedJob> earlierJobs = new ArrayList<>();
 
   private final BitSet committedIndexes = new BitSet();
+  private final Map<Integer, FinishedJob> committedJobsByIndex = new HashMap<>();
 
   /** The committed jobs that none of {@link #jobs} matches, by target. */
   private final Map<String, JobSpec> unmatchedJobs = new HashMap<>();
@@ -52,14 +56,35 @@ public final class RetrySelection {
   public static List<JobSpec> selectJobs(
       List<FinishedJob> finishedJobs, List<JobSpec> jobs, boolean isSameRequest) {
     RetrySelection selection = matchJobs(finishedJobs, jobs, isSameRequest);
-    List<JobSpec> selected =
-        IntStream.range(0, jobs.size())
-            .filter(index -> !selection.committedIndexes.get(index))
-            .mapToObj(selection.jobs::get)
-            .toList();
+    List<JobSpec> selected = selection.listRemainingJobs();
     selected.forEach(selection::checkNotEdited);
     selection.checkWriterOrder();
     return linkPredecessors(selected);
+  }
+
+  /**
+   * The remaining jobs keep the times of cached views and multi-inserts that committed ones used.
+   */
+  private List<JobSpec> listRemainingJobs() {
+    Map<String, Integer> jobCounts = new HashMap<>();
+    Map<String, NavigableMap<Integer, CacheHistory.Evaluation>> committedByFile = new HashMap<>();
+    List<JobSpec> remaining = new ArrayList<>();
+    for (int index = 0; index < jobs.size(); index++) {
+      JobSpec job = jobs.get(index);
+      int indexInFile = jobCounts.merge(getFileKey(job), 1, Integer::sum) - 1;
+      NavigableMap<Integer, CacheHistory.Evaluation> committed =
+          committedByFile.computeIfAbsent(getFileKey(job), _ -> new TreeMap<>());
+      if (committedJobsByIndex.get(index) instanceof FinishedJob finished) {
+        committed.put(indexInFile, finished.cacheEvaluation());
+      } else {
+        remaining.add(
+            job.statement() instanceof JobSpec.Sql(String text)
+                ? job.withStatement(
+                    new JobSpec.Sql(Script.inheritTimes(text, indexInFile, committed)))
+                : job);
+      }
+    }
+    return remaining;
   }
 
   /**
@@ -137,7 +162,12 @@ public final class RetrySelection {
         throw createAmbiguityError(candidates.get(index));
       } else {
         earlierJobs.add(
-            new FinishedJob(job.id(), candidates.get(index), job.outcome(), job.textHash()));
+            new FinishedJob(
+                job.id(),
+                candidates.get(index),
+                job.outcome(),
+                job.textHash(),
+                job.cacheEvaluation()));
       }
     }
   }
@@ -189,14 +219,14 @@ public final class RetrySelection {
 
   /** A file's statements commit in order, so the committed ones are the first of their text. */
   private void matchStatements(List<FinishedJob> earlierFile, List<Integer> indexes) {
-    Map<Long, Deque<JobSpec>> committed = new HashMap<>();
+    Map<Long, Deque<FinishedJob>> committed = new HashMap<>();
     Set<Long> uncommittedHashes = new HashSet<>();
     Map<Long, Integer> removedCounts = new HashMap<>();
     for (FinishedJob job : earlierFile) {
       long hash = getHash(job.spec());
       removedCounts.merge(hash, 1, Integer::sum);
       if (job.isCommitted()) {
-        committed.computeIfAbsent(hash, _ -> new ArrayDeque<>(1)).add(job.spec());
+        committed.computeIfAbsent(hash, _ -> new ArrayDeque<>(1)).add(job);
       } else {
         uncommittedHashes.add(hash);
       }
@@ -208,8 +238,8 @@ public final class RetrySelection {
     boolean isPrefix = true;
     for (int index : indexes) {
       JobSpec job = jobs.get(index);
-      Deque<JobSpec> matches = committed.get(getHash(job));
-      if (matches == null || matches.poll() == null) {
+      Deque<FinishedJob> matches = committed.get(getHash(job));
+      if (matches == null || matches.isEmpty()) {
         hasSelectedJob = true;
         repetition = matches == null ? repetition : job;
         continue;
@@ -224,8 +254,10 @@ public final class RetrySelection {
       }
       isPrefix &= !hasSelectedJob;
       committedIndexes.set(index);
+      committedJobsByIndex.put(index, matches.remove());
     }
-    List<JobSpec> unmatched = committed.values().stream().flatMap(Deque::stream).toList();
+    List<JobSpec> unmatched =
+        committed.values().stream().flatMap(Deque::stream).map(FinishedJob::spec).toList();
     // The occurrence that was removed may be the one that committed.
     if (remainingOccurrence != null && !(isPrefix && unmatched.isEmpty())) {
       throw createAmbiguityError(remainingOccurrence);

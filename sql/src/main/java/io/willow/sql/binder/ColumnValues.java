@@ -95,14 +95,18 @@ public final class ColumnValues {
     return new Call(ScalarFunction.CASE, List.of(failure, value), value.type());
   }
 
-  /** Pads the CHAR columns of a table, whose files may have been written by another program. */
+  /**
+   * Records the lengths and defaults of a table, and pads its CHAR columns, whose files may have
+   * been written by another program.
+   */
   static BoundQuery padColumns(
       BoundQuery table, Map<String, String> properties, ColumnAllocator allocator) {
     Map<ColumnReference, Expression> paddings = new LinkedHashMap<>();
     List<NamedColumn> columns = new ArrayList<>();
     for (NamedColumn column : table.columns()) {
-      if (!(ColumnRules.readProperties(properties, column.name()).length()
-          instanceof StringLength length)) {
+      ColumnRules rules = ColumnRules.readProperties(properties, column.name());
+      allocator.setDefaultValue((ColumnReference) column.value(), rules.defaultValue());
+      if (!(rules.length() instanceof StringLength length)) {
         columns.add(column);
         continue;
       }
@@ -118,6 +122,7 @@ public final class ColumnValues {
           allocator.assignColumn(
               length.isPadded() ? padValue(stored, length.characterCount()) : stored, paddings);
       allocator.setStringLength(value, length);
+      allocator.setDefaultValue(value, rules.defaultValue());
       columns.add(new NamedColumn(column.qualifier(), column.name(), value));
     }
     return new BoundQuery(Relation.Project.appendColumns(table.relation(), paddings), columns);

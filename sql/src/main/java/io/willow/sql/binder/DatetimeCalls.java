@@ -32,12 +32,7 @@ final class DatetimeCalls {
   /** Returns null if {@code name} is another function. */
   static @Nullable Expression findCall(String name, List<Expression> arguments) {
     return switch (name) {
-      case "now",
-          "current_timestamp",
-          "localtimestamp",
-          "current_date",
-          "curdate",
-          "current_timezone" -> {
+      case "now", "current_timestamp", "localtimestamp", "current_date", "curdate" -> {
         Errors.checkArgumentCount(name, arguments, 0, 0);
         yield createCurrentValue(name);
       }
@@ -78,7 +73,6 @@ final class DatetimeCalls {
   private static Expression createCurrentValue(String name) {
     Dialect dialect = Dialect.getCurrent();
     return switch (name) {
-      case "current_timezone" -> createString(dialect.timeZone());
       case "current_date", "curdate" ->
           new Literal(dialect.getLocalStartTime().toLocalDate(), DataType.DATE);
       case "localtimestamp" -> new Literal(dialect.getLocalStartTime(), DataType.TIMESTAMP_NTZ);

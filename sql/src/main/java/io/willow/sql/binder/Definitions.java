@@ -89,14 +89,13 @@ final class Definitions {
         new Environment(
             caller.context(),
             caller.allocator(),
-            definition.source(),
+            definition.source().applyCallerSettings(caller.getSettings()),
             Map.of(),
             null,
-            List.of(),
+            caller.findCachedView().stream().toList(),
             false);
     return environment
-        .getSettings()
-        .createDialect(caller.context().getStartTime())
+        .createDialect()
         .runInScope(
             () ->
                 new ExpressionBinder(

@@ -3,14 +3,18 @@ package io.willow.sql.binder;
 import io.willow.columnar.WillowException;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Dialect;
+import io.willow.sql.parser.CacheHistory;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.QueryNode.CommonTable;
 import io.willow.sql.syntax.QueryNode.With;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +33,16 @@ record Environment(
     @Nullable ExpressionBinder outer,
     List<ViewReference> enclosingViews,
     boolean isMacro) {
-  /** {@code offset} is the position of the view's name in the text that refers to it. */
-  record ViewReference(String name, int offset, boolean isCached) {}
+  /**
+   * @param offset the position of the view's name in the text that refers to it
+   * @param cacheHistory ends with the event that evaluated the view; null unless it is cached
+   */
+  record ViewReference(
+      String name, int offset, ParsedQuery query, @Nullable CacheHistory cacheHistory) {
+    CacheHistory.@Nullable Evaluation findEvaluation() {
+      return cacheHistory == null ? null : cacheHistory.events().getLast().evaluation();
+    }
+  }
 
   /** A WITH item. Each reference binds it again; equal stages are merged later. */
   record VisibleTable(CommonTable item, Environment environment) {}
@@ -44,6 +56,20 @@ record Environment(
           new Environment(context, allocator, source, tables, outer, enclosingViews, false);
     }
     return environment;
+  }
+
+  /** Returns the innermost cached view that is being expanded. */
+  Optional<ViewReference> findCachedView() {
+    return enclosingViews.reversed().stream().filter(view -> view.cacheHistory != null).findFirst();
+  }
+
+  Dialect createDialect() {
+    return getSettings()
+        .createDialect(
+            findCachedView()
+                .map(ViewReference::findEvaluation)
+                .map(evaluation -> Instant.ofEpochMilli(evaluation.timeMillis()))
+                .orElseGet(context::getStartTime));
   }
 
   SessionSettings getSettings() {

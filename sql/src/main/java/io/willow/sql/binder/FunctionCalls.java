@@ -144,6 +144,10 @@ final class FunctionCalls {
         yield createString(
             JsonSchemaInference.inferSchema(requireConstantString(arguments.getFirst())));
       }
+      case "current_timezone" -> {
+        Errors.checkArgumentCount(name, arguments, 0, 0);
+        yield createString(environment.getSettings().getCurrentTimeZone());
+      }
       case "current_catalog" -> {
         Errors.checkArgumentCount(name, arguments, 0, 0);
         yield createString(environment.source().getScope().getCatalog());

@@ -19,6 +19,7 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.logical.SourceColumns;
+import io.willow.sql.parser.CacheHistory;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.Node;
@@ -101,8 +102,9 @@ final class RandomFunctions {
       ScalarFunction function, @Nullable Long givenSeed, Node call, ExpressionBinder binder) {
     Expression seed =
         createLong(givenSeed != null ? givenSeed : deriveSeed(call, binder.environment));
-    // A row's position is fixed for one job, but a given seed must also survive a rewritten table.
+    // A row's position is fixed for one job, but a given or cached seed must survive a compaction.
     if (givenSeed == null
+        && binder.environment.findCachedView().isEmpty()
         && ScanMetadata.findScan(binder.getRelation()) instanceof Relation.Scan scan
         && scan.table().isColumnar()) {
       return createCall(
@@ -123,7 +125,15 @@ final class RandomFunctions {
   private static long deriveSeed(Node call, Environment environment) {
     long seed = environment.context().getRandomSeed();
     for (Environment.ViewReference view : environment.enclosingViews()) {
-      if (view.isCached()) {
+      if (view.findEvaluation() instanceof CacheHistory.Evaluation evaluation) {
+        seed =
+            Hashing.hashLong(
+                Hashing.hashLong(Hashing.hashLong(evaluation.seed()) + evaluation.timeMillis())
+                    + view.name().hashCode());
+        continue;
+      }
+      // A job of an earlier release has no cache history.
+      if (view.query().isCached() && view.query().getSettings().hasEarlierReleaseRules()) {
         throw new WillowException(ErrorCode.UNSUPPORTED, ParsedQuery.CACHED_RANDOM_ERROR);
       }
       seed = Hashing.hashLong(Hashing.hashLong(seed + view.offset()) + view.name().hashCode());

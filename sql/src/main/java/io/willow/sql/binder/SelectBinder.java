@@ -151,6 +151,10 @@ final class SelectBinder {
       throw Errors.createInvalid("Only a generator can have several aliases");
     }
     Expression bound = binder.bindExpression(value);
+    if (bound instanceof ColumnReference column && !(value instanceof ExpressionNode.ColumnName)) {
+      // An expression has no default, even if it is a cast that changes nothing.
+      binder.environment.allocator().setDefaultValue(column, null);
+    }
     if (!names.isEmpty()
         && binder.environment.allocator().getExpressionSizes().countNodes(bound)
             > MAX_INLINED_ALIAS_NODES) {

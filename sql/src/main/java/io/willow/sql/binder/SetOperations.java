@@ -172,7 +172,11 @@ final class SetOperations {
                     allocator.createColumn(Expressions.findCommonType(listValues(inputs, index))))
             .toList();
     for (int index = 0; index < columns.size(); index++) {
-      // As in Spark, the first input decides whether a column compares as a CHAR.
+      // As in Spark, the first input decides a column's default, and whether it compares as a CHAR.
+      if (first.get(index).value().type().equals(columns.get(index).type())) {
+        allocator.setDefaultValue(
+            columns.get(index), allocator.findDefaultValue(first.get(index).value()));
+      }
       if (allocator.findStringLength(first.get(index).value()) instanceof StringLength length
           && length.isPadded()
           && columns.get(index).type().equals(DataType.VARCHAR)) {

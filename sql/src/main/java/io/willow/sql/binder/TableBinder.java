@@ -17,6 +17,7 @@ import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
+import io.willow.sql.parser.CacheHistory;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.TableScope;
@@ -49,10 +50,7 @@ record TableBinder(Environment environment) {
     }
     TableScope scope = environment.source().getScope();
     if (scope.temporaryViews().get(writtenName) instanceof ParsedQuery view) {
-      Supplier<BoundQuery> binder = () -> bindView("temporary." + writtenName, table, view);
-      return (view.isCached()
-              ? FromBinder.bindShared(binder, environment.allocator())
-              : binder.get())
+      return bindView(CacheHistory.formatTemporaryName(writtenName), table, view)
           .applyAlias(writtenName, List.of());
     }
     String name = scope.resolveName(table.parts());
@@ -263,11 +261,18 @@ record TableBinder(Environment environment) {
   }
 
   private BoundQuery bindView(String name, TableName reference, ParsedQuery query) {
+    CacheHistory cacheHistory =
+        environment
+            .findCachedView()
+            .map(Environment.ViewReference::cacheHistory)
+            .orElseGet(environment.context()::getCacheHistory)
+            .findViewHistory(name, () -> environment.context().expandViews(query.listTableNames()));
     List<Environment.ViewReference> views =
         Lists.concat(
             environment.enclosingViews(),
             List.of(
-                new Environment.ViewReference(name, reference.span().start(), query.isCached())));
+                new Environment.ViewReference(
+                    name, reference.span().start(), query, cacheHistory)));
     List<String> names = Lists.map(views, Environment.ViewReference::name);
     if (Collections.frequency(names, name) > 1) {
       throw new WillowException(
@@ -275,13 +280,23 @@ record TableBinder(Environment environment) {
     }
     Environment viewEnvironment =
         new Environment(
-            environment.context(), environment.allocator(), query, Map.of(), null, views, false);
-    return expandDefinition(
-        name,
+            environment.context(),
+            environment.allocator(),
+            query.applyCallerSettings(environment.getSettings()),
+            Map.of(),
+            null,
+            views,
+            false);
+    Supplier<BoundQuery> binder =
         () ->
-            query
-                .getSettings()
-                .createDialect(environment.context().getStartTime())
-                .runInScope(() -> ViewOutputs.bindView(viewEnvironment)));
+            expandDefinition(
+                name,
+                () ->
+                    viewEnvironment
+                        .createDialect()
+                        .runInScope(() -> ViewOutputs.bindView(viewEnvironment)));
+    return query.isCached() || cacheHistory != null
+        ? FromBinder.bindShared(binder, environment.allocator())
+        : binder.get();
   }
 }

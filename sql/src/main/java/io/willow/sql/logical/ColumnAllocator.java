@@ -28,6 +28,7 @@ public final class ColumnAllocator {
   private final Map<ColumnReference, ColumnRules.StringLength> stringLengths = new HashMap<>();
   private final Map<Integer, Integer> extraCopiesByOriginalId = new HashMap<>();
   private final Map<ColumnReference, Integer> sharedQueryEndIds = new HashMap<>();
+  private final Map<ColumnReference, String> defaultValues = new HashMap<>();
   private final InFlags inFlags;
   private final ExpressionSizes expressionSizes = new ExpressionSizes();
   private int definitionDepth;
@@ -55,12 +56,13 @@ public final class ColumnAllocator {
     return expressionSizes;
   }
 
-  /** Returns a new column with the type and the declared length of {@code column}. */
+  /** Returns a new column with the type, the declared length and the default of {@code column}. */
   public ColumnReference createCopy(ColumnReference column) {
     ColumnReference copy = createColumn(column.type());
     if (stringLengths.get(column) instanceof ColumnRules.StringLength length) {
       stringLengths.put(copy, length);
     }
+    setDefaultValue(copy, findDefaultValue(column));
     return copy;
   }
 
@@ -82,6 +84,15 @@ public final class ColumnAllocator {
 
   public ColumnRules.@Nullable StringLength findStringLength(Expression value) {
     return value instanceof ColumnReference column ? stringLengths.get(column) : null;
+  }
+
+  /** Records the DEFAULT that a table created from {@code column} inherits; null removes it. */
+  public void setDefaultValue(ColumnReference column, @Nullable String text) {
+    defaultValues.compute(column, (_, _) -> text);
+  }
+
+  public @Nullable String findDefaultValue(Expression value) {
+    return value instanceof ColumnReference column ? defaultValues.get(column) : null;
   }
 
   public InFlags getInFlags() {

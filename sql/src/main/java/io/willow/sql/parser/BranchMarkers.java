@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -14,7 +13,8 @@ import java.util.stream.Collectors;
 
 /**
  * The comments at the end of a multi-insert's later jobs, by which they find the {@code now()} of
- * its first job. A marker holds either the job's index among the branches, or that time itself.
+ * its first job. A marker holds either the job's index among the branches, or that time itself. The
+ * first job may also have a marker with the later clauses, which it must check.
  */
 public final class BranchMarkers {
   /** Without the space, the lexer would join a final star and the slash. */
@@ -22,6 +22,10 @@ public final class BranchMarkers {
       Pattern.compile(" /\\*willow:(branch|start) (\\d{1,15})\\*/\\z");
 
   private static final String CONTINUATION_PREFIX = " /*willow:continued";
+
+  /** Distinguishes a list of clauses from the table names in the markers of earlier jobs. */
+  private static final String CLAUSES_TAG = "-clauses ";
+
   private static final Pattern CONTINUATION =
       Pattern.compile(
           Pattern.quote(CONTINUATION_PREFIX) + "((?:[\\w .+-]|\\*(?!/)|%\\p{XDigit}{2})*+)\\*/");
@@ -29,23 +33,23 @@ public final class BranchMarkers {
 
   private BranchMarkers() {}
 
-  static String appendIndex(String sql, int branchIndex) {
-    return branchIndex == 0 ? sql : sql + " /*willow:branch " + branchIndex + "*/";
+  /** Replaces the markers of a branch's job. */
+  public static String markBranch(String sql, int branchIndex, List<String> laterClauses) {
+    String clauses =
+        laterClauses.stream()
+            .map(clause -> URLEncoder.encode(clause, UTF_8))
+            .collect(Collectors.joining(" ", CONTINUATION_PREFIX + CLAUSES_TAG, " */"));
+    return removeMarker(sql)
+        + (laterClauses.isEmpty() ? "" : clauses)
+        + (branchIndex == 0 ? "" : " /*willow:branch " + branchIndex + "*/");
   }
 
-  /** Marks a branch other than the last one with the names that later branches read. */
-  static String appendContinuation(String sql, Collection<String> laterInputs) {
-    return laterInputs.stream()
-        .map(name -> " " + URLEncoder.encode(name, UTF_8))
-        .collect(Collectors.joining("", sql + CONTINUATION_PREFIX, " */"));
-  }
-
-  public static List<String> listLaterInputs(String sql) {
+  static List<String> listLaterClauses(String sql) {
     Matcher marker = matchContinuation(removeValue(sql));
-    return marker.matches()
+    return marker.matches() && marker.group(1).startsWith(CLAUSES_TAG)
         ? Arrays.stream(marker.group(1).split(" "))
-            .filter(name -> !name.isEmpty())
-            .map(name -> URLDecoder.decode(name, UTF_8))
+            .skip(1)
+            .map(clause -> URLDecoder.decode(clause, UTF_8))
             .toList()
         : List.of();
   }
@@ -57,11 +61,11 @@ public final class BranchMarkers {
   }
 
   /** Returns 0 for the first branch and for any other statement. */
-  public static long findIndex(String sql) {
-    return findValue(sql, "branch").orElse(0);
+  public static int findIndex(String sql) {
+    return (int) findValue(sql, "branch").orElse(0);
   }
 
-  public static String replaceIndexByStart(String sql, long startMillis) {
+  static String replaceIndexByStart(String sql, long startMillis) {
     return removeValue(sql) + " /*willow:start " + startMillis + "*/";
   }
 

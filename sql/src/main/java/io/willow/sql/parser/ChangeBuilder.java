@@ -56,7 +56,7 @@ final class ChangeBuilder {
           throw context.createError(
               ErrorCode.UNSUPPORTED,
               second,
-              "FROM with several INSERT clauses is not supported under EXPLAIN, or if each of two clauses writes rows that the other reads. Store the source in a table first");
+              "FROM with several INSERT clauses is not supported under EXPLAIN, or if it is too long to be split into jobs");
         }
         MultiInsertQueryBodyContext body = insert.multiInsertQueryBody(0);
         yield buildInsert(

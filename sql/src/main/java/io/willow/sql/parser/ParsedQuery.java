@@ -2,13 +2,9 @@ package io.willow.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
-import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.plan.Expression.Literal;
-import io.willow.sql.syntax.ExpressionNode.Cast;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
-import io.willow.sql.syntax.ExpressionNode.Constant;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Star;
 import io.willow.sql.syntax.Node;
@@ -18,11 +14,9 @@ import io.willow.sql.syntax.RelationNode.Sample;
 import io.willow.sql.syntax.RelationNode.TableName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +32,6 @@ public final class ParsedQuery {
   public static final String CACHED_RANDOM_ERROR =
       "CACHE TABLE with uuid(), or rand() or TABLESAMPLE without a seed, is not supported: each"
           + " statement would get different values. Use CREATE TABLE AS";
-
-  static final String CACHED_CLOCK_ERROR =
-      "CACHE TABLE with the current timestamp is not supported: each statement would get another time. Use CREATE TABLE AS, or a temporary view if that is harmless";
 
   private static final Pattern SINGLE_FILE_HINT =
       Pattern.compile("(?i)\\b(coalesce|repartition)\\s*\\(\\s*1\\s*[,)]");
@@ -84,6 +75,15 @@ public final class ParsedQuery {
   /** Returns another query in the same text and session. */
   public ParsedQuery withRoot(QueryNode newRoot) {
     return new ParsedQuery(newRoot, source, settings, scope, reuse, null, laterChanges);
+  }
+
+  /** Returns this view or function as a text with the settings {@code caller} uses it. */
+  public ParsedQuery applyCallerSettings(SessionSettings caller) {
+    SessionSettings merged = settings.applyCallerSettings(caller);
+    // Spark evaluates a cached view when it is cached.
+    return isCached() || merged.values().equals(settings.values())
+        ? this
+        : new ParsedQuery(root, source, merged, scope, reuse, origin, laterChanges);
   }
 
   ParsedQuery withOrigin(ViewOrigin viewOrigin) {
@@ -256,45 +256,6 @@ public final class ParsedQuery {
   boolean isNondeterministic() {
     return Stream.concat(Stream.of(this), collectInputs().temporaryViews.stream())
         .anyMatch(query -> containsNode(query.root, ParsedQuery::isUnseeded));
-  }
-
-  /** Returns whether the query, or a temporary view that it reads, uses the current time of day. */
-  boolean readsClock() {
-    return Stream.concat(Stream.of(this), collectInputs().temporaryViews.stream())
-        .anyMatch(
-            query ->
-                query.readsClock(query.root, Collections.newSetFromMap(new IdentityHashMap<>())));
-  }
-
-  private static boolean isNow(Node node) {
-    return node instanceof Constant(_, Literal(String text, _))
-        && text.strip().equalsIgnoreCase("now");
-  }
-
-  private boolean readsClock(Node node, Set<Definition> visitedFunctions) {
-    return switch (node) {
-      case FunctionCall call
-          when settings.findFunction(call.name()) instanceof Definition function
-              && visitedFunctions.add(function)
-              && function.source().readsClock(function.body(), visitedFunctions) ->
-          true;
-      case FunctionCall call
-          when call.name().contains("timestamp")
-              && call.arguments().stream().anyMatch(ParsedQuery::isNow) ->
-          true;
-      case Cast cast when cast.type().isTimestamp() && isNow(cast.value()) -> true;
-      case ColumnName name ->
-          name.isSimple() && name.parts().getFirst().equalsIgnoreCase("current_timestamp");
-      case FunctionCall call when call.arguments().isEmpty() ->
-          call.name().matches("now|(current_|local|unix_)timestamp");
-      case FunctionCall call
-          when call.name().matches("(to_)?date|date_add|date_sub|year|month")
-              && call.arguments().size() < 3 ->
-          false;
-      case Cast cast when cast.type().equals(DataType.DATE) -> false;
-      default ->
-          node.listChildren().stream().anyMatch(child -> readsClock(child, visitedFunctions));
-    };
   }
 
   private static boolean isUnseeded(Node node) {

@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
@@ -45,8 +47,14 @@ public final class Script {
     private final Supplier<Part> part;
     private final Function<Part, String> formatter;
     private final int length;
+    private final int branchCount;
 
-    private Job(CharSequence prefix, Supplier<Part> part, Function<Part, String> formatter) {
+    private Job(
+        CharSequence prefix,
+        Supplier<Part> part,
+        Function<Part, String> formatter,
+        int branchCount) {
+      this.branchCount = branchCount;
       this.prefix = prefix;
       this.part = part;
       this.formatter = formatter;
@@ -61,6 +69,11 @@ public final class Script {
 
     public String statement() {
       return part.get().text;
+    }
+
+    /** Returns the number of consecutive jobs that this job's statement has. */
+    public int getBranchCount() {
+      return branchCount;
     }
 
     /** Returns the length of {@link #sql}. */
@@ -82,13 +95,17 @@ public final class Script {
   }
 
   private record SplitStatement(Part whole, List<Supplier<String>> branches) {
-    /** A multi-insert whose branches have no valid order stays one job, which reports that. */
-    List<Supplier<Part>> orderParts(Session session) {
-      List<Supplier<String>> ordered = MultiInserts.orderBranches(branches, session);
-      return ordered.isEmpty()
+    List<Supplier<Part>> listParts() {
+      return branches.size() == 1
           ? List.of(() -> whole)
-          : ordered.stream()
-              .<Supplier<Part>>map(text -> () -> new Part(text.get(), whole.line, whole.column))
+          : IntStream.range(0, branches.size())
+              .<Supplier<Part>>mapToObj(
+                  index ->
+                      () ->
+                          new Part(
+                              BranchMarkers.markBranch(branches.get(index).get(), index, List.of()),
+                              whole.line,
+                              whole.column))
               .toList();
     }
   }
@@ -97,7 +114,7 @@ public final class Script {
 
   /** Returns at least one job. Parsing a job reports its errors, including those of the script. */
   public static List<Job> splitJobs(String script, Map<String, String> parameters) {
-    List<Job> whole = List.of(new Job("", () -> new Part(script, 0, 0), Part::text));
+    List<Job> whole = List.of(new Job("", () -> new Part(script, 0, 0), Part::text, 1));
     try {
       List<SplitStatement> statements = new ArrayList<>();
       long paddingLength = 0;
@@ -124,8 +141,25 @@ public final class Script {
   /** Returns the text of a job without its position in the script, except for white space. */
   public static String removePositionMarkers(String sql) {
     return POSITION_MARKER
-        .matcher(ViewColumns.removeReplacements(BranchMarkers.removeMarker(sql)))
+        .matcher(removeGeneratedSettings(BranchMarkers.removeMarker(sql)))
         .replaceAll(" ");
+  }
+
+  /**
+   * Writes into the text of a script's job {@code index} the times that it shares with {@code
+   * committedJobs}, which are keyed by their index and are not its predecessors in a run.
+   */
+  public static String inheritTimes(
+      String sql, int index, NavigableMap<Integer, CacheHistory.Evaluation> committedJobs) {
+    int statementIndex = index - BranchMarkers.findIndex(sql);
+    String resolved = CacheHistory.resolveJob(sql, statementIndex, committedJobs);
+    return committedJobs.get(statementIndex) instanceof CacheHistory.Evaluation first
+        ? BranchMarkers.replaceIndexByStart(resolved, first.timeMillis())
+        : resolved;
+  }
+
+  static String removeGeneratedSettings(String sql) {
+    return CacheHistory.removeStatements(ViewColumns.removeReplacements(sql));
   }
 
   private static List<Job> createJobs(
@@ -135,7 +169,10 @@ public final class Script {
     int prefixLineCount = 0;
     long totalLength = 0;
     for (SplitStatement split : statements) {
-      for (Supplier<Part> source : split.orderParts(session)) {
+      int firstJobIndex = jobs.size();
+      CacheHistory history = session.getCacheHistory();
+      String cacheSetting = history.events().isEmpty() ? "" : history.formatStatement();
+      for (Supplier<Part> source : split.listParts()) {
         Part part = source.get();
         int lineOffset = part.line - prefixLineCount;
         Function<Part, String> formatter =
@@ -144,12 +181,20 @@ public final class Script {
                 : statement ->
                     new Part(statement.text, lineOffset, statement.column).formatAtPosition();
         if (tryApplyStatement(part, session)) {
+          if (CacheHistory.isStatement(part.text)) {
+            continue;
+          }
           String text = formatter.apply(part);
           prefix.append(text).append(';');
           prefixLineCount += SourceText.countLineBreaks(text);
         } else {
           // The buffer is a view of the present characters, which later appends do not change.
-          jobs.add(new Job(CharBuffer.wrap(prefix), source, formatter));
+          jobs.add(
+              new Job(
+                  CharBuffer.wrap(prefix),
+                  source,
+                  formatter.andThen(cacheSetting::concat),
+                  split.branches.size()));
           totalLength += jobs.getLast().length;
           prefix.append(applyEffectOnViews(part, session));
         }
@@ -157,8 +202,27 @@ public final class Script {
           return List.of();
         }
       }
+      applyEffectOnCaches(jobs.subList(firstJobIndex, jobs.size()), session);
     }
     return jobs;
+  }
+
+  /** Adds the changes of one statement's {@code jobs} to the session's {@link CacheHistory}. */
+  private static void applyEffectOnCaches(List<Job> jobs, Session session) {
+    if (session.getCacheHistory().events().isEmpty()) {
+      return;
+    }
+    session.setCacheHistory(session.getCacheHistory().addJobs(jobs.size()));
+    for (Job job : jobs) {
+      try {
+        ParseContext context = session.createContext(job.statement());
+        session.addCacheEvents(
+            new StatementBuilder(context, session)
+                .buildStatement(StatementParser.parseTree(context)));
+      } catch (WillowException | StackOverflowError reportedByItsJob) {
+        return;
+      }
+    }
   }
 
   /** Returns the statements that tell later jobs how {@code part} changes a view's table. */

@@ -40,6 +40,7 @@ final class Session {
    */
   private final Set<String> viewTables = new HashSet<>();
 
+  private CacheHistory cacheHistory = CacheHistory.EMPTY;
   private boolean hasViewWithStar;
   private String viewsDigest = "";
   private String database = "";
@@ -98,6 +99,7 @@ final class Session {
         columnAliases.isEmpty()
             ? query
             : Select.createAll(new AliasedRelation(query.span(), query, name, columnAliases));
+    dropView(name);
     temporaryViews.put(
         name,
         new ParsedQuery(
@@ -114,6 +116,53 @@ final class Session {
     return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
+  CacheHistory getCacheHistory() {
+    return cacheHistory;
+  }
+
+  void setCacheHistory(CacheHistory history) {
+    cacheHistory = history;
+  }
+
+  void addCacheEvent(CacheHistory.Kind kind, String name) {
+    cacheHistory = cacheHistory.addEvent(kind, name);
+  }
+
+  /** Records which cached views Spark would discard or evaluate again after {@code statement}. */
+  void addCacheEvents(Statement statement) {
+    if (!(statement.target() instanceof String target)) {
+      return;
+    }
+    switch (statement) {
+      case Statement.Insert _,
+          Statement.WriteDirectory _,
+          Statement.ChangeRows _,
+          Statement.DeletePartitions _,
+          Statement.AddPartitions _ ->
+          addCacheEvent(CacheHistory.Kind.CHANGE, target);
+      default -> {
+        if (removesDefinition(statement)) {
+          addCacheEvent(CacheHistory.Kind.UNCACHE, target);
+          addCacheEvent(CacheHistory.Kind.CHANGE, target);
+        }
+      }
+    }
+  }
+
+  private static boolean removesDefinition(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateTable create -> create.ifExists() == IfExists.REPLACE;
+      case Statement.CreateView create -> create.ifExists() == IfExists.REPLACE;
+      default -> statement instanceof Statement.Drop;
+    };
+  }
+
+  /** Returns false if there is no temporary view {@code name}. */
+  boolean dropView(String name) {
+    addCacheEvent(CacheHistory.Kind.UNCACHE, CacheHistory.formatTemporaryName(name));
+    return temporaryViews.remove(name) != null;
+  }
+
   void addColumnChange(ViewColumns.Change change) {
     columnChanges.add(change);
     if (change instanceof ViewColumns.Replacement) {
@@ -126,12 +175,9 @@ final class Session {
    */
   ViewColumns.@Nullable Replacement findReplacement(Statement statement) {
     boolean changesSchema =
-        switch (statement) {
-          case Statement.CreateTable create -> create.ifExists() == IfExists.REPLACE;
-          case Statement.CreateView create -> create.ifExists() == IfExists.REPLACE;
-          case Statement.Drop _, Statement.DropColumns _, Statement.ChangeTable _ -> true;
-          default -> false;
-        };
+        removesDefinition(statement)
+            || statement instanceof Statement.DropColumns
+            || statement instanceof Statement.ChangeTable;
     return changesSchema
             && hasViewWithStar
             && statement.target() instanceof String table

@@ -91,6 +91,12 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
           REGEX_COLUMNS,
           CHUNKED_BASE64);
 
+  /** Spark reads these when it evaluates a view or function, so their caller's values apply. */
+  private static final List<String> CALLER_SETTINGS =
+      List.of(IGNORE_NULL_FIELDS, MAP_KEY_POLICY, TIME_PARSER_POLICY);
+
+  private static final String CALLER_TIME_ZONE = "willow.caller.timeZone";
+
   private static final List<String> FILE_SETTINGS =
       List.of(
           "spark.sql.sources.partitionColumnTypeInference.enabled",
@@ -244,6 +250,27 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
 
   private boolean hasValue(String name, String value) {
     return value.equalsIgnoreCase(values.get(name));
+  }
+
+  /**
+   * Returns the settings of a view or function that a text with the settings {@code caller} uses.
+   */
+  SessionSettings applyCallerSettings(SessionSettings caller) {
+    if (hasEarlierReleaseRules()) {
+      return this;
+    }
+    Map<String, String> merged = new HashMap<>(values);
+    CALLER_SETTINGS.forEach(name -> merged.compute(name, (_, _) -> caller.values.get(name)));
+    if (!getCurrentTimeZone().equals(caller.getCurrentTimeZone())) {
+      merged.put(CALLER_TIME_ZONE, caller.getCurrentTimeZone());
+    }
+    return new SessionSettings(merged, definitions);
+  }
+
+  /** Returns the value of {@code current_timezone()}. */
+  public String getCurrentTimeZone() {
+    return values.getOrDefault(
+        CALLER_TIME_ZONE, values.getOrDefault(TIME_ZONE, EvaluationMode.UTC));
   }
 
   public Dialect createDialect(Instant startTime) {

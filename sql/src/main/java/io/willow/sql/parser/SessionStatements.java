@@ -62,6 +62,13 @@ record SessionStatements(ParseContext context, Session session) {
       case UseContext use -> useDatabase(use.identifierReference());
       case UseNamespaceContext use -> useDatabase(use.identifierReference());
       case CacheTableContext cache -> applyCache(cache);
+      case UncacheTableContext uncache ->
+          session.addCacheEvent(
+              CacheHistory.Kind.UNCACHE, readCacheName(uncache.identifierReference()));
+      case RefreshTableContext refresh ->
+          session.addCacheEvent(
+              CacheHistory.Kind.CHANGE, readCacheName(refresh.identifierReference()));
+      case ClearCacheContext _ -> session.setCacheHistory(CacheHistory.EMPTY);
       case CreateViewContext view when view.TEMPORARY() != null -> createView(view);
       case CreateTempViewUsingContext view ->
           defineView(
@@ -114,6 +121,8 @@ record SessionStatements(ParseContext context, Session session) {
     try {
       if (ViewColumns.parseSetting(name, value) instanceof ViewColumns.Change change) {
         session.addColumnChange(change);
+      } else if (name.equals(CacheHistory.SETTING)) {
+        session.setCacheHistory(CacheHistory.parseValue(value));
       } else {
         session.setVariable(name, value);
       }
@@ -143,13 +152,16 @@ record SessionStatements(ParseContext context, Session session) {
       throw context.createError(
           ErrorCode.UNSUPPORTED, tree.identifierReference(), ParsedQuery.CACHED_RANDOM_ERROR);
     }
-    if (getViews().get(name) instanceof ParsedQuery query
-        && query.readsClock()
-        && !context.settings.hasEarlierReleaseRules()) {
-      throw context.createError(
-          ErrorCode.UNSUPPORTED, tree.identifierReference(), ParsedQuery.CACHED_CLOCK_ERROR);
-    }
     getViews().computeIfPresent(name, (_, query) -> query.toCached());
+    session.addCacheEvent(CacheHistory.Kind.CACHE, readCacheName(tree.identifierReference()));
+  }
+
+  private String readCacheName(IdentifierReferenceContext tree) {
+    List<String> parts = context.readParts(tree);
+    TableScope scope = session.getTableScope();
+    return scope.isTemporaryView(parts)
+        ? CacheHistory.formatTemporaryName(TableScope.joinName(parts))
+        : scope.resolveName(parts);
   }
 
   private void createView(CreateViewContext tree) {
@@ -178,7 +190,7 @@ record SessionStatements(ParseContext context, Session session) {
   }
 
   private boolean dropView(IdentifierReferenceContext name) {
-    return getViews().remove(TableScope.joinName(context.readParts(name))) != null;
+    return session.dropView(TableScope.joinName(context.readParts(name)));
   }
 
   private Map<String, ParsedQuery> getViews() {

@@ -6,6 +6,7 @@ import java.util.SequencedMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.CacheTableContext;
 
 /** Keeps the session that a client resends with each script from growing with repetitions. */
 public final class SessionText {
@@ -24,6 +25,7 @@ public final class SessionText {
     StringBuilder compacted = new StringBuilder();
     // No statement has depended on these yet.
     SequencedMap<String, String> assignments = new LinkedHashMap<>();
+    boolean hasCacheStatement = false;
     for (Script.Part part : Script.splitStatements(statements)) {
       String text = part.text().strip();
       if (text.isEmpty()) {
@@ -32,6 +34,10 @@ public final class SessionText {
       ParseContext context = session.createContext(text);
       ParserRuleContext tree = StatementParser.parseTree(context);
       new SessionStatements(context, session).tryApplyStatement(tree);
+      if (CacheHistory.isStatement(text)) {
+        continue;
+      }
+      hasCacheStatement |= tree instanceof CacheTableContext;
       Matcher assignment = ASSIGNMENT.matcher(text);
       if (assignment.matches() && !text.contains("${") && !ViewColumns.containsSetting(text)) {
         assignments.putLast(assignment.group(1), text + ";");
@@ -41,6 +47,9 @@ public final class SessionText {
         compacted.append(text).append(';');
       }
     }
-    return compacted + String.join("", assignments.values());
+    // Even an empty history must override the CACHE TABLE statements before it.
+    return compacted
+        + String.join("", assignments.values())
+        + (hasCacheStatement ? CacheHistory.parseJob(statements).formatStatement() : "");
   }
 }

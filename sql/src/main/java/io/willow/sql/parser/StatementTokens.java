@@ -18,7 +18,7 @@ public final class StatementTokens {
   public static String normalizeScript(String script) {
     StringBuilder normalized = new StringBuilder();
     try {
-      for (Script.Part part : Script.splitStatements(ViewColumns.removeReplacements(script))) {
+      for (Script.Part part : Script.splitStatements(Script.removeGeneratedSettings(script))) {
         for (Token token : new SourceText(part.text()).readTokens()) {
           if (!SourceText.isComment(token)) {
             normalized

@@ -57,7 +57,7 @@ final class ViewColumns {
     return text.contains(ADDITION_PREFIX) || text.contains(REPLACEMENT_PREFIX);
   }
 
-  private static String encodeText(String text) {
+  static String encodeText(String text) {
     return URLEncoder.encode(text, UTF_8).replace("-", "%2D");
   }
 

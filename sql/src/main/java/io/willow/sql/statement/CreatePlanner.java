@@ -52,13 +52,16 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             : JobPlanner.createEmptyQuery(declared.schema());
     Schema schema = requireDistinctNames(getStoredSchema(query));
     Map<String, String> properties = new TreeMap<>(declared.properties());
+    boolean isIceberg =
+        declared.format().equals("iceberg") || TableScope.hasCatalog(create.target());
+    boolean inheritsDefaults =
+        !isIceberg && !create.target().isEmpty() && !session.getSettings().hasEarlierReleaseRules();
     for (NamedColumn column : query.columns()) {
-      new ColumnRules(planner.findStringLength(column), false, null, null)
+      planner
+          .findInheritedRules(column, inheritsDefaults)
           .writeProperties(properties, column.name());
     }
     InsertPlanner.checkProperties(schema, properties, context, session);
-    boolean isIceberg =
-        declared.format().equals("iceberg") || TableScope.hasCatalog(create.target());
     if (!isIceberg && declared.location() != null) {
       markNullDefaults(schema, properties);
     }

@@ -79,7 +79,10 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
                 || findOverwriteMode(table).filter("dynamic"::equalsIgnoreCase).isEmpty()
             : insert.overwrite() && overwritesStatically(insert.target(), table);
     return new PlannedStatement.Insert(
-        planner.planWrite(query, row, table), insert.overwrite(), isStatic ? constants : null);
+        planner.planWrite(query, row, table),
+        insert.overwrite(),
+        isStatic ? constants : null,
+        constants);
   }
 
   static boolean storesEmptyPartitionAsNull(TableSnapshot.Metadata table) {

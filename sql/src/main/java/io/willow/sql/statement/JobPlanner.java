@@ -87,9 +87,16 @@ final class JobPlanner {
     return QueryBinder.bindQuery(query, context, allocator);
   }
 
-  /** Returns the declared length of a column that a query takes from a table unchanged. */
-  ColumnRules.@Nullable StringLength findStringLength(NamedColumn column) {
-    return allocator.findStringLength(column.value());
+  /**
+   * Returns the rules that a table inherits for a column that its query takes from a table
+   * unchanged.
+   */
+  ColumnRules findInheritedRules(NamedColumn column, boolean inheritsDefault) {
+    return new ColumnRules(
+        allocator.findStringLength(column.value()),
+        false,
+        inheritsDefault ? allocator.findDefaultValue(column.value()) : null,
+        null);
   }
 
   static BoundQuery createEmptyQuery(Schema schema) {

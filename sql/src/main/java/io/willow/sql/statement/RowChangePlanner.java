@@ -75,7 +75,7 @@ final class RowChangePlanner {
       JobPlan rows = planRows(change.target());
       return InsertPlanner.isIceberg(table)
           ? new PlannedStatement.InsertUnmatched(rows)
-          : new PlannedStatement.Insert(rows, /* overwrite= */ false, null);
+          : new PlannedStatement.Insert(rows, /* overwrite= */ false, null, Map.of());
     }
     // Reports the errors of the second query before the first one runs.
     new JobPlanner(context).bindQuery(createRowQuery(change.target()));

@@ -14,7 +14,7 @@ import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.TimestampParameters;
-import io.willow.sql.parser.BranchMarkers;
+import io.willow.sql.parser.MultiInserts;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.RowScopes;
@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Plans SQL statements. A plan depends only on the text and the {@link PlanningContext}. */
 public final class SqlPlanner {
@@ -40,7 +41,7 @@ public final class SqlPlanner {
           String timeZone = parsed.session().getSettings().createDialect(Instant.EPOCH).timeZone();
           return new StatementSummary(
               statement.target(),
-              Lists.union(statement.listInputs(), BranchMarkers.listLaterInputs(sql)),
+              Lists.union(statement.listInputs(), listNamesOfLaterBranches(sql, parameters)),
               statement instanceof Statement.Drop,
               statement instanceof Statement.CreateView,
               statement instanceof Statement.ChangeTable(_, TableChange.Rename(String name))
@@ -54,6 +55,19 @@ public final class SqlPlanner {
                   ? query.findImpliedTables()
                   : Map.of());
         });
+  }
+
+  /**
+   * The job that checks the later branches of a multi-insert needs their tables in its snapshot.
+   */
+  private static List<String> listNamesOfLaterBranches(String sql, Map<String, String> parameters) {
+    return MultiInserts.listLaterBranches(sql).stream()
+        .map(branch -> StatementParser.parseStatement(branch.get(), parameters).statement())
+        .flatMap(
+            branch ->
+                Stream.concat(branch.listInputs().stream(), Stream.ofNullable(branch.target())))
+        .distinct()
+        .toList();
   }
 
   private static boolean keepsRows(Statement statement) {

@@ -34,6 +34,7 @@ import io.willow.spi.PartitionField;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSpec;
 import io.willow.spi.WriteMode;
+import io.willow.sql.parser.CacheHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -273,7 +274,8 @@ public final class LargeTableBenchmark {
                 WORKER_COUNT,
                 1L << 30,
                 0,
-                Map.of()))
+                Map.of(),
+                CacheHistory.EMPTY))
         .join();
   }
 }

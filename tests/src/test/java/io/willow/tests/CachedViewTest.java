@@ -1,0 +1,144 @@
+package io.willow.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The clock and the random values of CACHE TABLE. The expected counts are those of Spark. */
+class CachedViewTest {
+  private static final String READ = "INSERT INTO cached_times SELECT t FROM cached_clock";
+
+  private final TestCluster cluster = TestCluster.getShared();
+
+  @BeforeEach
+  void createTables() {
+    cluster.queryRows(
+        """
+        CREATE OR REPLACE TABLE cached_source AS SELECT 1 AS id;
+        CREATE OR REPLACE TABLE cached_times (t TIMESTAMP);
+        CREATE OR REPLACE VIEW cached_inner AS SELECT now() AS t FROM cached_source;
+        CREATE OR REPLACE VIEW cached_clock AS TABLE cached_inner
+        """);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      CACHE TABLE cached_clock | SELECT 1 | 1
+      CACHE TABLE cached_inner | CACHE TABLE cached_inner | 1
+      CACHE TABLE cached_clock AS SELECT timestamp('now') AS t | SELECT 1 | 1
+      CREATE TEMPORARY FUNCTION f() RETURN now(); CACHE TABLE cached_clock AS SELECT f() AS t | SELECT 1 | 1
+      CACHE TABLE c AS SELECT now() AS t; CREATE TEMP VIEW cached_clock AS SELECT t, 1 FROM c | CACHE TABLE cached_clock; UNCACHE TABLE c | 1
+      CACHE TABLE cached_clock | INSERT INTO cached_source VALUES (2) | 2
+      CACHE TABLE cached_clock | REFRESH TABLE cached_clock | 2
+      CACHE TABLE cached_clock | UNCACHE TABLE cached_clock; CACHE TABLE cached_clock | 2
+      CACHE TABLE cached_clock | UNCACHE TABLE cached_clock; SET a=b | 3
+      CACHE TABLE cached_clock | CLEAR CACHE | 3
+      CACHE TABLE cached_clock | CREATE OR REPLACE VIEW cached_clock AS TABLE cached_inner | 3
+      """)
+  void cachedViewKeepsItsTimeUntilSparkWouldEvaluateIt(
+      String cache, String change, String expectedTimeCount) throws SQLException {
+    String script = String.join(";", cache, READ, change, READ, READ);
+    cluster.queryRows(script);
+    assertTimeCount(expectedTimeCount);
+
+    cluster.runJobs("TRUNCATE TABLE cached_times;" + script);
+    assertTimeCount(expectedTimeCount);
+
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      for (String sql : ("TRUNCATE TABLE cached_times;" + script).split(";", -1)) {
+        statement.execute(sql);
+      }
+    }
+    assertTimeCount(expectedTimeCount);
+  }
+
+  @Test
+  void connectionKeepsTheTimeThatItsScriptWrote() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("TRUNCATE TABLE cached_times; CACHE TABLE cached_clock; SELECT 1;" + READ);
+      statement.execute(READ);
+    }
+    assertTimeCount("1");
+  }
+
+  @Test
+  void connectionKeepsTheTimeThatItsScriptReturned() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      String expected = queryValue(statement, "CACHE TABLE cached_clock; TABLE cached_clock");
+      assertThat(queryValue(statement, "TABLE cached_clock")).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void retryKeepsTheTimeOfTheCommittedJobs() throws IOException {
+    Path file = cluster.getFilesDirectory().resolve("cached_clock.sql");
+    String committed = "CACHE TABLE cached_clock;" + READ + ";";
+    String deletion = "DELETE FROM cached_times WHERE t < (SELECT t FROM cached_clock)";
+    Files.writeString(file, committed + "SELECT raise_error('stop');" + deletion);
+    assertThat(cluster.tryCommand("run", file, "--id", "cached-clock").exitCode()).isNotZero();
+
+    Files.writeString(file, committed + deletion);
+    cluster.runCommand("run", file, "--id", "cached-clock", "--retry-failed");
+    assertTimeCount("1");
+  }
+
+  @Test
+  void cachedTimeFollowsTheEarlierStatements() {
+    cluster.runJobs(
+        READ
+            + "; CACHE TABLE c AS SELECT t FROM cached_times WHERE t < now(); INSERT OVERWRITE cached_times TABLE c;"
+            + READ);
+    assertTimeCount("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"CACHE TABLE cached_uuids", "CACHE TABLE cached_uuids AS TABLE cached_uuids"})
+  void cachedStoredViewKeepsItsUuids(String cache) {
+    String script =
+        """
+        CREATE OR REPLACE VIEW cached_uuids AS SELECT id, uuid() AS u FROM cached_source;
+        INSERT INTO cached_source VALUES (1), (2); %s;
+        CREATE OR REPLACE TABLE cached_uuid_copy AS SELECT u FROM cached_uuids;
+        SELECT count(*), sum(id) FROM cached_uuid_copy JOIN cached_uuids USING (u)
+        """
+            .formatted(cache);
+    assertThat(cluster.queryRows(script)).containsExactly(List.of("3", "4"));
+  }
+
+  private Connection openConnection() throws SQLException {
+    return DriverManager.getConnection("jdbc:willow:" + cluster.getDirectory());
+  }
+
+  private static String queryValue(Statement statement, String sql) throws SQLException {
+    try (ResultSet rows = statement.executeQuery(sql)) {
+      assertThat(rows.next()).isTrue();
+      return rows.getString(1);
+    }
+  }
+
+  private void assertTimeCount(String expected) {
+    assertThat(cluster.queryRows("SELECT count(DISTINCT t) FROM cached_times"))
+        .containsExactly(List.of(expected));
+  }
+}

@@ -1,0 +1,107 @@
+package io.willow.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.api.QueryRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Multi-inserts that read their own targets. In a statement, # is the location of multi_t. */
+class MultiInsertTest {
+  private final TestCluster cluster = TestCluster.getShared();
+  private String location = "";
+
+  @BeforeEach
+  void createTables() throws IOException {
+    location = Files.createTempDirectory(cluster.getFilesDirectory(), "multi").toString();
+    cluster.queryRows(
+        """
+        DROP TABLE IF EXISTS multi_t;
+        CREATE TABLE multi_t USING parquet PARTITIONED BY (p) LOCATION '#' AS SELECT 1 AS id, '0' AS p;
+        CREATE OR REPLACE VIEW multi_view AS TABLE multi_t;
+        CREATE OR REPLACE TABLE multi_a (id INT)
+        """
+            .replace("#", location));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      FROM multi_view INSERT INTO multi_a SELECT id INSERT INTO multi_t SELECT id, p INSERT INTO multi_a SELECT id | 2 | 2
+      CREATE OR REPLACE VIEW multi_new AS TABLE multi_t; FROM multi_new INSERT OVERWRITE multi_t PARTITION (p = 0) SELECT id WHERE false INSERT INTO multi_a SELECT id; DROP VIEW multi_new | 0 | 1
+      FROM range(1) INSERT INTO multi_t SELECT id, '0' INSERT INTO multi_a SELECT id WHERE id NOT IN (SELECT id FROM multi_view) | 2 | 1
+      FROM parquet.`#/*` INSERT INTO multi_t SELECT id, '1' INSERT INTO multi_a SELECT id | 2 | 1
+      FROM parquet.`#/p=0` INSERT INTO multi_t PARTITION (p = 1) SELECT id INSERT INTO multi_t PARTITION (p = 2) SELECT id | 3 | 0
+      FROM multi_view INSERT OVERWRITE multi_t PARTITION (p = 'US') SELECT id WHERE p = '0' INSERT OVERWRITE multi_t PARTITION (p = 'EU') SELECT id WHERE p <> 'US' INSERT INTO multi_a SELECT id | 3 | 1
+      WITH x AS (SELECT id FROM multi_a), y AS (SELECT id FROM multi_t) FROM range(2) INSERT INTO multi_a SELECT id WHERE id NOT IN (TABLE x) INSERT INTO multi_t SELECT id, '0' WHERE id NOT IN (TABLE y) | 2 | 2
+      """)
+  void noBranchReadsTheRowsOfAnother(
+      String script, String expectedSourceCount, String expectedCopyCount) throws IOException {
+    QueryRequest request =
+        new QueryRequest(
+            "multi-insert-" + script.hashCode(), script.replace("#", location), Map.of());
+    for (int repetition = 0; repetition < 2; repetition++) {
+      cluster.getClient().executeQuery(request).close();
+      assertRowCounts(expectedSourceCount, expectedCopyCount);
+    }
+
+    createTables();
+    assertThat(cluster.runJobs(script.replace("#", location)).jobs())
+        .allSatisfy(job -> assertThat(job.error()).isNull());
+    assertRowCounts(expectedSourceCount, expectedCopyCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"multi_t", "multi_view", "parquet.`#`", "parquet.`file://#/p=0/`"})
+  void branchesThatReadEachOtherAreRefusedBeforeAnyCommits(String source) {
+    String statement =
+        "FROM "
+            + source.replace("#", location)
+            + " INSERT INTO multi_a SELECT id INSERT INTO multi_t PARTITION (p = 0) SELECT id INSERT INTO multi_t SELECT count(*), '0'";
+    assertThatThrownBy(() -> cluster.queryRows(statement))
+        .hasMessageContaining("Store the source in a table first");
+    assertThat(cluster.runJobs(statement).jobs())
+        .anySatisfy(job -> assertThat(job.error()).contains("Store the source in a table first"));
+    assertRowCounts("1", "0");
+  }
+
+  @Test
+  void invalidBranchFailsBeforeAnyCommits() {
+    String statement =
+        "FROM multi_t INSERT INTO multi_a SELECT id INSERT INTO multi_a SELECT id +* 1";
+    assertThatThrownBy(() -> cluster.queryRows(statement)).hasMessageContaining("Syntax error");
+    cluster.runJobs(statement);
+    assertRowCounts("1", "0");
+  }
+
+  @Test
+  void retriedBranchKeepsTheTimeOfTheCommittedOne() throws IOException {
+    Path file = cluster.getFilesDirectory().resolve("multi_times.sql");
+    String script =
+        "CREATE TABLE multi_times (t TIMESTAMP); FROM multi_t INSERT INTO multi_times SELECT now() INSERT INTO multi_times SELECT now() WHERE ";
+    Files.writeString(file, script + "1 / (id - 1) > 0");
+    assertThat(cluster.tryCommand("run", file, "--id", "multi-times").exitCode()).isNotZero();
+
+    Files.writeString(file, script + "id > 0");
+    cluster.runCommand("run", file, "--id", "multi-times", "--retry-failed");
+    assertThat(cluster.queryRows("SELECT count(*), count(DISTINCT t) FROM multi_times"))
+        .containsExactly(List.of("2", "1"));
+  }
+
+  private void assertRowCounts(String expectedSourceCount, String expectedCopyCount) {
+    assertThat(cluster.queryRows("SELECT (SELECT count(*) FROM multi_t), count(*) FROM multi_a"))
+        .containsExactly(List.of(expectedSourceCount, expectedCopyCount));
+  }
+}

@@ -10,6 +10,6 @@ Found by a model that did not write the code (vops-7).
   of original logs, the backup's unfinished jobs that write outside the cluster fail with `COMMIT_OUTCOME_UNKNOWN`. A commit of several steps is settled first.
   A volume snapshot keeps the inode, so it needs `cluster up --restored`. Without that, a job looks for its commit id, which now contains the submission time.
 - **Tried:** Failing such jobs after every restart would break ordinary recovery.
-- **Test:** `RestoreTest.onlyARestoreFailsUnfinishedJobsAndOnlyThoseThatWriteOutside`, `restoredJobDoesNotRecreateARenamedOutsideTable`,
+- **Test:** `RestoreTest.onlyARestoreFailsUnfinishedJobsAndOnlyThoseThatUseOutsideData`, `restoredJobDoesNotRecreateARenamedOutsideTable`,
   `jobsThatWereQueuedInABackupCommitOutsideOnce`; `jobOfAVolumeSnapshotDoesNotRecreateARenamedOutsideTable` is expected to fail.
 - **Cost:** Format 7 gains 8 bytes for each job, and a command. Moving a stopped cluster to other disks fails such jobs too.

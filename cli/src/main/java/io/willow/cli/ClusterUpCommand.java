@@ -80,7 +80,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Option(
       names = "--restored",
       description =
-          "Confirm that the catalog was restored or replaced: the workers move the files that it does not know to blocks-unknown, and its unfinished jobs that write outside the cluster fail. Not saved.")
+          "Confirm that the catalog was restored or replaced: the workers move the files that it does not know to blocks-unknown, and its unfinished jobs that use data outside the cluster fail. Not saved.")
   boolean isRestored;
 
   @Option(names = "--workers", paramLabel = "N", description = "Workers on this host. Default: 2.")

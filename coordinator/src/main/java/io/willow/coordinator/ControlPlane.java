@@ -24,6 +24,7 @@ import io.willow.coordinator.runtime.ReplicatedLog;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.Members;
@@ -36,10 +37,12 @@ import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.PushMergePolicy;
 import io.willow.scheduler.SizingOptions;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -309,14 +312,21 @@ public final class ControlPlane {
    * Call when the state is that of a backup. The command precedes every driver that this process
    * assigns.
    */
-  public void failRestoredJobs(Runnable onApplied) {
-    List<Long> jobIds =
-        state.getJobs().listUnfinishedJobs().stream()
-            .filter(job -> environment.preparer().writesOutsideCluster(job.spec()))
-            .map(Job::id)
-            .toList();
-    LOG.info("The catalog is from a backup; its jobs {} do not run again", jobIds);
-    proposer.propose(new Command.FailRestoredJobs(jobIds), onApplied);
+  public void failRestoredJobs(Predicate<String> isOutsideName, Runnable onApplied) {
+    List<Long> writerIds = new ArrayList<>();
+    List<Long> readerIds = new ArrayList<>();
+    // Newest first, so that each job reports its own reason instead of being skipped.
+    for (Job job : state.getJobs().listUnfinishedJobs()) {
+      JobSpec spec = job.spec();
+      if (environment.preparer().writesOutsideCluster(spec)) {
+        writerIds.add(job.id());
+      } else if (!spec.locks().locations().isEmpty()
+          || spec.inputs().stream().anyMatch(isOutsideName)) {
+        readerIds.add(job.id());
+      }
+    }
+    LOG.info("The catalog is from a backup; failing jobs {} and {}", writerIds, readerIds);
+    proposer.propose(new Command.FailRestoredJobs(writerIds, readerIds), onApplied);
   }
 
   private void broadcastHistory() {

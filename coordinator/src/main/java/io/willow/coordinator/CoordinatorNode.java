@@ -108,6 +108,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final ExternalStorage storage;
   private final S3CredentialSource credentials;
   private final FileCatalog files;
+  private final Connectors connectors;
   private final SqlJobPreparer preparer;
   private final BatchingSender commandSender = new BatchingSender();
   private final Deque<AutoCloseable> servers = new ArrayDeque<>();
@@ -142,9 +143,10 @@ public final class CoordinatorNode implements AutoCloseable {
                     new PeerRequest.StoreJobs(jobs), PeerReply.StoredJobs.class));
     telemetry = new WorkerTelemetry(loop, historyWriter::addSamples);
     files = new FileCatalog(this::openFile);
+    connectors = new Connectors(storage, files, config.properties());
     preparer =
         new SqlJobPreparer(
-            new Connectors(storage, files, config.properties()),
+            connectors,
             this::runSubquery,
             PlannerSettings.readConfig(config),
             new PlanningCrashes(
@@ -441,7 +443,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
     @Override
     public void onBackupApplied(Runnable onHandled) {
-      loop.execute(() -> controlPlane.failRestoredJobs(onHandled));
+      loop.execute(() -> controlPlane.failRestoredJobs(connectors::isOutsideName, onHandled));
     }
   }
 

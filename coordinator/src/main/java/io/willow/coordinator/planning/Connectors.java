@@ -73,6 +73,11 @@ public final class Connectors {
     return iceberg;
   }
 
+  /** Returns whether {@code table} is in a catalog outside the cluster. */
+  public boolean isOutsideName(String table) {
+    return iceberg.isOutsideName(table);
+  }
+
   Connector getConnector(String name) {
     return switch (name) {
       case HiveConnector.NAME -> hive;

@@ -199,8 +199,15 @@ public final class ClusterState {
         jobs.endJob(
             cancel.jobId(), JobOutcome.ofError(JobState.CANCELLED, cancel.reason()), timeMillis);
       }
-      case Command.FailRestoredJobs fail ->
-          fail.jobIds().forEach(jobId -> failRestoredJob(jobId, timeMillis));
+      case Command.FailRestoredJobs fail -> {
+        fail.writerIds().forEach(jobId -> failRestoredWriter(jobId, timeMillis));
+        JobOutcome outcome =
+            JobOutcome.ofError(
+                JobState.FAILED,
+                "The job was unfinished in a restored backup, and its inputs outside the cluster may have"
+                    + " changed since. Check them before retrying it");
+        fail.readerIds().forEach(jobId -> jobs.endJob(jobId, outcome, timeMillis));
+      }
       case Command.UpdateReplicas update -> {
         update
             .added()
@@ -224,7 +231,7 @@ public final class ClusterState {
     }
   }
 
-  private void failRestoredJob(long jobId, long timeMillis) {
+  private void failRestoredWriter(long jobId, long timeMillis) {
     String reason =
         "The job was unfinished in a restored backup, and may have committed outside the cluster"
             + " since. Check its target before repeating the statement";

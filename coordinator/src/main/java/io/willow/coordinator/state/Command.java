@@ -104,8 +104,11 @@ public sealed interface Command {
 
   record CancelJob(long jobId, String reason) implements Command {}
 
-  /** Ends unfinished jobs of a backup, which the original cluster may have committed since. */
-  record FailRestoredJobs(List<Long> jobIds) implements Command {}
+  /**
+   * Ends the unfinished jobs of a backup that use data outside the cluster. The original cluster
+   * may since have committed the writers, and changed the inputs of the readers.
+   */
+  record FailRestoredJobs(List<Long> writerIds, List<Long> readerIds) implements Command {}
 
   /** Adds what only its driver knows to the outcome of a job that has been cancelled. */
   record SaveCounters(long jobId, JobOutcome.Counters counters) implements Command {}

@@ -426,8 +426,8 @@ class LauncherTest {
       Files.writeString(urlFile, "http://127.0.0.1:" + proxy.getAddress().getPort());
       Process supervisor = startCommand(cluster, "cluster", "up", "--supervise");
       try {
-        assertThat(supervisor.errorReader().lines().anyMatch(line -> line.startsWith("Ready")))
-            .isTrue();
+        assertThat(supervisor.errorReader().lines().takeWhile(line -> !line.startsWith("Ready")))
+            .anyMatch(line -> line.contains("cannot complete the start"));
         assertThat(client.getClusterStatus().nodes())
             .noneMatch(node -> node.load() != null && node.load().draining());
         killAndAwaitRestart(cluster, "worker-1");
@@ -447,10 +447,6 @@ class LauncherTest {
         exchange -> {
           try (exchange;
               HttpClient client = HttpClient.newHttpClient()) {
-            if (!exchange.getRequestMethod().equals("GET") && !hasFailed.getAndSet(true)) {
-              // The client reports this error at once, and an outage only after its retries.
-              exchange.getRequestHeaders().remove("Authorization");
-            }
             HttpRequest.Builder request =
                 HttpRequest.newBuilder(URI.create(targetUrl + exchange.getRequestURI()))
                     .method(
@@ -465,6 +461,10 @@ class LauncherTest {
                         request.header(name, values.getFirst());
                       }
                     });
+            if (!exchange.getRequestMethod().equals("GET") && !hasFailed.getAndSet(true)) {
+              // The client reports this error at once, and an outage only after its retries.
+              request.setHeader("Authorization", "Bearer invalid");
+            }
             HttpResponse<byte[]> response =
                 client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
             exchange.getResponseHeaders().putAll(response.headers().map());

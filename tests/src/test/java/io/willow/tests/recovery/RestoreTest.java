@@ -209,7 +209,7 @@ class RestoreTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "3, false", "3, true"})
-  void onlyARestoreFailsUnfinishedJobsAndOnlyThoseThatWriteOutside(
+  void onlyARestoreFailsUnfinishedJobsAndOnlyThoseThatUseOutsideData(
       int coordinatorCount, boolean isVolumeSnapshot) throws IOException {
     try (TestCluster cluster =
         TestCluster.start(
@@ -222,8 +222,15 @@ class RestoreTest {
       cluster.queryRows(CREATE_TABLE);
       cluster.queryRows(
           "CREATE TABLE appended (id BIGINT) USING parquet LOCATION '" + location + "'");
+      Path input =
+          Files.writeString(cluster.getFilesDirectory().resolve("input.json"), "{\"id\": 7}");
       String insert = "INSERT INTO appended SELECT sum(id) FROM t";
-      String runId = submitWithoutWorker(cluster, insert, "CREATE TABLE copy AS TABLE t");
+      String runId =
+          submitWithoutWorker(
+              cluster,
+              insert,
+              "CREATE TABLE copy AS TABLE t",
+              "CREATE TABLE loaded AS SELECT id FROM json.`" + input + "`");
       Path backup = createBackup(cluster, cluster.getDirectory(), "backup");
       cluster.awaitRun(runId);
       ClusterDirectory.deleteTree(location);
@@ -238,7 +245,7 @@ class RestoreTest {
       }
 
       assertThat(awaitJobStates(cluster, runId))
-          .containsExactly(JobState.FAILED, JobState.COMMITTED);
+          .containsExactly(JobState.FAILED, JobState.COMMITTED, JobState.FAILED);
       assertThat(cluster.getClient().getRun(runId, 0).jobs().getFirst().error())
           .contains("restored backup");
       assertThat(location).doesNotExist();

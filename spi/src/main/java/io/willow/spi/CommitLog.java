@@ -54,6 +54,14 @@ public interface CommitLog {
   void awaitReaders();
 
   /**
+   * Like {@link #awaitReaders}, for files that a later query would still list. Such a query waits
+   * until the attempt, which must have begun, has ended.
+   */
+  default void excludeReaders() {
+    awaitReaders();
+  }
+
+  /**
    * Returns those of {@code jobIds}, as in {@link JobContext#id}, that are known to need no
    * recovery.
    */

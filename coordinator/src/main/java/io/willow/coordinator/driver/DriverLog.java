@@ -19,6 +19,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -30,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * fails with a {@link CancellationException} once the job has another driver or has ended.
  */
 public final class DriverLog {
+  /** The key of an intent with the longest time for which a new query waits for the commit. */
+  private static final String EXCLUSION_MILLIS = "exclusion-millis";
+
+  /** A commit whose storage fails must not block queries forever. */
+  private static final long EXCLUSIVE_COMMIT_MILLIS = 30_000;
+
   private static final long READER_POLL_MILLIS = 100;
 
   private final EventLoop loop;
@@ -136,19 +144,86 @@ public final class DriverLog {
     return propose(
             new Command.Barrier(),
             () -> {
-              // After a failover, a job whose pending commit has not taken effect runs again.
-              pollReaders(
-                  this::usesTarget,
-                  reader ->
-                      findCancellation() != null
-                          || !usesTarget(state.getJobs().getJob(reader.id()))
-                          || (state.getCatalog().findPendingCommit(reader.id())
-                                  instanceof PendingCommit commit
-                              && commit.isApplied()),
-                  () -> result.complete(true));
+              pollReaders(this::usesTarget, this::needsNoWait, () -> result.complete(true));
               return true;
             })
         .thenCompose(_ -> result);
+  }
+
+  /** After a failover, a job whose pending commit has not taken effect runs again. */
+  private boolean needsNoWait(Job reader) {
+    return findCancellation() != null
+        || !usesTarget(state.getJobs().getJob(reader.id()))
+        || (state.getCatalog().findPendingCommit(reader.id()) instanceof PendingCommit commit
+            && commit.isApplied());
+  }
+
+  /**
+   * Logs that new queries of the target must wait for the pending commit, and waits for the running
+   * readers. If they outlast {@code timeoutMillis}, admits queries again and returns false.
+   */
+  public CompletableFuture<Boolean> tryExcludeReaders(long timeoutMillis) {
+    CompletableFuture<Boolean> isExclusive = new CompletableFuture<>();
+    return setExclusion(
+            Long.toString(timeoutMillis + EXCLUSIVE_COMMIT_MILLIS),
+            () -> {
+              pollReaders(
+                  this::usesTarget,
+                  reader -> isExclusive.isDone() || needsNoWait(reader),
+                  () -> isExclusive.complete(true));
+              loop.schedule(timeoutMillis, () -> isExclusive.complete(false));
+            })
+        .thenCompose(_ -> isExclusive)
+        .thenCompose(
+            succeeded ->
+                succeeded ? isExclusive : setExclusion(null, () -> {}).thenApply(_ -> false));
+  }
+
+  /**
+   * The query's side of {@link #tryExcludeReaders}; locks order the jobs that write. Confined to
+   * the event loop.
+   */
+  void awaitExcludingWriters(Runnable action) {
+    if (job.spec().target() != null) {
+      action.run();
+      return;
+    }
+    pollExcludingWriters(loop.getElapsedMillis(), action);
+  }
+
+  private void pollExcludingWriters(long startMillis, Runnable action) {
+    boolean isExcluded =
+        state.getJobs().listRunningJobs().stream()
+            .anyMatch(
+                writer ->
+                    state.getCatalog().findPendingCommit(writer.id())
+                            instanceof PendingCommit commit
+                        && commit.intent().get(EXCLUSION_MILLIS) instanceof String maxMillis
+                        && loop.getElapsedMillis() - startMillis < Long.parseLong(maxMillis)
+                        && writer.id() < job.id()
+                        && new DriverLog(loop, state, proposer, writer).usesTarget(job));
+    if (isExcluded) {
+      loop.schedule(READER_POLL_MILLIS, () -> pollExcludingWriters(startMillis, action));
+    } else if (isCurrentDriver()) {
+      action.run();
+    }
+  }
+
+  private CompletableFuture<Boolean> setExclusion(@Nullable String millis, Runnable onApplied) {
+    return CompletableFuture.supplyAsync(() -> Optional.ofNullable(findPendingCommit()), loop)
+        .thenCompose(
+            pending -> {
+              PendingCommit commit = pending.orElseThrow(CancellationException::new);
+              Map<String, String> intent = new TreeMap<>(commit.intent());
+              intent.compute(EXCLUSION_MILLIS, (_, _) -> millis);
+              return propose(
+                  new Command.SetPendingCommit(
+                      job.id(), epoch, new PendingCommit(commit.connector(), intent, false)),
+                  () -> {
+                    onApplied.run();
+                    return true;
+                  });
+            });
   }
 
   /**

@@ -54,6 +54,15 @@ final class ExternalCommit {
     return waitReason;
   }
 
+  void awaitExcludingWriters(Runnable action) {
+    waitReason = "Another job is replacing its input files";
+    log.awaitExcludingWriters(
+        () -> {
+          waitReason = null;
+          action.run();
+        });
+  }
+
   void commitFiles(
       Committer committer,
       List<WrittenBlock> files,

@@ -48,9 +48,15 @@ final class JobCommit {
     epoch = requireNonNull(job.execution()).epoch();
   }
 
-  /** Runs {@code onUncommitted} unless an earlier driver's commit has taken effect. */
+  /**
+   * Runs {@code onUncommitted} unless an earlier driver's commit has taken effect. A query first
+   * waits for the commits that exclude it.
+   */
   void settleEarlierCommit(Runnable onUncommitted) {
-    externalCommit.settleAttempts(this::proposeCommitted, onUncommitted, this::failJob);
+    externalCommit.settleAttempts(
+        this::proposeCommitted,
+        () -> externalCommit.awaitExcludingWriters(onUncommitted),
+        this::failJob);
   }
 
   @Nullable String getWaitReason() {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets a connector's thread wait for the event loop. */
 record BlockingCommitLog(DriverLog log) implements CommitLog {
+  private static final long MIN_EXCLUSION_MILLIS = 2000;
+
   @Override
   public void beginAttempt(String connector, Map<String, String> intent) {
     ThreadEventLoop.joinUnwrapped(log.beginAttempt(connector, intent));
@@ -35,6 +37,18 @@ record BlockingCommitLog(DriverLog log) implements CommitLog {
   @Override
   public void awaitReaders() {
     ThreadEventLoop.joinUnwrapped(log.awaitReaders());
+  }
+
+  @Override
+  public void excludeReaders() {
+    // A reader's client may itself be waiting for a later query, so each exclusion has a timeout.
+    // Its growth keeps overlapping queries from starving the writer.
+    for (long timeoutMillis = MIN_EXCLUSION_MILLIS; ; timeoutMillis *= 2) {
+      awaitReaders();
+      if (ThreadEventLoop.joinUnwrapped(log.tryExcludeReaders(timeoutMillis))) {
+        return;
+      }
+    }
   }
 
   @Override

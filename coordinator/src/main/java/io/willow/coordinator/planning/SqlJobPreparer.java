@@ -115,7 +115,12 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
         DirectorySnapshot.decodeListings(
             use.tableVersions().getOrDefault(ExternalUse.DIRECTORY_LISTINGS, ""));
     try {
-      return planJob(request, restored);
+      PreparedJob prepared = planJob(request, restored);
+      if (restored.findSketchedSnapshot().orElse(null) instanceof DirectorySnapshot sketched) {
+        restored = sketched;
+        return planJob(request, restored);
+      }
+      return prepared;
     } catch (UncheckedIOException e) {
       if (!restored.isOutdated()) {
         throw e;

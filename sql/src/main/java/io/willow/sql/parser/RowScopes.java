@@ -107,16 +107,21 @@ public final class RowScopes {
         boolean preservesRight = join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL;
         List<ExpressionNode> matchConditions =
             preservesRight ? List.of() : Stream.ofNullable(join.condition()).toList();
-        boolean filtersLeft =
-            Set.of(JoinKind.INNER, JoinKind.SEMI, JoinKind.RIGHT).contains(join.kind());
+        // A scan opens every partition that the optimizer does not prune, as left of a semi join.
+        boolean filtersLeft = join.kind() == JoinKind.INNER || join.kind() == JoinKind.RIGHT;
+        List<ExpressionNode> inputConditions =
+            conditions.stream()
+                .flatMap(condition -> selectInputConjuncts(condition, join))
+                .toList();
         visitNode(
             join.left(),
             Lists.concat(
-                conditions, filtersLeft ? Stream.ofNullable(join.condition()).toList() : List.of()),
+                inputConditions,
+                filtersLeft ? Stream.ofNullable(join.condition()).toList() : List.of()),
             names);
         visitNode(
             join.right(),
-            Lists.concat(hidesRight ? List.of() : conditions, matchConditions),
+            Lists.concat(hidesRight ? List.of() : inputConditions, matchConditions),
             names);
         Stream.ofNullable(join.condition())
             .forEach(condition -> visitNode(condition, List.of(), names));
@@ -132,6 +137,24 @@ public final class RowScopes {
         }
       }
     }
+  }
+
+  /** A full join coalesces its USING columns, so a comparison of one prunes neither input. */
+  private static Stream<ExpressionNode> selectInputConjuncts(
+      ExpressionNode condition, JoinedRelation join) {
+    if (join.kind() != JoinKind.FULL
+        || !(condition instanceof Operation(_, Operator operator, List<ExpressionNode> operands))) {
+      return Stream.of(condition);
+    }
+    if (operator == Operator.AND) {
+      return operands.stream().flatMap(operand -> selectInputConjuncts(operand, join));
+    }
+    boolean isCoalesced =
+        operands.getFirst() instanceof ColumnName(_, List<String> parts)
+            && parts.size() == 1
+            && (join.isNatural()
+                || join.usingColumns().stream().anyMatch(parts.getFirst()::equalsIgnoreCase));
+    return isCoalesced ? Stream.of() : Stream.of(condition);
   }
 
   private void addTable(

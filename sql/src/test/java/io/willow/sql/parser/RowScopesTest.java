@@ -32,6 +32,11 @@ class RowScopesTest {
         "SELECT * FROM t WHERE day IN ('2026-01-02', '2026-01-01') UNION ALL SELECT * FROM t WHERE day = '2026-01-03'",
         "SELECT * FROM t JOIN u ON u.k = t.k AND t.day = '2026-01-01'",
         "SELECT * FROM u LEFT JOIN t ON u.k = t.k AND t.day = '2026-01-01'",
+        "SELECT * FROM u SEMI JOIN t ON t.day = '2026-01-01'",
+        "SELECT * FROM t SEMI JOIN u ON u.k = t.k WHERE day = '2026-01-01'",
+        "SELECT * FROM u JOIN t USING (day) WHERE day = '2026-01-01'",
+        "SELECT * FROM t FULL JOIN u USING (k) WHERE k = 1 AND day = '2026-01-01'",
+        "SELECT * FROM t FULL JOIN u USING (day) WHERE t.day = '2026-01-01'",
         "WITH c AS (SELECT * FROM t WHERE day > '2026-01-10') SELECT * FROM c",
         "CREATE TEMPORARY VIEW v AS SELECT * FROM t WHERE day = '2026-01-01'; SELECT * FROM v"
       })
@@ -54,6 +59,9 @@ class RowScopesTest {
         "SELECT * FROM u JOIN t ON u.k = t.k WHERE u.day = '2026-01-01'",
         "SELECT * FROM u LEFT ANTI JOIN t ON u.k = t.k WHERE day = '2026-01-01'",
         "SELECT * FROM t LEFT JOIN u ON t.day = '2026-01-01'",
+        "SELECT * FROM t SEMI JOIN u ON t.day = '2026-01-01'",
+        "SELECT * FROM t FULL JOIN u USING (Day) WHERE x = 1 AND day = '2026-01-01'",
+        "SELECT * FROM u NATURAL FULL JOIN t WHERE day = '2026-01-01'",
         "SELECT * FROM t ANTI JOIN u ON t.day = '2026-01-01'",
         "SET TIME ZONE 'America/New_York'; SELECT * FROM t WHERE day < '2026-01-09'",
         "SELECT * FROM u FULL JOIN t ON t.day = '2026-01-01'",

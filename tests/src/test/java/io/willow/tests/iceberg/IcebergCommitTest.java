@@ -548,9 +548,17 @@ class IcebergCommitTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail("The log pins at most 10,000 entries for a job")
   void jobKeepsTheFilesOfALargeDirectoryAcrossAFailover() throws IOException {
-    assertThat(countRowsAcrossFailover("large", 10_000, "", "p=0/late.csv")).isEqualTo(10_000);
+    assertThat(countRowsAcrossFailover("large", 10_000, "", "p=0/late.csv", "p=1/late.csv"))
+        .isEqualTo(10_000);
+  }
+
+  @Test
+  @ExpectedToFail("The sketch of a large listing identifies about 3,500 later entries")
+  void jobKeepsTheFilesOfALargeDirectoryThatGrowsByHalfBeforeAFailover() throws IOException {
+    String[] laterPaths =
+        IntStream.range(0, 5000).mapToObj("p=0/late-%d.csv"::formatted).toArray(String[]::new);
+    assertThat(countRowsAcrossFailover("growing", 10_000, "", laterPaths)).isEqualTo(10_000);
   }
 
   /** Counts files of one row, while {@code laterPaths} get two rows just before the failover. */

@@ -1,5 +1,7 @@
 package io.willow.connector.hive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.Schema;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
@@ -11,10 +13,12 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all directory tables of one job have read: a version of each log, and the entries of each
@@ -23,6 +27,8 @@ import java.util.stream.LongStream;
 public final class DirectorySnapshot {
   /** Bounds a running job's share of the replicated state to about 100 KB. */
   private static final int MAX_ENCODED_VALUE_COUNT = 10_000;
+
+  private static final String SKETCH_PREFIX = "sketch:";
 
   private static final long MAX_SCHEMA_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
@@ -35,47 +41,96 @@ public final class DirectorySnapshot {
 
   private final AtomicLong schemaBytes = new AtomicLong();
 
+  /** The {@link ListingSketch} of an earlier driver's listings, if they were too large to log. */
+  private long @Nullable [] restoredSketch;
+
   /** {@code text} is a result of {@link #encodeListings}. */
   public static DirectorySnapshot decodeListings(String text) {
     DirectorySnapshot snapshot = new DirectorySnapshot();
-    LongBuffer values = ByteBuffer.wrap(Base64.getDecoder().decode(text)).asLongBuffer();
+    LongBuffer values =
+        ByteBuffer.wrap(Base64.getDecoder().decode(text.replace(SKETCH_PREFIX, ""))).asLongBuffer();
+    if (text.startsWith(SKETCH_PREFIX)) {
+      snapshot.restoredSketch = new long[values.remaining()];
+      values.get(snapshot.restoredSketch);
+    }
     while (values.hasRemaining()) {
       long key = values.get();
       long[] hashes = new long[Math.toIntExact(values.get())];
       values.get(hashes);
-      snapshot.listings.put(key, new PinnedListing(hashes));
+      snapshot.restoreListing(key, hashes);
     }
-    snapshot.restoredListings.addAll(snapshot.listings.values());
     return snapshot;
   }
 
+  private void restoreListing(long key, long[] sortedHashes) {
+    PinnedListing listing = new PinnedListing(sortedHashes);
+    listings.put(key, listing);
+    restoredListings.add(listing);
+  }
+
   /**
-   * Returns the key, size and hashes of each listing, or an empty string if they are too many. The
+   * Returns the key, size and hashes of each listing, or their sketch if they are too many. The
    * text is stored in the log.
    */
   public String encodeListings() {
     long[] values =
-        listings.entrySet().stream()
-            .filter(entry -> entry.getValue().isPinned())
-            .flatMapToLong(
-                entry -> {
-                  long[] hashes =
-                      entry
-                          .getValue()
-                          .streamHashes()
-                          .filter(hash -> !omittedHashes.contains(hash))
-                          .toArray();
-                  return LongStream.concat(
-                      LongStream.of(entry.getKey(), hashes.length), LongStream.of(hashes));
-                })
+        streamPinnedKeys()
+            .flatMap(
+                key ->
+                    LongStream.concat(
+                        LongStream.of(key, streamHashes(key).count()), streamHashes(key)))
             .limit(MAX_ENCODED_VALUE_COUNT + 1)
             .toArray();
-    if (values.length > MAX_ENCODED_VALUE_COUNT) {
-      return "";
-    }
+    return values.length > MAX_ENCODED_VALUE_COUNT
+        ? SKETCH_PREFIX + encodeValues(ListingSketch.createSketch(streamSketchedHashes()))
+        : encodeValues(values);
+  }
+
+  private static String encodeValues(long[] values) {
     ByteBuffer bytes = ByteBuffer.allocate(values.length * Long.BYTES);
     bytes.asLongBuffer().put(values);
     return Base64.getEncoder().encodeToString(bytes.array());
+  }
+
+  private LongStream streamPinnedKeys() {
+    return listings.entrySet().stream()
+        .filter(entry -> entry.getValue().isPinned())
+        .mapToLong(Map.Entry::getKey);
+  }
+
+  private LongStream streamHashes(long key) {
+    return requireNonNull(listings.get(key))
+        .streamHashes()
+        .filter(hash -> !omittedHashes.contains(hash));
+  }
+
+  /** Adds the key, because several listings may have the same entry. */
+  private LongStream streamSketchedHashes() {
+    return streamPinnedKeys().flatMap(key -> streamHashes(key).map(hash -> key + hash));
+  }
+
+  /**
+   * Once the job is planned, returns these listings without the entries that an earlier driver's
+   * sketch lacks. The result is empty if there are none or too many, or if an entry has changed or
+   * gone.
+   */
+  public Optional<DirectorySnapshot> findSketchedSnapshot() {
+    Set<Long> difference =
+        Optional.ofNullable(restoredSketch)
+            .flatMap(sketch -> ListingSketch.findDifference(sketch, streamSketchedHashes()))
+            .orElse(Set.of());
+    if (difference.isEmpty()
+        || streamSketchedHashes().filter(difference::contains).count() < difference.size()) {
+      return Optional.empty();
+    }
+    DirectorySnapshot snapshot = new DirectorySnapshot();
+    streamPinnedKeys()
+        .forEach(
+            key ->
+                snapshot.restoreListing(
+                    key,
+                    streamHashes(key).filter(hash -> !difference.contains(key + hash)).toArray()));
+    return Optional.of(snapshot);
   }
 
   /** Returns whether an entry that an earlier driver has listed has changed or gone. */

@@ -437,7 +437,7 @@ final class DirectoryWrite implements ExternalTransaction {
       }
       if (!removed.isEmpty()) {
         // Running jobs may have listed these files.
-        commitLog.awaitReaders();
+        commitLog.excludeReaders();
         if (commitLog.isCancelled()) {
           throw new InterruptedIOException("The job was cancelled before its commit");
         }

@@ -1,10 +1,11 @@
-# A reader does not wait for the writer behind a linked subdirectory
+# A reader did not wait for the writer behind a linked partition
 
 Found by a model that did not write the code (vcore-5).
 
-- **Status:** open.
-- **Symptom:** `published/day=1` links to a table's location. A reader of `published` runs beside that table's writer, and commits the old rows.
-- **Cause:** Locks are derived at submission, which resolves only the links in the location's own path. Listings also follow those beneath it.
-- **Considered, not built:** A walk at submission lists every partition, even for a job that reads one, and each link would add a lock to each reader's log record.
-  Planning finds the links without cost, but by then the job is admitted, and can no longer be skipped or moved behind a writer.
-- **Test:** `RunControlTest.readerOfALinkedPartitionDependsOnTheWriterOfItsTarget` is expected to fail.
+- **Status:** open for links to files and to plain subdirectories that no wildcard matches.
+- **Symptom:** `published/day=1` links to a table's location. A reader of `published` ran beside that table's writer, and committed the old rows.
+- **Cause:** Locks are derived at submission, which resolved only the links in the location's own path. Listings also follow those beneath it.
+- **Fix:** `PartitionLinks` examines the partition directories that a job may use, and the matches of its wildcards. The job also locks the targets of their links.
+- **Not built:** Examining every file would delay each submission by a whole listing. Planning finds all links without cost, but by then the job can no longer be skipped or moved.
+- **Test:** `RunControlTest.readerOfALinkedPartitionDependsOnTheWriterOfItsTarget`. `readerOfALinkedFileDependsOnTheWriterOfItsTarget` is expected to fail.
+- **Cost:** One `lstat` per local partition directory at submission, for at most 100,000 per level. A location adds at most 256 locks; beyond that, partitions of one table share a lock.

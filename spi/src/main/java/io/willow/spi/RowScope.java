@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -109,6 +110,18 @@ public record RowScope(Map<String, Range> ranges) {
       return Kind.INTEGER;
     }
     return WORD.matcher(text).matches() ? Kind.WORD : null;
+  }
+
+  /** Returns the rows beneath the nested directories {@code names}, such as {@code day=1}. */
+  public static RowScope parseDirectoryNames(List<String> names) {
+    Map<String, Range> ranges = new TreeMap<>();
+    for (String name : names) {
+      String[] parts = name.split("=", 2);
+      if (parts.length == 2 && Range.create(parts[1], parts[1]) instanceof Range range) {
+        ranges.put(parts[0].toLowerCase(Locale.ROOT), range);
+      }
+    }
+    return new RowScope(ranges);
   }
 
   public boolean mayOverlap(RowScope other) {

@@ -9,6 +9,7 @@ import io.willow.api.QueryRequest;
 import io.willow.api.RunAnalysis;
 import io.willow.api.RunRequest;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -231,20 +232,50 @@ class RunControlTest {
     assertThat(cluster.queryRows("TABLE renamed.report")).containsExactly(List.of("2"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "day=1, '', true, SKIPPED",
+    "year=1/day=1, '', true, SKIPPED",
+    "day=1, '', day = 1, SKIPPED",
+    "day=1, '', day = 2, COMMITTED",
+    "latest, /l*, true, SKIPPED"
+  })
+  void readerOfALinkedPartitionDependsOnTheWriterOfItsTarget(
+      String link, String pattern, String condition, JobState expected) throws IOException {
+    assertThat(readLinkAfterFailedWriter(link, "parquet.`%s" + pattern + "` WHERE " + condition))
+        .isEqualTo(expected);
+  }
+
   @Test
-  @ExpectedToFail("A job locks its location, but not the targets of the links beneath it")
-  void readerOfALinkedPartitionDependsOnTheWriterOfItsTarget() throws IOException {
+  @ExpectedToFail("A submission does not examine the files of a location")
+  void readerOfALinkedFileDependsOnTheWriterOfItsTarget() throws IOException {
+    assertThat(readLinkAfterFailedWriter("part.parquet", "parquet.`%s`"))
+        .isEqualTo(JobState.SKIPPED);
+  }
+
+  /** Returns the state of a reader of {@code source}, in which %s is the directory of the link. */
+  private JobState readLinkAfterFailedWriter(String linkName, String source) throws IOException {
     Path root = Files.createTempDirectory(cluster.getFilesDirectory(), "linked");
+    String table = String.valueOf(root.getFileName());
+    Path location = root.resolve("day");
     cluster.queryRows(
-        "CREATE TABLE linked_day USING parquet LOCATION '" + root + "/day' AS SELECT 1 AS v");
-    Path published = Files.createDirectory(root.resolve("published"));
-    Files.createSymbolicLink(published.resolve("day=1"), root.resolve("day"));
+        "CREATE TABLE %s USING parquet LOCATION '%s' AS SELECT 1 AS v".formatted(table, location));
+    Path published = root.resolve("published");
+    Path link = published.resolve(linkName);
+    Files.createDirectories(link.getParent());
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(location, "*.parquet")) {
+      Files.createSymbolicLink(
+          link, linkName.endsWith(".parquet") ? files.iterator().next() : location);
+    }
     String runId =
         cluster.submitJobs(
             List.of(
-                "INSERT OVERWRITE linked_day TABLE absent_input",
-                "CREATE TABLE linked_report AS TABLE parquet.`" + published + "`"));
-    assertThat(cluster.awaitRun(runId).jobs().getLast().state()).isEqualTo(JobState.SKIPPED);
+                "INSERT OVERWRITE " + table + " TABLE absent_input",
+                "CREATE TABLE "
+                    + table
+                    + "_report AS SELECT * FROM "
+                    + source.formatted(published)));
+    return cluster.awaitRun(runId).jobs().getLast().state();
   }
 
   @ParameterizedTest

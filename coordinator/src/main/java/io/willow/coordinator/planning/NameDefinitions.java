@@ -2,36 +2,48 @@ package io.willow.coordinator.planning;
 
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationLock;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.spi.RowScope;
 import io.willow.sql.TargetFiles;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tables behind views and the locations behind tables, at one position in the job order. */
 public final class NameDefinitions {
   private final Map<String, List<String>> viewInputs;
   private final Map<String, List<String>> locations;
-  private final Set<String> storedNames;
+  private final Map<String, TableDefinition> storedTables;
   private final UnaryOperator<String> locationResolver;
+  private final BiFunction<String, RowScope, List<String>> linkFinder;
   private final Map<String, String> resolvedLocations = new HashMap<>();
 
-  /** {@code locationResolver} gives all spellings of a location the same text. */
+  /**
+   * {@code locationResolver} gives all spellings of a location the same text. {@code linkFinder}
+   * returns the targets of the links through which a location has the given rows.
+   */
   public NameDefinitions(
       Map<String, List<String>> viewInputs,
       Map<String, List<String>> locations,
-      Set<String> storedNames,
-      UnaryOperator<String> locationResolver) {
-    this.storedNames = storedNames;
+      Map<String, TableDefinition> storedTables,
+      UnaryOperator<String> locationResolver,
+      BiFunction<String, RowScope, List<String>> linkFinder) {
+    this.storedTables = storedTables;
+    this.linkFinder = linkFinder;
     this.viewInputs = new HashMap<>(viewInputs);
     this.locations = new HashMap<>(locations);
     this.locationResolver = locationResolver;
   }
 
   NameDefinitions copyDefinitions() {
-    return new NameDefinitions(viewInputs, locations, storedNames, this::resolveLocation);
+    return new NameDefinitions(
+        viewInputs, locations, storedTables, this::resolveLocation, linkFinder);
   }
 
   Map<String, List<String>> copyViewInputs() {
@@ -39,7 +51,11 @@ public final class NameDefinitions {
   }
 
   boolean isStored(String name) {
-    return storedNames.contains(name);
+    return storedTables.containsKey(name);
+  }
+
+  @Nullable TableDefinition findStoredTable(String name) {
+    return storedTables.get(name);
   }
 
   boolean hasLocations(String name) {
@@ -63,13 +79,17 @@ public final class NameDefinitions {
     JobSpec expanded = job.expandViews(name -> viewInputs.getOrDefault(name, List.of()));
     Set<LocationLock> locks = new LinkedHashSet<>();
     for (String input : expanded.inputs()) {
+      RowScope rows = expanded.locks().readScopes().getOrDefault(input, RowScope.ALL);
       // No table name has a slash.
       (input.contains("/") ? List.of(input) : locations.getOrDefault(input, List.of()))
-          .forEach(location -> locks.add(createLock(input, location, false)));
+          .forEach(location -> locks.addAll(createLocks(input, location, rows, false)));
     }
     List<String> targetLocations = listTargetLocations(job, files);
     for (String target : job.listTargets()) {
-      targetLocations.forEach(location -> locks.add(createLock(target, location, files.isWrite())));
+      targetLocations.forEach(
+          location ->
+              locks.addAll(
+                  createLocks(target, location, job.locks().writeScope(), files.isWrite())));
     }
     return expanded.withLocationLocks(List.copyOf(locks));
   }
@@ -86,7 +106,11 @@ public final class NameDefinitions {
     return resolvedLocations.computeIfAbsent(location, locationResolver);
   }
 
-  private LocationLock createLock(String name, String location, boolean isWrite) {
-    return new LocationLock(name, resolveLocation(location), isWrite);
+  private List<LocationLock> createLocks(
+      String name, String location, RowScope rows, boolean isWrite) {
+    String resolved = resolveLocation(location);
+    return Stream.concat(Stream.of(resolved), linkFinder.apply(resolved, rows).stream())
+        .map(reached -> new LocationLock(name, reached, isWrite))
+        .toList();
   }
 }

@@ -2,11 +2,14 @@ package io.willow.coordinator.service;
 
 import io.willow.columnar.WillowException;
 import io.willow.connector.hive.HiveConnector;
+import io.willow.connector.hive.PartitionLinks;
 import io.willow.coordinator.planning.NameDefinitions;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.spi.TableRecord;
 import io.willow.sql.TargetFiles;
@@ -20,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the tables and locations behind names, including those that queued jobs will define. */
 public final class DefinitionLoader {
@@ -39,7 +43,7 @@ public final class DefinitionLoader {
 
   private record Definitions(
       String name,
-      boolean isStored,
+      @Nullable TableVersion table,
       List<String> storedInputs,
       List<PendingWrite> writes,
       Set<String> locations) {}
@@ -72,7 +76,7 @@ public final class DefinitionLoader {
 
     Map<String, List<String>> viewInputs = new HashMap<>();
     Map<String, List<String>> locations = new HashMap<>();
-    Set<String> storedNames = new TreeSet<>();
+    Map<String, TableDefinition> storedTables = new HashMap<>();
     List<String> pending = new ArrayList<>(names);
     while (!pending.isEmpty()) {
       List<String> batch = pending.stream().distinct().toList();
@@ -85,8 +89,8 @@ public final class DefinitionLoader {
             .forEach(write -> inputs.addAll(write.inputs()));
         viewInputs.put(definitions.name(), inputs);
         locations.put(definitions.name(), List.copyOf(definitions.locations()));
-        if (definitions.isStored()) {
-          storedNames.add(definitions.name());
+        if (definitions.table() instanceof TableVersion table) {
+          storedTables.put(definitions.name(), table.definition());
         }
         pending.addAll(inputs);
       }
@@ -95,8 +99,9 @@ public final class DefinitionLoader {
     return new NameDefinitions(
         viewInputs,
         locations,
-        storedNames,
-        location -> storage.resolveLocation(TableScope.formatPathName(location)));
+        storedTables,
+        location -> storage.resolveLocation(TableScope.formatPathName(location)),
+        new PartitionLinks(storage)::listTargets);
   }
 
   private static Definitions findDefinitions(ClusterState state, String name) {
@@ -123,7 +128,7 @@ public final class DefinitionLoader {
       }
     }
     return new Definitions(
-        name, state.getCatalog().findTable(name) != null, storedInputs, writes, locations);
+        name, state.getCatalog().findTable(name), storedInputs, writes, locations);
   }
 
   /** Returns the names that unfinished jobs rename to {@code name}. */

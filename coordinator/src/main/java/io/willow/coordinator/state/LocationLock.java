@@ -3,10 +3,7 @@ package io.willow.coordinator.state;
 import io.willow.columnar.WillowException;
 import io.willow.connector.hive.PathGlobs;
 import io.willow.spi.RowScope;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -69,7 +66,7 @@ public record LocationLock(String name, String location, boolean isWrite) {
       return null;
     }
     List<String> partitions = suffix.stream().filter(segment -> segment.contains("=")).toList();
-    RowScope rows = parsePartitions(partitions);
+    RowScope rows = RowScope.parseDirectoryNames(partitions);
     return new Overlap(
         ownSuffix.isEmpty() ? rows : RowScope.ALL,
         ownSuffix.isEmpty() ? RowScope.ALL : rows,
@@ -87,17 +84,6 @@ public record LocationLock(String name, String location, boolean isWrite) {
     } catch (WillowException | IllegalArgumentException reportedByItsJob) {
       return true;
     }
-  }
-
-  private static RowScope parsePartitions(List<String> segments) {
-    Map<String, RowScope.Range> ranges = new HashMap<>();
-    for (String segment : segments) {
-      String[] parts = segment.split("=", 2);
-      if (RowScope.Range.create(parts[1], parts[1]) instanceof RowScope.Range range) {
-        ranges.put(parts[0].toLowerCase(Locale.ROOT), range);
-      }
-    }
-    return new RowScope(ranges);
   }
 
   /** Returns whether this location is beneath {@code parent}, whose listings skip it. */

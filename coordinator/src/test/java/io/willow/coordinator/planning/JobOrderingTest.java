@@ -7,7 +7,6 @@ import io.willow.coordinator.state.JobSpec;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -287,8 +286,9 @@ class JobOrderingTest {
                 new NameDefinitions(
                     Map.of("stored_view", List.of("t")),
                     Map.of("attached", List.of("/d")),
-                    Set.of(),
-                    location -> location),
+                    Map.of(),
+                    location -> location,
+                    (_, _) -> List.of()),
             _ -> new BitSet())
         .createSpecs(_ -> 1_000);
   }

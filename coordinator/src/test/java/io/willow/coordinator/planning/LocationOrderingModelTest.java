@@ -164,8 +164,9 @@ class LocationOrderingModelTest {
                             "alias", List.of("/lake/sales"),
                             "first_day", List.of("/lake/sales/day=1"),
                             "audit", List.of("/lake/sales/_audit")),
-                        Set.of(),
-                        location -> location),
+                        Map.of(),
+                        location -> location,
+                        (_, _) -> List.of()),
                 _ -> new BitSet())
             .createSpecs(_ -> 1_000);
     String description = "seed " + seed + ":\n" + String.join("\n", files) + "\n";

@@ -1,11 +1,21 @@
 package io.willow.tests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.JobState;
+import io.willow.api.Json;
 import io.willow.api.RunRequest;
+import io.willow.client.ClusterAddress;
+import java.io.ByteArrayInputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
@@ -114,6 +124,35 @@ class CoordinatorLimitsTest {
     } finally {
       runIds.reversed().forEach(cluster.getClient()::cancelRun);
     }
+  }
+
+  @Test
+  void concurrentLargeRequestsTakeTurns() throws Exception {
+    String script = "SELECT '€" + "x".repeat(24 << 20) + "'";
+    byte[] body = Json.GSON.toJson(Map.of("id", "large-body", "sql", script)).getBytes(UTF_8);
+    Path directory = cluster.getDirectory();
+    String url = Files.readAllLines(directory.resolve(ClusterAddress.URLS_FILE)).getFirst();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url + "/api/v1/queries"))
+            .header(
+                "Authorization",
+                "Bearer " + Files.readString(directory.resolve(ClusterAddress.TOKEN_FILE)).strip())
+            .POST(HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))
+            .build();
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertThat(
+              executor.invokeAll(
+                  Collections.<Callable<Integer>>nCopies(
+                      16,
+                      () ->
+                          client
+                              .send(request, HttpResponse.BodyHandlers.discarding())
+                              .statusCode())))
+          .allSatisfy(status -> assertThat(status.resultNow()).isIn(400, 503));
+    }
+    assertThat(cluster.queryRows("SELECT length('" + "x".repeat(100_000) + "')"))
+        .containsExactly(List.of("100000"));
   }
 
   @Test

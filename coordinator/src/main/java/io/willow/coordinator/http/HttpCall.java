@@ -11,7 +11,9 @@ import io.willow.api.Json;
 import io.willow.api.QueryResult;
 import io.willow.coordinator.service.Caller;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.io.Reader;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -24,21 +26,14 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 
 /** Reads one HTTP request and writes its response. */
-record HttpCall(Request request, Response response) {
-  /** Holds the 20,000 jobs of a full queue at 3 KB of SQL each. */
-  private static final int MAX_REQUEST_BYTES = 64 << 20;
-
+record HttpCall(Request request, Response response, RequestBody requestBody) {
   private static final int MAX_UNCHUNKED_RESULT_BYTES = 4 << 20;
   private static final String RESULT_TYPE = "application/x-ndjson";
 
   <T> T readJson(Class<T> type) throws IOException {
-    byte[] body = Content.Source.asInputStream(request).readNBytes(MAX_REQUEST_BYTES + 1);
-    if (body.length > MAX_REQUEST_BYTES) {
-      throw new ApiException(
-          Kind.TOO_LARGE, "the request exceeds the limit of " + MAX_REQUEST_BYTES + " bytes");
-    }
+    Reader body = new InputStreamReader(requestBody.readContent(), UTF_8);
     try {
-      return Optional.ofNullable(Json.GSON.fromJson(new String(body, UTF_8), type))
+      return Optional.ofNullable(Json.GSON.fromJson(body, type))
           .orElseThrow(() -> new JsonParseException("the body is empty"));
     } catch (JsonParseException failure) {
       throw new ApiException(

@@ -106,8 +106,8 @@ public final class HttpEndpoint implements AutoCloseable {
         new Handler.Abstract() {
           @Override
           public boolean handle(Request request, Response response, Callback callback) {
-            try {
-              serveCall(new HttpCall(request, response));
+            try (RequestBody body = new RequestBody(request)) {
+              serveCall(new HttpCall(request, response, body));
               callback.succeeded();
             } catch (IOException e) {
               // Dropping the connection without the last chunk marks the response as incomplete.

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * differently. A large part goes to a temporary file, and past it if the disk is nearly full.
  */
 final class PartBuffer extends OutputStream {
-  private static final int MAX_HEAP_BYTES = 1 << 20;
+  /** Each open result holds this much for as long as its client does not read. */
+  private static final int MAX_HEAP_BYTES = 128 << 10;
 
   /** Left for the replicated log, which may share the disk. */
   private static final long RESERVED_DISK_BYTES = 1L << 30;

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * piped stream, it reports the producer's failure to the reader instead of a normal end.
  */
 final class ProducerStream extends InputStream {
-  private static final int MAX_QUEUED_CHUNKS = 32;
+  private static final int MAX_QUEUED_CHUNKS = 8;
+  private static final int MAX_CHUNK_BYTES = 32 << 10;
 
   interface Producer {
     void writeTo(OutputStream target) throws IOException;
@@ -44,8 +45,11 @@ final class ProducerStream extends InputStream {
 
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
-              if (length > 0 && !putChunk(Arrays.copyOfRange(bytes, offset, offset + length))) {
-                throw new InterruptedIOException("The reader closed the stream");
+              for (int start = offset; start < offset + length; start += MAX_CHUNK_BYTES) {
+                int end = Math.min(start + MAX_CHUNK_BYTES, offset + length);
+                if (!putChunk(Arrays.copyOfRange(bytes, start, end))) {
+                  throw new InterruptedIOException("The reader closed the stream");
+                }
               }
             }
           });

@@ -9,6 +9,7 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.Members;
 import io.willow.memory.TaskDemand;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
@@ -16,6 +17,7 @@ import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskInput;
 import io.willow.rpc.control.TaskResources;
+import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.JobRank;
 import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.TaskPlacement;
@@ -227,9 +229,12 @@ final class AttemptLauncher {
     }
     TaskDemand demand = attempts.predictDemand(stage, task);
     Predicate<WorkerSlots> eligible =
-        candidate -> isEligible(getSession(candidate), stage) && filter.test(getSession(candidate));
+        candidate ->
+            isEligible(getSession(candidate), stage)
+                && hasEnoughMemory(getSession(candidate).getInfo(), stage, task)
+                && filter.test(getSession(candidate));
     WorkerSlots slots =
-        chosen != null
+        chosen != null && hasEnoughMemory(getSession(chosen).getInfo(), stage, task)
             ? chosen
             : affinity.chooseWorker(
                 demand, taskInputs.findPreferredWorkers(stage, task.slice, inputs), eligible);
@@ -242,7 +247,7 @@ final class AttemptLauncher {
               eligible);
     }
     if (slots == null) {
-      return "No worker that can run stage " + stage.plan.id() + " has a free task slot";
+      return describeMissingSlot(stage, task);
     }
     WorkerSession worker = getSession(slots);
     List<WorkerAddress> replicaCandidates = List.of();
@@ -301,6 +306,25 @@ final class AttemptLauncher {
       division.divideIfCoresAreIdle(stage, task);
     }
     return null;
+  }
+
+  private static boolean hasEnoughMemory(WorkerInfo worker, StageExecution stage, Task task) {
+    return stage.plan.fitsWorker(worker)
+        && worker.memoryBytes() > stage.insufficientMemoryBytes.getOrDefault(task.index, -1L);
+  }
+
+  private String describeMissingSlot(StageExecution stage, Task task) {
+    Members members = state.getMembers();
+    if (members.getWorkers().isEmpty()
+        || members.getWorkers().stream()
+            .anyMatch(
+                worker ->
+                    !members.isDraining(worker.id()) && hasEnoughMemory(worker, stage, task))) {
+      return "No worker that can run stage " + stage.plan.id() + " has a free task slot";
+    }
+    return "Every worker with enough memory for stage "
+        + stage.plan.id()
+        + " is drained. Undrain or add one, or cancel the job";
   }
 
   private WorkerSession getSession(WorkerSlots slots) {

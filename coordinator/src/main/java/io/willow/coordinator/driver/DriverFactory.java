@@ -72,7 +72,7 @@ public final class DriverFactory {
         job,
         state.getJobs().getRun(job).spec(),
         share,
-        new PreparationAttempts(loop, state, preparer, job),
+        new PreparationAttempts(loop, state, workers, preparer, job),
         (plan, listener) -> startJob(job, share, plan, listener),
         counters -> new JobCommit(state, proposer, externalCommit, job, counters),
         changeListener);

@@ -2,6 +2,7 @@ package io.willow.coordinator.driver;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
@@ -36,14 +37,17 @@ final class PreparationAttempts {
 
   private final EventLoop loop;
   private final ClusterState state;
+  private final WorkerRegistry workers;
   private final JobPreparer preparer;
   private final Job job;
   private int readFailureCount;
   private @Nullable CompletableFuture<PreparedJob> attempt;
 
-  PreparationAttempts(EventLoop loop, ClusterState state, JobPreparer preparer, Job job) {
+  PreparationAttempts(
+      EventLoop loop, ClusterState state, WorkerRegistry workers, JobPreparer preparer, Job job) {
     this.loop = loop;
     this.state = state;
+    this.workers = workers;
     this.preparer = preparer;
     this.job = job;
   }
@@ -139,11 +143,13 @@ final class PreparationAttempts {
 
   /** Returns why no worker can run the job, or null if one can. */
   @Nullable String findRefusal(List<PreparedStage> stages) {
-    return findRefusal(state.getMembers(), stages);
+    // A job that may have started waits for a drained worker, which may only be restarting.
+    boolean isFirstDriver = requireNonNull(job.execution()).epoch() == 1;
+    return findRefusal(
+        isFirstDriver ? workers.listUnremovedWorkers() : state.getMembers().getWorkers(), stages);
   }
 
-  static @Nullable String findRefusal(Members members, List<PreparedStage> stages) {
-    Collection<WorkerInfo> workers = members.getWorkers();
+  static @Nullable String findRefusal(Collection<WorkerInfo> workers, List<PreparedStage> stages) {
     for (PreparedStage stage : stages) {
       if (!workers.isEmpty() && workers.stream().noneMatch(stage::fitsWorker)) {
         WorkerInfo largest =

@@ -1,5 +1,6 @@
 package io.willow.coordinator.driver;
 
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
@@ -7,6 +8,7 @@ import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +18,10 @@ final class RetryPolicy {
 
   /** Unclassified failures that repeat this often, with growing delays, indicate a defect. */
   private static final int MAX_INTERNAL_FAILURES = 8;
+
+  /** The errors by which a worker reports the limits that depend on its memory, among others. */
+  private static final Set<ErrorCode> MEMORY_LIMIT_CODES =
+      Set.of(ErrorCode.LIMIT_EXCEEDED, ErrorCode.INVALID_ARGUMENT);
 
   private static final long BASE_DELAY_MILLIS = 50;
   private static final int MAX_DELAY_DOUBLINGS = 6;
@@ -59,7 +65,13 @@ final class RetryPolicy {
         .delayTask(
             stage, task, BASE_DELAY_MILLIS << Math.min(task.failureCount++, MAX_DELAY_DOUBLINGS));
     switch (event.failure()) {
-      case TaskFailure.UserError error -> throw new WillowException(error.code(), error.message());
+      case TaskFailure.UserError error -> {
+        long memoryBytes = worker.getInfo().memoryBytes();
+        if (!MEMORY_LIMIT_CODES.contains(error.code()) || !workers.hasLargerWorker(memoryBytes)) {
+          throw new WillowException(error.code(), error.message());
+        }
+        stage.insufficientMemoryBytes.merge(task.index, memoryBytes, Math::max);
+      }
       case TaskFailure.Abandoned _ -> throw new AssertionError(event);
       case TaskFailure.InputLost lost -> {
         execution.getRetention().restoreFreedInput(stage, task, lost);

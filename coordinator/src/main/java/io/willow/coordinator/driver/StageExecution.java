@@ -91,6 +91,9 @@ final class StageExecution implements ShuffleClaim.Stage {
 
   int lonePartDiskFullCount;
 
+  /** By task index, the memory of the largest worker whose limits the task has exceeded. */
+  final Map<Integer, Long> insufficientMemoryBytes = new TreeMap<>();
+
   /** How often this driver has deleted the stage's table files. */
   int fileReleaseCount;
 

@@ -138,7 +138,8 @@ final class StageSequencer {
     PreparedJob.Fallback fallback =
         graph.findFallback(stage, jobCoreCount, capacity.coreCount()).orElse(null);
     if (fallback == null
-        || PreparationAttempts.findRefusal(state.getMembers(), fallback.stages()) != null) {
+        || PreparationAttempts.findRefusal(workers.listUnremovedWorkers(), fallback.stages())
+            != null) {
       return false;
     }
     LOG.info(

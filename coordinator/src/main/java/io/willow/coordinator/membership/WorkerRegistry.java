@@ -96,6 +96,22 @@ public final class WorkerRegistry {
     return findAvailable(workerId) != null;
   }
 
+  /** Returns whether an available worker that is not draining has over {@code memoryBytes}. */
+  public boolean hasLargerWorker(long memoryBytes) {
+    return listAvailable().stream()
+        .anyMatch(
+            worker ->
+                worker.getInfo().memoryBytes() > memoryBytes
+                    && !members.isDraining(worker.getId()));
+  }
+
+  /** Returns the members, without those that have been drained and then stopped. */
+  public List<WorkerInfo> listUnremovedWorkers() {
+    return members.getWorkers().stream()
+        .filter(worker -> !members.isDraining(worker.id()) || isAvailable(worker.id()))
+        .toList();
+  }
+
   /**
    * Returns whether every member has been available, with all its disks, for this long. A draining
    * one may be down instead.

@@ -119,6 +119,36 @@ class ClusterSimulationTest {
         .isLessThan((cluster.coordinators.size() + 1) * oneJobOutputCount);
   }
 
+  @Test
+  void taskThatExceedsAWorkersLimitMovesToALargerWorker() {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    for (SimulatedWorker worker : cluster.workers.subList(0, 4)) {
+      worker.isSmall = true;
+      worker.crash(1);
+    }
+    cluster.time.runFor(10_000);
+    cluster.submitRun(createIndependentJobs(10));
+    cluster.waitForJobs();
+    assertThat(cluster.checker.state.getJobs().getJobs())
+        .allMatch(job -> job.getState() == JobState.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, REFUSED", "false, COMMITTED"})
+  void jobThatFitsOnlyAStoppedWorkerIsRefusedIfItWasDrained(boolean isDrained, JobState expected) {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    for (SimulatedWorker worker : cluster.workers.subList(0, 4)) {
+      worker.maxMinimumBytes = 1;
+      worker.crash(1);
+    }
+    cluster.propose(new Command.SetDraining(cluster.workers.getLast().id, isDrained), () -> {});
+    cluster.workers.getLast().crash(30_000);
+    cluster.time.runFor(10_000);
+    cluster.submitRun(createIndependentJobs(1));
+    cluster.waitForJobs();
+    assertThat(cluster.checker.state.getJobs().getJob(1).getState()).isEqualTo(expected);
+  }
+
   private static int measurePeakOutputCount(SimulatedCluster cluster, int jobCount) {
     int endJobCount = cluster.checker.state.getJobs().getJobs().size() + jobCount;
     cluster.submitRun(createIndependentJobs(jobCount), /* priority= */ 1);

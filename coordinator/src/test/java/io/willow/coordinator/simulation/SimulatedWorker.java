@@ -1,5 +1,6 @@
 package io.willow.coordinator.simulation;
 
+import io.willow.columnar.ErrorCode;
 import io.willow.coordinator.StubMessages;
 import io.willow.coordinator.state.StoredBlocks;
 import io.willow.plan.InputCoverage;
@@ -78,6 +79,10 @@ final class SimulatedWorker extends SimulatedNode {
   long spillBudgetBytes = 1L << 40;
   long diskBytes = 1L << 40;
   long maxPoolBytes = Long.MAX_VALUE;
+  long maxMinimumBytes = Long.MAX_VALUE;
+
+  /** Whether the worker has half the memory, so that the rows of the last stage do not fit. */
+  boolean isSmall;
 
   SimulatedWorker(SimulatedCluster cluster, String id, String failureDomain) {
     super(cluster, id);
@@ -97,10 +102,10 @@ final class SimulatedWorker extends SimulatedNode {
             stub.dataDirectory(),
             stub.cores(),
             stub.taskSlots(),
-            stub.memoryBytes(),
+            stub.memoryBytes() / (isSmall ? 2 : 1),
             Math.min(stub.poolBytes(), maxPoolBytes),
             stub.pageBytes(),
-            stub.maxMinimumBytes());
+            Math.min(stub.maxMinimumBytes(), maxMinimumBytes));
     process.repeat(700, () -> maintainChannels(info));
   }
 
@@ -428,6 +433,10 @@ final class SimulatedWorker extends SimulatedNode {
             : ModelJobs.transformRows(attempt.jobId(), selectedRows, broadcastRows);
     if (getSpillBytes() + rows.size() * ROW_BYTES > spillBudgetBytes) {
       throw new TaskFailureException(new TaskFailure.DiskFull("spill budget exceeded"));
+    }
+    if (isSmall && attempt.stageId() == ModelJobs.WRITE_STAGE) {
+      throw new TaskFailureException(
+          new TaskFailure.UserError(ErrorCode.LIMIT_EXCEEDED, "a row is too large"));
     }
     // A task can start before the first heartbeat of a restarted worker has reported its disk.
     if (diskBytes == 0 && attempt.stageId() == ModelJobs.WRITE_STAGE) {

@@ -307,6 +307,32 @@ class ScriptTest {
   }
 
   @Test
+  void temporaryViewDoesNotTakeAnAddedColumnForItsOwn() {
+    String script =
+        """
+        CREATE OR REPLACE TABLE gaining AS SELECT 1 AS id;
+        CREATE TEMP VIEW v AS SELECT *, 'DE' AS country FROM gaining;
+        ALTER TABLE gaining ADD COLUMNS (# STRING); TABLE v
+        """;
+    assertThatThrownBy(() -> queryText(script.replace("#", "country")))
+        .hasMessageContaining("Create the view again");
+    assertThat(queryText(script.replace("#", "city"))).isEqualTo("[[1, DE]]");
+    assertThat(queryText(script.replace("#", "country").replace("*", "id"))).isEqualTo("[[1, DE]]");
+  }
+
+  @Test
+  void starOfAStructInATemporaryViewKeepsItsFields() {
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE gaining_field AS SELECT 1 AS id, named_struct('os', 'ios') AS device;
+        CREATE TEMP VIEW v AS SELECT device.*, id FROM gaining_field;
+        ALTER TABLE gaining_field ADD COLUMN device.model STRING; TABLE v
+        """))
+        .isEqualTo("[[ios, 1]]");
+  }
+
+  @Test
   void temporaryViewOutlivesATableThatItNoLongerReads() {
     assertThat(
             queryText(

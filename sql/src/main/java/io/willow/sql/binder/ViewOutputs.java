@@ -123,6 +123,14 @@ public final class ViewOutputs {
                           "Column " + name + " of the view's query no longer exists")));
       remaining.remove(selected.getLast());
     }
+    for (NamedColumn column : remaining) {
+      if (names.stream().anyMatch(column.name()::equalsIgnoreCase)) {
+        throw Errors.createInvalid(
+            "Column "
+                + column.name()
+                + " of the view's query is ambiguous, because one of its inputs has gained a column of that name. Create the view again");
+      }
+    }
     return new BoundQuery(query.relation(), selected, query.order());
   }
 }

@@ -234,16 +234,22 @@ public final class Script {
     try {
       ParseContext context = session.createContext(part.text);
       ParserRuleContext tree = StatementParser.parseTree(context);
+      String setting = "";
       if (tree instanceof AddTableColumnsContext addition) {
-        return ViewColumns.formatSetting(addition, context, session);
+        setting = ViewColumns.formatSetting(addition, context, session);
+        // Only the former schema tells the former fields of a struct.
+        if (addition.columns.qualifiedColTypeWithPosition().stream()
+            .allMatch(column -> context.readParts(column.name).size() == 1)) {
+          return setting;
+        }
       }
       ViewColumns.Replacement replacement =
           session.findReplacement(new StatementBuilder(context, session).buildStatement(tree));
       if (replacement == null) {
-        return "";
+        return setting;
       }
       session.addColumnChange(replacement);
-      return ViewColumns.formatSetting(replacement);
+      return setting + ViewColumns.formatSetting(replacement);
     } catch (WillowException | StackOverflowError invalid) {
       return "";
     }

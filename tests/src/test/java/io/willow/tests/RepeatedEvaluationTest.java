@@ -2,12 +2,14 @@ package io.willow.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query that is evaluated more than once has the same ties, and its own random values. */
 class RepeatedEvaluationTest {
@@ -110,6 +112,30 @@ class RepeatedEvaluationTest {
 
     assertRow(
         "SELECT count(*), count_if(t = (SELECT max(t) FROM run_times)) FROM run_times", "4", "3");
+  }
+
+  @Test
+  void pagesWithAnOffsetReturnEachRowOnce() {
+    List<List<String>> rows = new ArrayList<>();
+    for (int offset = 0; offset < 1000; offset += 250) {
+      rows.addAll(
+          CLUSTER.queryRows(
+              "SELECT md5(string(id)) FROM tied_values WHERE id < 1000 LIMIT 250 OFFSET "
+                  + offset));
+    }
+    assertThat(rows)
+        .isEqualTo(
+            CLUSTER.queryRows(
+                "SELECT md5(string(id)) FROM tied_values WHERE id < 1000 ORDER BY 1"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A query's last LIMIT without ORDER BY or OFFSET keeps the rows that arrive first")
+  void finalLimitBreaksTiesByItsColumns() {
+    assertThat(CLUSTER.queryRows("SELECT md5(string(id)) FROM tied_values LIMIT 10"))
+        .isEqualTo(
+            CLUSTER.queryRows("SELECT md5(string(id)) FROM tied_values ORDER BY 1 LIMIT 10"));
   }
 
   @Test

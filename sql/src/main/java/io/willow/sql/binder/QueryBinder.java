@@ -134,13 +134,16 @@ public final class QueryBinder {
                 .deriveOrder(
                     query.relation(), findColumns(query.columns().stream().map(NamedColumn::value)))
             : new RowOrders.Ordered(query.relation(), query.order(), false);
-    return new BoundQuery(
+    Relation.Limit limit =
         Relation.Limit.create(
             input.relation(),
             input.keys(),
             readCount(clause.limit(), Relation.Limit.UNLIMITED, environment),
-            readCount(clause.offset(), 0, environment),
-            environment.allocator()),
+            environment.allocator());
+    return new BoundQuery(
+        clause.offset() == null
+            ? limit
+            : limit.withOffset(readCount(clause.offset(), 0, environment)),
         query.columns(),
         input.keys());
   }

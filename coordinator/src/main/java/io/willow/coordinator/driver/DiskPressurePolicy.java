@@ -139,8 +139,10 @@ final class DiskPressurePolicy {
     long freeBytes = getFreeBytes();
     suspended.forEach(
         (driver, suspension) -> driver.setWaitReason(describeShortfall(suspension, freeBytes)));
+    // A query whose result is complete needs no more space, however long its client takes.
     boolean isIdle =
-        drivers.stream().noneMatch(JobDriver::isActive) && getUsedBytes() < freeBytes / 16;
+        drivers.stream().noneMatch(driver -> driver.isActive() && !driver.hasQueryOutput())
+            && getUsedBytes() < freeBytes / 16;
     suspended.entrySet().stream()
         .filter(entry -> nowMillis >= entry.getValue().retryAtMillis())
         .filter(entry -> isIdle || isOldest(entry.getKey()) || mayFit(entry.getValue(), freeBytes))

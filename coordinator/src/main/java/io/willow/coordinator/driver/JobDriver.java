@@ -361,11 +361,16 @@ public final class JobDriver implements ShuffleAdmission.Job {
     applyEvent(() -> phase = Phase.RUNNING);
   }
 
+  boolean hasQueryOutput() {
+    return isQuery()
+        && phase == Phase.RUNNING
+        && prepared != null
+        && prepared.getGraph().isComplete();
+  }
+
   /** Returns a query's result, or null while any part of it is missing. */
   public @Nullable QueryOutput findQueryOutput() {
-    return phase == Phase.RUNNING && prepared != null && prepared.getGraph().isComplete()
-        ? prepared.getQueryOutput()
-        : null;
+    return hasQueryOutput() ? requireNonNull(prepared).getQueryOutput() : null;
   }
 
   /** Recomputes a part of the query's result that could not be read. */

@@ -141,6 +141,20 @@ final class SimulatedCluster {
     sendRun(runId, jobs, priority);
   }
 
+  /** Starts a query whose result no client reads. */
+  void openQuery() {
+    waitUntil(
+        () -> !checker.state.getMembers().getCoordinators().isEmpty(), "no coordinator joined");
+    long ownerId = checker.state.getMembers().getCoordinators().iterator().next().sessionId();
+    submittedJobCount++;
+    propose(
+        new Command.SubmitRun(
+            new RunSpec("query", 0, 0, 0, Map.of(), ownerId, RunSpec.Scheduling.DEFAULT),
+            List.of(ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "result", List.of()))),
+        () -> {});
+    waitUntil(() -> checker.lastBlockId != null, "the query produced no result");
+  }
+
   private void sendRun(String runId, List<JobSpec> jobs, int priority) {
     if (unacknowledgedRunIds.contains(runId)) {
       String key =

@@ -126,6 +126,22 @@ class CachedViewTest {
     assertThat(cluster.queryRows(script)).containsExactly(List.of("3", "4"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE VIEW cached_date AS SELECT #; %s; CACHE TABLE cached_date",
+        "CREATE TEMP VIEW cached_date AS SELECT #; %s; CACHE TABLE cached_date",
+        "%s; DECLARE d = #; CREATE TEMP VIEW cached_date AS SELECT d"
+      })
+  void evaluatedValueKeepsItsSettings(String statements) {
+    String script =
+        statements
+            .replace("#", "to_date('2026-3-1 10:00', 'yyyy-MM-dd')")
+            .formatted("SET spark.sql.legacy.timeParserPolicy=LEGACY");
+    assertThat(cluster.queryRows(script + "; RESET; TABLE cached_date"))
+        .containsExactly(List.of("2026-03-01"));
+  }
+
   private Connection openConnection() throws SQLException {
     return DriverManager.getConnection("jdbc:willow:" + cluster.getDirectory());
   }

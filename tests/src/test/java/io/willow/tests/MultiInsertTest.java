@@ -43,6 +43,10 @@ class MultiInsertTest {
       CREATE OR REPLACE VIEW multi_new AS TABLE multi_t; FROM multi_new INSERT OVERWRITE multi_t PARTITION (p = 0) SELECT id WHERE false INSERT INTO multi_a SELECT id; DROP VIEW multi_new | 0 | 1
       FROM range(1) INSERT INTO multi_t SELECT id, '0' INSERT INTO multi_a SELECT id WHERE id NOT IN (SELECT id FROM multi_view) | 2 | 1
       FROM parquet.`#/*` INSERT INTO multi_t SELECT id, '1' INSERT INTO multi_a SELECT id | 2 | 1
+      FROM range(5, 6) INSERT OVERWRITE DIRECTORY '#/p=2' USING parquet SELECT int(id) AS id INSERT INTO multi_t PARTITION (p = 2) SELECT id WHERE id NOT IN (SELECT id FROM multi_t WHERE p = '0') | 3 | 0
+      FROM multi_t INSERT OVERWRITE DIRECTORY '#/r1' USING parquet SELECT id INSERT OVERWRITE DIRECTORY '#/r2' USING parquet SELECT id | 1 | 0
+      INSERT INTO multi_t VALUES (1, 'US'); FROM parquet.`#/p=US` INSERT OVERWRITE multi_t PARTITION (p = 'EU') SELECT id INSERT OVERWRITE multi_t PARTITION (p = 'UK') SELECT id | 4 | 0
+      INSERT OVERWRITE DIRECTORY '#/in' USING parquet SELECT 1 AS id; FROM parquet.`#/in` INSERT OVERWRITE multi_t PARTITION (p = 1) SELECT id INSERT INTO multi_t PARTITION (p = 2) SELECT id | 3 | 0
       FROM parquet.`#/p=0` INSERT INTO multi_t PARTITION (p = 1) SELECT id INSERT INTO multi_t PARTITION (p = 2) SELECT id | 3 | 0
       FROM multi_view INSERT OVERWRITE multi_t PARTITION (p = 'US') SELECT id WHERE p = '0' INSERT OVERWRITE multi_t PARTITION (p = 'EU') SELECT id WHERE p <> 'US' INSERT INTO multi_a SELECT id | 3 | 1
       WITH x AS (SELECT id FROM multi_a), y AS (SELECT id FROM multi_t) FROM range(2) INSERT INTO multi_a SELECT id WHERE id NOT IN (TABLE x) INSERT INTO multi_t SELECT id, '0' WHERE id NOT IN (TABLE y) | 2 | 2
@@ -75,6 +79,17 @@ class MultiInsertTest {
     assertThat(cluster.runJobs(statement).jobs())
         .anySatisfy(job -> assertThat(job.error()).contains("Store the source in a table first"));
     assertRowCounts("1", "0");
+  }
+
+  @Test
+  void recursiveSourceMustNotReadTheDirectoryOfAnEarlierBranch() {
+    String script =
+        """
+        CREATE TEMP VIEW v USING parquet OPTIONS (path '#', recursiveFileLookup 'true');
+        FROM v INSERT OVERWRITE DIRECTORY '#/r1' USING parquet SELECT id INSERT OVERWRITE DIRECTORY '#/r2' USING parquet SELECT id
+        """;
+    assertThatThrownBy(() -> cluster.queryRows(script.replace("#", location)))
+        .hasMessageContaining("Store the source in a table first");
   }
 
   @Test

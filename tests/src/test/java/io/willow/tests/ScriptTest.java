@@ -193,6 +193,8 @@ class ScriptTest {
       PARTITIONED BY (z) AS SELECT max(id) AS id, s AS z FROM default_source GROUP BY ROLLUP(s) | x
       AS TABLE default_source UNION SELECT 1, 'a' WHERE false | x
       AS SELECT id, CAST(s AS STRING) AS s FROM default_source | null
+      AS SELECT id, string(s) AS z, s FROM default_source | null, x
+      USING json AS TABLE default_source | x
       USING iceberg AS TABLE default_source | null
       """)
   void tableFromAQueryInheritsColumnDefaults(String clauses, String expected) throws IOException {
@@ -204,7 +206,8 @@ class ScriptTest {
         CREATE OR REPLACE TABLE default_source (id INT, s STRING DEFAULT 'x'); DROP TABLE IF EXISTS default_copy;
         CREATE TABLE default_copy %s; INSERT INTO default_copy (id) VALUES (1); TABLE default_copy
         """
-                    .formatted(clauses.replace("iceberg", "iceberg LOCATION '" + location + "'"))))
+                    .formatted(
+                        clauses.replaceFirst("iceberg|json", "$0 LOCATION '" + location + "'"))))
         .isEqualTo("[[1, " + expected + "]]");
   }
 

@@ -7,17 +7,23 @@ import io.willow.columnar.WillowException;
 import io.willow.coordinator.state.LocationLock;
 import io.willow.plan.JobPlan;
 import io.willow.plan.PlanNode;
+import io.willow.spi.PartitionField;
 import io.willow.spi.RowScope;
 import io.willow.spi.SnapshotSelector;
+import io.willow.spi.TableSnapshot;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.StatementSummary;
+import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.MultiInserts;
 import io.willow.sql.parser.TableScope;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a multi-insert, before its first commit, if the plan of a branch scans a partition that
@@ -27,7 +33,11 @@ import java.util.function.Supplier;
  */
 record BranchCheck(SnapshotContext context, List<LocationLock> locks) {
   private record Branch(
-      StatementSummary summary, Map<String, String> partitionValues, List<PlanNode.Scan> scans) {}
+      StatementSummary summary, Map<String, String> partitionValues, List<PlanNode.Scan> scans) {
+    boolean isDirectoryWrite() {
+      return !summary.targetFiles().equals(TargetFiles.OF_INSERT);
+    }
+  }
 
   /** {@code sql} is the text of any job; only some have later branches. */
   void checkLaterBranches(String sql) {
@@ -96,7 +106,80 @@ record BranchCheck(SnapshotContext context, List<LocationLock> locks) {
                     .anyMatch(
                         write ->
                             write.name().equals(writer.summary.target())
-                                && mayListFiles(read, write, writer.summary.writeScope())));
+                                && mayListFiles(read, write, writer.summary.writeScope())
+                                && scansSubdirectory(scan, listSegments(read, write), writer)
+                                && writesSubdirectory(writer, listSegments(write, read))));
+  }
+
+  /** Returns the segments of {@code inner} below the depth of {@code outer}, up to any pattern. */
+  private static List<String> listSegments(LocationLock outer, LocationLock inner) {
+    // Braces can contain slashes.
+    return outer.location().contains("{") || inner.location().contains("{")
+        ? List.of()
+        : Stream.of(inner.location().split("/"))
+            .skip(outer.location().split("/").length)
+            .takeWhile(segment -> segment.matches("[\\w.=-]++"))
+            .toList();
+  }
+
+  private boolean scansSubdirectory(PlanNode.Scan scan, List<String> segments, Branch writer) {
+    TableSnapshot.Metadata table = context.getMetadata(scan.table());
+    boolean mayBeRecursive =
+        table.isAttached()
+            || "textfile".equals(table.directoryFormat())
+            || context.readsHiveSubdirectories()
+            || table.properties().keySet().stream()
+                .anyMatch("recursiveFileLookup"::equalsIgnoreCase);
+    if (writer.isDirectoryWrite()
+        && !mayBeRecursive
+        && segments.stream().anyMatch(segment -> !segment.contains("="))
+        && !segments.getLast().contains("=")) {
+      return false;
+    }
+    return PartitionPruner.createFilter(scan).test(parsePartition(scan.table(), segments));
+  }
+
+  private boolean writesSubdirectory(Branch writer, List<String> segments) {
+    if (segments.isEmpty() || writer.isDirectoryWrite()) {
+      return true;
+    }
+    if (!segments.getFirst().contains("=")) {
+      // With a further location, the parent may be a partition, whose overwrite deletes
+      // subdirectories.
+      return !writer.summary.keepsRows()
+          && (writer.partitionValues.isEmpty()
+              || locks.stream()
+                      .filter(lock -> lock.name().equals(writer.summary.target()))
+                      .map(LocationLock::location)
+                      .distinct()
+                      .count()
+                  > 1);
+    }
+    return parsePartition(requireNonNull(writer.summary.target()), segments).entrySet().stream()
+        .allMatch(
+            entry ->
+                entry
+                    .getValue()
+                    .equals(writer.partitionValues.getOrDefault(entry.getKey(), entry.getValue())));
+  }
+
+  /**
+   * Returns the values that the directories {@code segments} certainly give the partition columns.
+   */
+  private Map<String, String> parsePartition(String table, List<String> segments) {
+    Map<String, @Nullable String> values = new HashMap<>();
+    for (String column :
+        PartitionField.listIdentityColumns(context.getMetadata(table).partitionFields())) {
+      segments.stream()
+          .filter(segment -> segment.startsWith(column + "="))
+          .findFirst()
+          .ifPresent(segment -> values.put(column, segment.substring(column.length() + 1)));
+    }
+    try {
+      return context.normalizePartition(table, values);
+    } catch (WillowException otherType) {
+      return Map.of();
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.willow.coordinator.planning;
 
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.LocationLock;
 import io.willow.sql.parser.BranchMarkers;
 import io.willow.sql.parser.MultiInserts;
 import io.willow.sql.parser.Script;
@@ -53,10 +54,7 @@ public record BranchOrder(List<Integer> indexes, int checkPosition) {
     BitSet predecessors = new BitSet();
     for (int otherIndex = 0; otherIndex < branches.size(); otherIndex++) {
       JobSpec other = branches.get(otherIndex);
-      boolean isEarlierWriter =
-          otherIndex < index
-              && Objects.equals(other.target(), branch.target())
-              && other.locks().writeScope().mayOverlap(branch.locks().writeScope());
+      boolean isEarlierWriter = otherIndex < index && mayWriteSameRows(other, branch);
       predecessors.set(
           otherIndex, isEarlierWriter || (otherIndex != index && mayReadRows(other, branch)));
     }
@@ -77,6 +75,25 @@ public record BranchOrder(List<Integer> indexes, int checkPosition) {
                                     !read.isWrite()
                                         && BranchCheck.mayListFiles(
                                             read, write, writer.locks().writeScope())));
+  }
+
+  private static boolean mayWriteSameRows(JobSpec first, JobSpec second) {
+    if (Objects.equals(first.target(), second.target())) {
+      return first.locks().writeScope().mayOverlap(second.locks().writeScope());
+    }
+    // An overwrite can delete any subdirectory.
+    return listWrittenDirectories(first).stream()
+        .anyMatch(
+            left ->
+                listWrittenDirectories(second).stream()
+                    .anyMatch(right -> left.startsWith(right) || right.startsWith(left)));
+  }
+
+  private static List<String> listWrittenDirectories(JobSpec job) {
+    return job.locks().locations().stream()
+        .filter(LocationLock::isWrite)
+        .map(lock -> lock.location() + "/")
+        .toList();
   }
 
   /** The result has no predecessor with a lower index, so the writers keep their order. */

@@ -172,7 +172,7 @@ final class SnapshotContext implements PlanningContext {
     return SparkValues.parseZone(SqlPlanner.findTimeZone(sql, getParameters()));
   }
 
-  private boolean readsHiveSubdirectories() {
+  boolean readsHiveSubdirectories() {
     return request.job().spec().statement() instanceof JobSpec.Sql sql
         && StatementParser.parseStatement(sql.text(), getParameters())
             .session()

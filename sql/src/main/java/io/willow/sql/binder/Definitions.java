@@ -12,6 +12,7 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.parser.Definition;
+import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.syntax.ExpressionNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +24,7 @@ final class Definitions {
   private Definitions() {}
 
   static Expression bindVariable(Definition variable, Environment caller) {
-    Expression value = bindBody(variable, variable.body(), new Scope(List.of()), caller);
+    Expression value = bindBody(variable.source(), variable.body(), new Scope(List.of()), caller);
     DataType type =
         variable.declaration() == null
             ? variable.type()
@@ -33,6 +34,7 @@ final class Definitions {
 
   static Expression bindFunction(
       String name, Definition function, List<Expression> arguments, ExpressionBinder caller) {
+    ParsedQuery source = function.source().applyCallerSettings(caller.environment.getSettings());
     List<Definition.Parameter> parameters = function.parameters();
     Errors.checkArgumentCount(
         name,
@@ -48,7 +50,7 @@ final class Definitions {
           placeholders.size() < arguments.size()
               ? arguments.get(placeholders.size())
               : bindBody(
-                  function,
+                  source,
                   requireNonNull(parameter.defaultValue()),
                   new Scope(List.of()),
                   caller.environment);
@@ -61,7 +63,7 @@ final class Definitions {
       values.put(placeholder, argument);
     }
     Expression body =
-        bindBody(function, function.body(), new Scope(placeholders), caller.environment);
+        bindBody(source, function.body(), new Scope(placeholders), caller.environment);
     if (caller.lambdas.hasParameters() && hasLambda(body)) {
       throw Errors.createUnsupported("A function with a lambda, called inside a lambda,");
     }
@@ -82,14 +84,14 @@ final class Definitions {
   }
 
   private static Expression bindBody(
-      Definition definition, ExpressionNode body, Scope parameters, Environment caller) {
+      ParsedQuery source, ExpressionNode body, Scope parameters, Environment caller) {
     // Definitions can expand exponentially, which the allocator's limit bounds.
     var _ = caller.allocator().createColumn(DataType.BOOLEAN);
     Environment environment =
         new Environment(
             caller.context(),
             caller.allocator(),
-            definition.source().applyCallerSettings(caller.getSettings()),
+            source,
             Map.of(),
             null,
             caller.findCachedView().stream().toList(),

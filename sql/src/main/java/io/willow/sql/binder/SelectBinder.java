@@ -37,6 +37,9 @@ final class SelectBinder {
   private final BoundQuery from;
   private final ExpressionBinder binder;
 
+  /** The items, such as a cast to the same type, that have a column's value but not its default. */
+  private final List<NamedColumn> identityExpressions = new ArrayList<>();
+
   SelectBinder(Select select, List<SortItem> order, Environment environment) {
     this.select = select;
     this.order = order;
@@ -53,11 +56,18 @@ final class SelectBinder {
     }
     List<NamedColumn> outputs = new ArrayList<>();
     Map<ColumnReference, Map<String, ColumnReference>> namesByColumn = new HashMap<>();
-    for (NamedColumn item : bindItems()) {
+    List<NamedColumn> items = bindItems();
+    for (NamedColumn item : items) {
       String name = item.name().isEmpty() ? "_c" + outputs.size() : item.name();
       Expression value = select.distinct() ? Comparisons.normalizeKey(item.value()) : item.value();
       outputs.add(
           new NamedColumn("", name, assignOutput(new NamedColumn("", name, value), namesByColumn)));
+    }
+    for (NamedColumn item : identityExpressions) {
+      binder
+          .environment
+          .allocator()
+          .setDefaultValue((ColumnReference) outputs.get(items.indexOf(item)).value(), null);
     }
     if (outputs.isEmpty()) {
       throw Errors.createInvalid("The select list matches no column");
@@ -151,16 +161,17 @@ final class SelectBinder {
       throw Errors.createInvalid("Only a generator can have several aliases");
     }
     Expression bound = binder.bindExpression(value);
-    if (bound instanceof ColumnReference column && !(value instanceof ExpressionNode.ColumnName)) {
-      // An expression has no default, even if it is a cast that changes nothing.
-      binder.environment.allocator().setDefaultValue(column, null);
-    }
+
     if (!names.isEmpty()
         && binder.environment.allocator().getExpressionSizes().countNodes(bound)
             > MAX_INLINED_ALIAS_NODES) {
       bound = binder.rememberValue(value, binder.assignColumn(bound));
     }
-    return List.of(new NamedColumn("", deriveName(item), bound));
+    NamedColumn column = new NamedColumn("", deriveName(item), bound);
+    if (bound instanceof ColumnReference && !(value instanceof ExpressionNode.ColumnName)) {
+      identityExpressions.add(column);
+    }
+    return List.of(column);
   }
 
   /** Returns an empty string for an item that is named after its position. */

@@ -282,7 +282,13 @@ record TableBinder(Environment environment) {
         new Environment(
             environment.context(),
             environment.allocator(),
-            query.applyCallerSettings(environment.getSettings()),
+            query.applyCallerSettings(
+                cacheHistory == null
+                    ? environment.getSettings()
+                    : cacheHistory
+                        .events()
+                        .getLast()
+                        .restoreSettings(environment.context().getParameters())),
             Map.of(),
             null,
             views,

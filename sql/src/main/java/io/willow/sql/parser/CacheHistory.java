@@ -6,10 +6,12 @@ import static java.util.stream.Collectors.joining;
 import io.willow.sql.logical.Lists;
 import java.net.URLDecoder;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -32,7 +34,7 @@ public record CacheHistory(List<Event> events) {
       Pattern.compile(Pattern.quote(STATEMENT_PREFIX) + "([^;\\s]*+);");
   private static final Pattern EVENT =
       Pattern.compile(
-          "(CACHE|UNCACHE|CHANGE)\\|((?:[\\w.*+]|%\\p{XDigit}{2})*+)\\|(?:(\\d{1,15})\\|(\\d{1,18})|(\\d{1,9})),");
+          "(CACHE|UNCACHE|CHANGE)\\|((?:[\\w.*+]|%\\p{XDigit}{2})*+)\\|(?:(\\d{1,15})\\|(\\d{1,18})|(\\d{1,9}))(?:\\|((?:[\\w.*+]|%\\p{XDigit}{2})++))?,");
 
   public enum Kind {
     CACHE,
@@ -52,26 +54,42 @@ public record CacheHistory(List<Event> events) {
   /**
    * @param jobDistance the number of jobs between the event and the current statement; unused once
    *     {@code evaluation} is known
+   * @param settings the SET values that the evaluation uses, as lines {@code name=value}
    */
-  public record Event(Kind kind, String name, int jobDistance, @Nullable Evaluation evaluation) {
+  public record Event(
+      Kind kind, String name, int jobDistance, @Nullable Evaluation evaluation, String settings) {
+    /** Returns the settings at the event, given the job's {@code parameters}. */
+    public SessionSettings restoreSettings(Map<String, String> parameters) {
+      Map<String, String> values = new HashMap<>(parameters);
+      settings
+          .lines()
+          .map(line -> line.split("=", 2))
+          .filter(parts -> parts.length == 2)
+          .forEach(parts -> values.put(parts[0], parts[1]));
+      return new SessionSettings(values);
+    }
+
     private static Event parseEvent(MatchResult match) {
       Kind kind = Kind.valueOf(match.group(1));
       String name = URLDecoder.decode(match.group(2), UTF_8);
+      String settings = URLDecoder.decode(Objects.toString(match.group(6), ""), UTF_8);
       return match.group(5) instanceof String distance
-          ? new Event(kind, name, Integer.parseInt(distance), null)
+          ? new Event(kind, name, Integer.parseInt(distance), null, settings)
           : new Event(
               kind,
               name,
               0,
-              new Evaluation(Long.parseLong(match.group(3)), Long.parseLong(match.group(4))));
+              new Evaluation(Long.parseLong(match.group(3)), Long.parseLong(match.group(4))),
+              settings);
     }
 
     private String formatEvent() {
-      return "%s|%s|%s,"
+      return "%s|%s|%s%s,"
           .formatted(
               kind,
               ViewColumns.encodeText(name),
-              evaluation == null ? jobDistance : evaluation.timeMillis + "|" + evaluation.seed);
+              evaluation == null ? jobDistance : evaluation.timeMillis + "|" + evaluation.seed,
+              settings.isEmpty() ? "" : "|" + ViewColumns.encodeText(settings));
     }
   }
 
@@ -130,7 +148,7 @@ public record CacheHistory(List<Event> events) {
                 event.evaluation == null
                         && startedJobs.ceilingEntry(statementIndex - event.jobDistance)
                             instanceof Map.Entry<Integer, Evaluation> job
-                    ? new Event(event.kind, event.name, 0, job.getValue())
+                    ? new Event(event.kind, event.name, 0, job.getValue(), event.settings)
                     : event));
   }
 
@@ -140,11 +158,16 @@ public record CacheHistory(List<Event> events) {
         Lists.map(
             events,
             event ->
-                new Event(event.kind, event.name, event.jobDistance + jobCount, event.evaluation)));
+                new Event(
+                    event.kind,
+                    event.name,
+                    event.jobDistance + jobCount,
+                    event.evaluation,
+                    event.settings)));
   }
 
   /** Keeps only the last change of each name, and no event once no view is cached. */
-  CacheHistory addEvent(Kind kind, String name) {
+  CacheHistory addEvent(Kind kind, String name, String settings) {
     Set<String> cachedNames = listCachedNames();
     boolean hasEffect =
         switch (kind) {
@@ -161,7 +184,7 @@ public record CacheHistory(List<Event> events) {
     List<Event> kept =
         Lists.filter(
             events, event -> kind != Kind.CHANGE || event.kind != kind || !event.name.equals(name));
-    return new CacheHistory(Lists.concat(kept, List.of(new Event(kind, name, 0, null))));
+    return new CacheHistory(Lists.concat(kept, List.of(new Event(kind, name, 0, null, settings))));
   }
 
   private Set<String> listCachedNames() {

@@ -80,8 +80,7 @@ public final class ParsedQuery {
   /** Returns this view or function as a text with the settings {@code caller} uses it. */
   public ParsedQuery applyCallerSettings(SessionSettings caller) {
     SessionSettings merged = settings.applyCallerSettings(caller);
-    // Spark evaluates a cached view when it is cached.
-    return isCached() || merged.values().equals(settings.values())
+    return merged.values().equals(settings.values())
         ? this
         : new ParsedQuery(root, source, merged, scope, reuse, origin, laterChanges);
   }

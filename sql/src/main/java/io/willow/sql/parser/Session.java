@@ -125,7 +125,8 @@ final class Session {
   }
 
   void addCacheEvent(CacheHistory.Kind kind, String name) {
-    cacheHistory = cacheHistory.addEvent(kind, name);
+    cacheHistory =
+        cacheHistory.addEvent(kind, name, SessionSettings.formatCallerSettings(variables));
   }
 
   /** Records which cached views Spark would discard or evaluate again after {@code statement}. */

@@ -267,6 +267,16 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
     return new SessionSettings(merged, definitions);
   }
 
+  /**
+   * Returns a line {@code name=value} for those {@code values} that a view takes from its caller.
+   */
+  static String formatCallerSettings(Map<String, String> values) {
+    return Stream.concat(CALLER_SETTINGS.stream(), Stream.of(TIME_ZONE))
+        .filter(values::containsKey)
+        .map(name -> name + "=" + values.get(name))
+        .collect(joining("\n"));
+  }
+
   /** Returns the value of {@code current_timezone()}. */
   public String getCurrentTimeZone() {
     return values.getOrDefault(

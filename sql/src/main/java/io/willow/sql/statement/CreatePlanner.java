@@ -63,7 +63,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     }
     InsertPlanner.checkProperties(schema, properties, context, session);
     if (!isIceberg && declared.location() != null) {
-      markNullDefaults(schema, properties);
+      markNullDefaults(schema, properties, declared.hasQuery());
     }
     List<PartitionField> partitionFields =
         schema.size() == 0
@@ -112,13 +112,18 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
         create.ifExists());
   }
 
-  /** A connector cannot evaluate a default such as {@code CAST(NULL AS INT)}. */
-  private void markNullDefaults(Schema schema, Map<String, String> properties) {
+  /**
+   * A connector cannot evaluate a default such as {@code CAST(NULL AS INT)}. An inherited default
+   * serves only inserts, since the query writes every column.
+   */
+  private void markNullDefaults(
+      Schema schema, Map<String, String> properties, boolean isInherited) {
     for (Field column : schema.fields()) {
       if (ColumnRules.readProperties(properties, column.name()).defaultValue() != null
-          && InsertPlanner.bindDefault(column, properties, context, session)
-              instanceof Literal literal
-          && literal.value() == null) {
+          && (isInherited
+              || (InsertPlanner.bindDefault(column, properties, context, session)
+                      instanceof Literal literal
+                  && literal.value() == null))) {
         properties.put(
             TableSpec.formatColumnProperty(column.name(), TableSpec.INITIAL_DEFAULT), "NULL");
       }

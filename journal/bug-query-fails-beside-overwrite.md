@@ -4,7 +4,8 @@ Found by a model that did not write the code (the rest of xlake-7).
 
 - **Symptom:** While jobs kept overwriting a directory table, 2 of 10 slow queries failed with "was deleted while the job was running". Others were planned again.
 - **Cause:** An overwrite waited only for the readers that were running when its wait began. Queries do not queue, so a later one listed the files that it then deleted.
-- **Fix:** After that wait, the writer logs an exclusion in its pending commit, and waits for the queries that have started meanwhile. New queries wait for the commit before they are planned.
+  Queries also recorded no locations, so it never waited for one that used a path or another name.
+- **Fix:** Queries record their locations. After its first wait, the writer logs an exclusion in its pending commit, and waits for the queries that have started meanwhile. New queries wait for the commit before they are planned.
   If the running ones outlast 2 s, the writer lifts the exclusion and starts over with twice the timeout.
 - **Considered:** Waiting for all queries starves the writer. Excluding without a timeout deadlocks a client that sends a query while it reads another's result.
 - **Test:** In `ConcurrentOverwriteTest`: `overwriteKeepsTheFilesOfQueriesThatStartDuringItsWait`, and `overlappingQueriesAndOverwritesAllSucceed` against starvation.

@@ -239,12 +239,9 @@ public final class DriverLog {
       return;
     }
     JobSpec.Locks locks = job.spec().locks();
-    // A query with a client is exempt, since it runs for as long as that client reads.
     Predicate<Job> readsTarget =
         other ->
             isUnpinned
-                && (other.spec().target() != null
-                    || !state.getJobs().getRun(other).spec().hasOwner())
                 && other.spec().inputs().contains(target)
                 && other
                     .spec()
@@ -255,6 +252,9 @@ public final class DriverLog {
     pollReaders(
         other ->
             other.id() < job.id()
+                // A query with a client is exempt, since it runs for as long as that client reads.
+                && (other.spec().target() != null
+                    || !state.getJobs().getRun(other).spec().hasOwner())
                 && (other.spec().locks().readsFilesOf(locks) || readsTarget.test(other)),
         _ -> false,
         action);

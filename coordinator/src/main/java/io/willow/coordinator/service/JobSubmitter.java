@@ -409,7 +409,10 @@ public final class JobSubmitter {
           fence,
           spec,
           job.isExemptFromJobLimit() ? 0 : 1,
-          () -> new PendingJobs(job.describeStatement().length(), () -> List.of(job)));
+          () ->
+              new PendingJobs(
+                  job.describeStatement().length(),
+                  () -> List.of(definitions.addLocks(job, TargetFiles.NONE))));
     } catch (ApiException e) {
       access.executeOnLoop(() -> cancelIfSubmitted(spec.id()));
       throw e;

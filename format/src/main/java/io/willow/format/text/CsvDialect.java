@@ -16,6 +16,8 @@ record CsvDialect(
     DOUBLED,
     /** Like DOUBLED, but neither declared nor proven, so NONE may be meant. */
     ASSUMED_DOUBLED,
+    /** Like ASSUMED_DOUBLED, but BACKSLASH may be meant too. */
+    UNKNOWN,
     /** After a backslash, inside quotes, as Spark writes it. */
     BACKSLASH,
     /** As an ordinary character, as in the tab-separated output of databases. */

@@ -26,7 +26,8 @@ final class CsvRecords {
   private boolean isLoneQuotedField;
 
   CsvRecords(Reader input, char delimiter, Quoting quoting, int skippedLines) {
-    checksMergedLines = delimiter == '\t' && quoting == Quoting.ASSUMED_DOUBLED;
+    checksMergedLines =
+        delimiter == '\t' && (quoting == Quoting.ASSUMED_DOUBLED || quoting == Quoting.UNKNOWN);
     this.skippedLines = skippedLines;
     CsvRecordHandler handler =
         CsvRecordHandler.builder()
@@ -37,6 +38,14 @@ final class CsvRecords {
                   @Override
                   public String modify(long line, int index, boolean isQuoted, String field) {
                     isLoneQuotedField = isQuoted && index == 0;
+                    if (isQuoted
+                        && quoting == Quoting.UNKNOWN
+                        && line > skippedLines
+                        && mayHaveEscapes(field)) {
+                      throw new MalformedDataException(
+                          "the doubled backslashes in line %d may be escapes, as Spark writes them; set option quoting=backslash or quoting=doubled"
+                              .formatted(line));
+                    }
                     return isQuoted ? field : field.strip();
                   }
                 })
@@ -83,6 +92,12 @@ final class CsvRecords {
               + " quoting=none",
           e);
     }
+  }
+
+  private static boolean mayHaveEscapes(String field) {
+    return field.contains("\\\\")
+        && !field.contains("\"")
+        && !field.replace("\\\\", "").contains("\\");
   }
 
   /** Returns whether each line of a tab-separated record has as many fields as the record. */

@@ -81,6 +81,10 @@ final class CsvSchemaBuilder implements TextSchemaBuilder {
       // The start of the writer's other files may have no quote.
       detectedOptions.put(CsvSniffer.DEFAULT_QUOTING, "backslash");
     }
+    if (!dialect.hasHeader() && header.names().size() > 1) {
+      detectedOptions.putIfAbsent(
+          CsvSniffer.DEFAULT_DELIMITER, String.valueOf(dialect.delimiter()));
+    }
     if (dialect.hasHeader() && !header.names().isEmpty()) {
       detectedOptions.putIfAbsent(
           CsvSniffer.HEADER_NAMES,

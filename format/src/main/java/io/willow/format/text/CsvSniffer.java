@@ -2,6 +2,7 @@ package io.willow.format.text;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.willow.format.FileOptions;
@@ -17,12 +18,19 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 
 /** Detects the dialect of an attached CSV file from its start, and refuses to guess. */
 final class CsvSniffer {
   /** An option with the quoting of files whose start has no escaped quote. */
   static final String DEFAULT_QUOTING = "default-quoting";
+
+  /** An option with the delimiter of files without a header in which two are equally regular. */
+  static final String DEFAULT_DELIMITER = "default-delimiter";
 
   /** An option with names from the table's first header, on a line each. */
   static final String HEADER_NAMES = "header-names";
@@ -42,6 +50,8 @@ final class CsvSniffer {
   /** In order of preference: commas occur inside the values of the other dialects. */
   private static final String DELIMITERS = HIVE_DELIMITER + "\t;,|";
 
+  private static final Pattern NON_DECIMAL_COMMA = Pattern.compile("(?<!\\d),|,(?!\\d)");
+
   /** The start of a file under one dialect; {@code width} is its most frequent field count. */
   private record Candidate(
       char delimiter, Quoting quoting, List<CsvRecord> records, int width, boolean isMalformed) {
@@ -59,6 +69,14 @@ final class CsvSniffer {
       return 0;
     }
 
+    Stream<String> streamFields() {
+      return records.stream().flatMap(record -> record.getFields().stream());
+    }
+
+    long countFieldsWithQuotes() {
+      return streamFields().filter(field -> field.contains("\"")).count();
+    }
+
     long countRegularRecords() {
       return width == 1 ? 0 : records.stream().filter(r -> r.getFieldCount() == width).count();
     }
@@ -67,6 +85,7 @@ final class CsvSniffer {
   private final FileOptions options;
   private final Candidate best;
   private final boolean isHive;
+  private final boolean hasQuotedLoneBackslash;
   private final boolean hasHeader;
 
   /** The records from the header on. */
@@ -77,7 +96,7 @@ final class CsvSniffer {
     StringWriter start = new StringWriter();
     IOUtils.copyLarge(input, start, 0, SAMPLE_CHARS);
     String sample = start.toString();
-    best =
+    List<Candidate> candidates =
         options
             .get("delimiter")
             .map(delimiter -> delimiter.equals("tab") ? "\t" : delimiter)
@@ -87,14 +106,48 @@ final class CsvSniffer {
                 delimiter ->
                     delimiter == ',' || options.has("delimiter") || sample.indexOf(delimiter) >= 0)
             .mapToObj(delimiter -> parseCandidate(sample, (char) delimiter))
+            .toList();
+    Candidate preferred =
+        candidates.stream()
             .max(
                 Comparator.comparingLong(Candidate::countRegularRecords)
                     .thenComparing(candidate -> candidate.width == 1 && candidate.delimiter == ','))
             .orElseThrow();
+    best = options.getFlag("header", true) ? preferred : resolveTie(preferred, candidates);
+    hasQuotedLoneBackslash = hasQuotedLoneBackslash(sample);
     isHive = best.delimiter == HIVE_DELIMITER && !options.has("delimiter");
     hasHeader = options.getFlag("header", !isHive);
     int titleCount = hasHeader && !options.has("skip-lines") ? best.findTableStart() : 0;
     table = best.records.subList(titleCount, best.records.size());
+  }
+
+  /**
+   * Without a header, a character that each row has once in a value is as regular as the delimiter.
+   */
+  private Candidate resolveTie(Candidate preferred, List<Candidate> candidates) {
+    if (preferred.width == 1 || Character.isISOControl(preferred.delimiter)) {
+      return preferred;
+    }
+    boolean hasDecimalCommas =
+        preferred.delimiter == ';'
+            && preferred.streamFields().noneMatch(NON_DECIMAL_COMMA.asPredicate());
+    // A wrong delimiter leaves the enclosing quotes in its fields.
+    List<Candidate> tied =
+        candidates.stream()
+            .filter(other -> other.countRegularRecords() == preferred.countRegularRecords())
+            .filter(other -> other.delimiter != ',' || !hasDecimalCommas)
+            .collect(groupingBy(Candidate::countFieldsWithQuotes, TreeMap::new, toList()))
+            .firstEntry()
+            .getValue();
+    String tableDelimiter = options.get(DEFAULT_DELIMITER).orElse("");
+    return tied.stream()
+        .filter(candidate -> tied.size() == 1 || tableDelimiter.indexOf(candidate.delimiter) >= 0)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new MalformedDataException(
+                    "the fields may be separated by '%c' or by '%c'; set option delimiter"
+                        .formatted(tied.getFirst().delimiter, tied.getLast().delimiter)));
   }
 
   private int getDeclaredSkippedLines() {
@@ -119,12 +172,13 @@ final class CsvSniffer {
     if (isHive && !options.has("quoting")) {
       quoting = Quoting.NONE;
     } else if (quoting == Quoting.ASSUMED_DOUBLED
-        && options.has(DEFAULT_QUOTING)
         // A quote in a value shows that this file doubles its quotes.
-        && best.records.stream()
-            .flatMap(record -> record.getFields().stream())
-            .noneMatch(field -> field.contains("\""))) {
-      quoting = Quoting.BACKSLASH;
+        && best.countFieldsWithQuotes() == 0) {
+      if (options.has(DEFAULT_QUOTING)) {
+        quoting = Quoting.BACKSLASH;
+      } else if (!hasQuotedLoneBackslash) {
+        quoting = Quoting.UNKNOWN;
+      }
     }
     return new CsvDialect(
         best.delimiter,
@@ -186,6 +240,13 @@ final class CsvSniffer {
     }
   }
 
+  /** A writer that escapes with backslashes doubles each one inside quotes. */
+  private static boolean hasQuotedLoneBackslash(String sample) {
+    String[] parts = sample.replace("\\\\", "").split("\"", -1);
+    return IntStream.range(0, parts.length)
+        .anyMatch(index -> index % 2 == 1 && parts[index].contains("\\"));
+  }
+
   private static long countFilledFields(CsvRecord record) {
     return record.getFields().stream().filter(field -> !field.isEmpty()).count();
   }
@@ -236,6 +297,13 @@ final class CsvSniffer {
     } catch (MalformedDataException _) {
       // The dialect is wrong or the sample ends inside quotes; the records so far are the score.
       isMalformed = true;
+    }
+    if (sample.length() == SAMPLE_CHARS
+        && !isMalformed
+        && records.size() > 2
+        && records.size() < maxRecordCount) {
+      // The sample ends inside this record.
+      records.removeLast();
     }
     int width =
         records.stream()

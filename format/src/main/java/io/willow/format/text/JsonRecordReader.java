@@ -20,6 +20,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -57,6 +58,11 @@ final class JsonRecordReader implements RecordReader {
   private final boolean rejectsUnknownKeys;
   private final Set<String> partitionKeys;
   private final DataType rowType;
+  private final int[] columnsWithDefault;
+
+  /** The columns for which the current record has a valid value or null. */
+  private final BitSet presentColumns = new BitSet();
+
   private final IdentityHashMap<DataType, Map<String, Integer>> fieldIndexes =
       new IdentityHashMap<>();
 
@@ -82,6 +88,14 @@ final class JsonRecordReader implements RecordReader {
             && !options.has("unknown-keys")
             && scan.format().readsAllFields();
     rowType = DataType.struct(scan.columns().fields());
+    columnsWithDefault =
+        options
+            .get(FileOptions.COLUMNS_WITH_DEFAULT)
+            .orElse("")
+            .lines()
+            .mapToInt(scan.columns()::indexOf)
+            .filter(index -> index >= 0)
+            .toArray();
   }
 
   static boolean ignoresKeyCase(FileOptions options) {
@@ -90,6 +104,7 @@ final class JsonRecordReader implements RecordReader {
 
   @Override
   public Outcome readRecord(@Nullable Object[] row) throws IOException {
+    presentColumns.clear();
     JsonRecords.Result result =
         parser.readRecord(() -> readFields(rowType, row, /* isRow= */ true));
     if (result == JsonRecords.Result.END) {
@@ -98,7 +113,13 @@ final class JsonRecordReader implements RecordReader {
     if (result == JsonRecords.Result.MALFORMED) {
       Arrays.fill(row, null);
     }
-    return RecordReader.toOutcome(badRecords.finishRecord(row, parser::getRecordText));
+    boolean isKept = badRecords.finishRecord(row, parser::getRecordText);
+    for (int index : columnsWithDefault) {
+      if (isKept && !presentColumns.get(index)) {
+        throw FileOptions.newMissingDefaultError(rowType.children().get(index).name());
+      }
+    }
+    return RecordReader.toOutcome(isKept);
   }
 
   private void readFields(DataType struct, @Nullable Object[] fields, boolean isRow)
@@ -118,6 +139,9 @@ final class JsonRecordReader implements RecordReader {
         column = isRow ? struct.children().get(index) : column;
         Object value = readValue(struct.children().get(index));
         fields[index] = value instanceof Mismatch ? null : value;
+        if (isRow && !(value instanceof Mismatch)) {
+          presentColumns.set(index);
+        }
         continue;
       }
       // Inference drops a key whose values are empty objects.

@@ -99,6 +99,8 @@ class TextFilesTest {
             "id,s\n1,a\\b\n2,\"c,\\\\\"\n3,\"5\\\"\"\n",
             "[[1, a\\b], [2, c,\\], [3, 5\"]]"),
         arguments("RFC 4180", "id,s\n1,\"C:\\\"\n2,\"\\\\x\"\n", "[[1, C:\\], [2, \\\\x]]"),
+        arguments("share", "id,s\n1,\"\\\\a\\b\"\n2,c\\\\d\n", "[[1, \\\\a\\b], [2, c\\\\d]]"),
+        arguments("doubled quote", "id,s\n1,\"a\\\\b\"\n2,\"5\"\"\"\n", "[[1, a\\\\b], [2, 5\"]]"),
         arguments("MySQL", "id\ts\n1\t\"a\" b\n2\t\"c\"\n", "[[1, \"a\" b], [2, \"c\"]]"),
         arguments("Hive", "1\1\"a,b\"\n2\1\\N\n", "[[1, \"a,b\"], [2, null]]"),
         arguments("duplicate names", "id,name,Name\n1,a,b\n", "[[1, a, b]]"),
@@ -117,6 +119,39 @@ class TextFilesTest {
   void readsCsvAsProgramsWriteIt(String writer, String text, String expectedRows)
       throws IOException {
     assertThat(openTable(writeFile(writer + ".txt", text)).readRows()).hasToString(expectedRows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "a;1,5;b#[[a, 1.5, b]]",
+        "a;\"x, y\"#[[a, x, y]]",
+        "a,\"x; y\",b#[[a, x; y, b]]",
+        "a\tx; y#[[a, x; y]]"
+      })
+  void findsTheDelimiterWithoutAHeader(String line, String expectedRows) throws IOException {
+    assertThat(openTable(writeFile("a.csv", line + "\n"), Map.of("header", "false")).readRows())
+        .hasToString(expectedRows);
+  }
+
+  @Test
+  void fileWithTwoPossibleDelimitersHasThatOfAnEarlierFile() throws IOException {
+    Map<String, String> options = Map.of("header", "false");
+    Path file = writeFile("b.csv", "eve,late; damaged,70\n");
+    assertThatThrownBy(() -> openTable(file, options)).hasMessageContaining("option delimiter");
+    writeFile("a.csv", "bob,ok,20\n");
+    assertThat(openTable(directory, options).readRows())
+        .hasToString("[[bob, ok, 20], [eve, late; damaged, 70]]");
+  }
+
+  @Test
+  void truncatedLastRecordOfTheSampleDoesNotDecideTheDelimiter() throws IOException {
+    Path file =
+        writeFile(
+            "a.csv",
+            "id,type,url,amount\n" + ("1,text; utf-8," + "x".repeat(800) + ",5\n").repeat(300));
+    assertThat(openTable(file).readRows()).hasSize(300).allMatch(row -> row.getLast().equals(5L));
   }
 
   @Test
@@ -145,6 +180,8 @@ class TextFilesTest {
   static Stream<Arguments> listUnreadableFiles() {
     return Stream.of(
         arguments("a.csv", "a,b\n01/02/2026,x\n", "date-order=dmy"),
+        arguments(
+            "a.csv", "id,path\n1,\"C:\\\\Smith, J\"\n", "quoting=backslash or quoting=doubled"),
         arguments("a.csv", "a;b\n1.234;x\n", "decimal=comma"),
         arguments("a.csv", "1,x\n2,y\n", "header=false"),
         arguments("a.csv", "a,b\n1,2\n3,4\nTotal,6\n", "line 4 has 'Total' in column a"),

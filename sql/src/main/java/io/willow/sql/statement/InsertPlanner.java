@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans the statements that add rows or replace whole partitions. */
 record InsertPlanner(PlanningContext context, ParsedQuery session) {
+  private static final String ACCEPT_ANY_SCHEMA = "write.spark.accept-any-schema";
 
   PlannedStatement planInsert(Statement.Insert insert) {
     TableSnapshot.Metadata table = context.getMetadata(insert.target());
@@ -55,6 +56,9 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
     BoundQuery query = planner.bindQuery(resolveDefaults(insert));
     InsertMapping mapping = new InsertMapping(insert.target(), table, insert.partitionConstants());
     insert.partitionColumns().forEach(mapping::getPartitionIndex);
+    if (!insert.byName() && insert.columns().isEmpty()) {
+      checkPositionalInsert(table, mapping.listTargets(List.of()), query.columns());
+    }
     List<Expression> row =
         mapping.createRow(
             insert.byName() ? Lists.map(query.columns(), NamedColumn::name) : insert.columns(),
@@ -83,6 +87,30 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
         insert.overwrite(),
         isStatic ? constants : null,
         constants);
+  }
+
+  /** Refuses a query whose columns Spark would store elsewhere, because it matches them by name. */
+  private void checkPositionalInsert(
+      TableSnapshot.Metadata table, List<Field> targets, List<NamedColumn> columns) {
+    if (!isIceberg(table) || !Boolean.parseBoolean(table.properties().get(ACCEPT_ANY_SCHEMA))) {
+      return;
+    }
+    boolean addsColumns =
+        session
+            .getSettings()
+            .findValue("spark.sql.iceberg.merge-schema")
+            .map(Boolean::valueOf)
+            .orElse(false);
+    for (int index = 0; index < Math.min(targets.size(), columns.size()); index++) {
+      String name = columns.get(index).name();
+      if (!name.equalsIgnoreCase(targets.get(index).name())
+          && (addsColumns || table.schema().indexOf(name) >= 0)) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "The query has %s at the position of column %s, and Spark would match it by name because of the property %s. Use INSERT ... BY NAME, after adding any new column"
+                .formatted(name, targets.get(index).name(), ACCEPT_ANY_SCHEMA));
+      }
+    }
   }
 
   static boolean storesEmptyPartitionAsNull(TableSnapshot.Metadata table) {

@@ -19,6 +19,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readers of a directory table that start after a job which overwrites it. */
@@ -41,8 +43,10 @@ class ConcurrentOverwriteTest {
   }
 
   /** The client ends each query only after it has started the next one. */
-  @Test
-  void overwriteKeepsTheFilesOfQueriesThatStartDuringItsWait() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overwriteKeepsTheFilesOfQueriesThatStartDuringItsWait(boolean readsPath) throws IOException {
+    String source = readsPath ? "parquet.`" + root + "`" : table;
     Path oldFile;
     try (Stream<Path> files = Files.list(root.resolve("day=0"))) {
       oldFile = files.findFirst().orElseThrow();
@@ -50,7 +54,9 @@ class ConcurrentOverwriteTest {
     Deque<String> queryIds = new ArrayDeque<>();
     String runId;
     try {
-      startEndlessQuery(queryIds);
+      startEndlessQuery(source, queryIds);
+      // An append waits for no query.
+      cluster.queryRows("INSERT INTO " + table + " VALUES (0, '1')");
       runId =
           cluster.submitJobs(
               List.of("INSERT OVERWRITE " + table + " PARTITION (day = '0') VALUES (0)"));
@@ -60,7 +66,7 @@ class ConcurrentOverwriteTest {
               cluster.getClient().listJobs(100).stream()
                   .anyMatch(job -> job.runId().equals(runId) && job.cpuSeconds() > 0));
       for (int index = 0; index < LATER_QUERY_COUNT; index++) {
-        startEndlessQuery(queryIds);
+        startEndlessQuery(source, queryIds);
         assertThat(oldFile).exists();
         cluster.getClient().cancelJob(queryIds.removeFirst());
       }
@@ -72,14 +78,14 @@ class ConcurrentOverwriteTest {
   }
 
   /** Adds the job's id to {@code queryIds}, and returns once it has listed the table. */
-  private void startEndlessQuery(Deque<String> queryIds) {
+  private void startEndlessQuery(String source, Deque<String> queryIds) {
     List<String> earlierIds =
         cluster.getClient().listJobs(100).stream().map(JobStatus::id).toList();
     Thread.startVirtualThread(
         new FutureTask<>(
             () ->
                 cluster.queryRows(
-                    TestCluster.ENDLESS_QUERY + " UNION ALL SELECT id FROM " + table)));
+                    TestCluster.ENDLESS_QUERY + " UNION ALL SELECT id FROM " + source)));
     waitUntil(
         "the query is planned",
         () ->

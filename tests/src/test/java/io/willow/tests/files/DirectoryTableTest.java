@@ -262,6 +262,16 @@ class DirectoryTableTest {
   }
 
   @Test
+  void jsonColumnWithADefaultIsRefusedOnlyIfARecordLacksIt() throws IOException {
+    writeFile("a.json", "{\"id\": 1, \"s\": \"a\"}\n{\"id\": 2, \"s\": null}\n");
+    queryText("CREATE TABLE $table (id INT, s STRING DEFAULT 'x') USING json LOCATION '$root'");
+    assertThat(queryText("TABLE $table ORDER BY id")).isEqualTo("[[1, a], [2, null]]");
+    writeFile("b.json", "{\"id\": 3, \"s\": \"b\"}\n{\"id\": 4}\n");
+    assertRefused("TABLE $table", "DEFAULT of column s");
+    assertThat(queryText("SELECT sum(id) FROM $table")).isEqualTo("[[10]]");
+  }
+
+  @Test
   void renamedCsvHeaderAddsNoColumn() throws IOException {
     writeFile("a.csv", "id,name\n1,a\n");
     Files.setLastModifiedTime(root.resolve("a.csv"), FileTime.fromMillis(0));
@@ -862,6 +872,25 @@ class DirectoryTableTest {
     assertThat(root.resolve("days/day=monday/outer/a.csv")).doesNotExist();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(id INT, hour INT) USING csv PARTITIONED BY (hour) LOCATION '$root/days/day=monday'",
+        "(id INT, day STRING, hour INT) USING csv PARTITIONED BY (day, hour) LOCATION '$root/days'",
+        "(id INT) USING csv OPTIONS (recursiveFileLookup true, pathGlobFilter 'b.csv') LOCATION '$root'",
+        "(id INT) USING csv OPTIONS (recursiveFileLookup true, pathGlobFilter 'b.csv') LOCATION '$root/d*'"
+      })
+  void overwriteSparesTheSubdirectoriesOfAnEnclosingTable(String definition) throws IOException {
+    createDays("csv");
+    writeFile("days/day=monday/hour=1/a.csv", "7\n");
+    writeFile("days/day=monday/plain/b.csv", "7\n");
+    queryText("CREATE TABLE $table_other " + definition);
+    assertThat(
+            queryText(
+                "INSERT OVERWRITE $table PARTITION (day = 'monday') VALUES (3); SELECT id FROM $table_other"))
+        .isEqualTo("[[7]]");
+  }
+
   @Test
   void overwriteOfAnUnpartitionedTableDeletesOnlyHivesSubdirectories() throws IOException {
     writeFile("HIVE_UNION_SUBDIR_1/a.csv", "1\n");
@@ -879,6 +908,7 @@ class DirectoryTableTest {
             queryText(
                 """
         INSERT OVERWRITE DIRECTORY '$root/days/day=monday/HIVE_UNION_SUBDIR_1' USING parquet SELECT 2 AS id;
+        CREATE TABLE $table_alias USING parquet LOCATION '$root/days';
         INSERT OVERWRITE $table PARTITION (day = 'monday') VALUES (3);
         SELECT id FROM parquet.`$root/days`
         """))

@@ -1037,6 +1037,42 @@ class IcebergTest extends IcebergFixture {
   }
 
   @Test
+  void refusesAnInsertThatSparkWouldMatchByName() {
+    execute(
+        "CREATE TABLE lake.db.any_schema (net INT, tax INT) TBLPROPERTIES ('write.spark.accept-any-schema' = 'true')");
+    String insert = "INSERT INTO lake.db.any_schema ";
+    assertFails(insert + "SELECT 1 AS tax, 10 AS net", "accept-any-schema");
+    assertFails(
+        "SET `spark.sql.iceberg.merge-schema` = true; " + insert + "SELECT 10 AS net, 1 AS fee",
+        "accept-any-schema");
+    for (String source :
+        List.of(
+            "VALUES (10, 1)",
+            "SELECT 10 AS net, 1 AS TAX",
+            "BY NAME SELECT 1 AS tax, 10 AS net",
+            "(tax, net) SELECT 1 AS tax, 10 AS net")) {
+      execute(insert + source);
+    }
+    assertRows("SELECT sum(net) FROM lake.db.any_schema", "40");
+  }
+
+  @Test
+  void dynamicOverwriteKeepsTheOtherBucketsOfClusteredBy() {
+    execute(
+        """
+        CREATE TABLE lake.db.clustered (id INT) USING iceberg CLUSTERED BY (id) INTO 4 BUCKETS;
+        CREATE TABLE lake.db.bucket_field (id INT) USING iceberg PARTITIONED BY (bucket(4, id))
+        """);
+    for (String table : List.of("lake.db.clustered", "lake.db.bucket_field")) {
+      execute(
+          "SET spark.sql.sources.partitionOverwriteMode = dynamic; INSERT INTO %1$s SELECT id FROM range(8); INSERT OVERWRITE %1$s VALUES (1)"
+              .formatted(table));
+    }
+    assertRows(
+        "SELECT count(*) FROM (TABLE lake.db.bucket_field EXCEPT TABLE lake.db.clustered)", "0");
+  }
+
+  @Test
   void refusesANameWhoseSpellingIsThatOfAnotherTable() {
     execute("CREATE TABLE lake.db.cased AS SELECT 1 AS id");
     assertRows("TABLE LAKE.DB.CASED", "1");

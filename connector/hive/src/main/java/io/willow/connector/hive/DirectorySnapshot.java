@@ -145,8 +145,9 @@ public final class DirectorySnapshot {
       return pinned;
     }
     DirectoryLog log = new DirectoryLog(store, directory);
+    long startNanos = System.nanoTime();
     FileEntry latest = isKnownEmpty ? null : log.applyLatestEntry().orElse(null);
-    return logs.computeIfAbsent(key, _ -> new PinnedLog(log, latest));
+    return logs.computeIfAbsent(key, _ -> new PinnedLog(log, latest, startNanos));
   }
 
   /**
@@ -154,7 +155,8 @@ public final class DirectorySnapshot {
    * change}.
    */
   boolean hasCommitAfter(PinnedLog log, PinnedLog.Change change) {
-    return logs.values().stream().anyMatch(other -> !other.equals(log) && other.mayFollow(change));
+    return logs.values().stream()
+        .anyMatch(other -> !other.equals(log) && other.mayFollow(log, change));
   }
 
   PinnedListing getListing(String... keyParts) {

@@ -242,9 +242,6 @@ final class HiveTable implements TableSnapshot {
 
   private Stream<ScanSplit> planSplits(Stream<TableFile> files, ScanRequest request) {
     List<String> columnsWithDefault = listColumnsWithDefault(request.columns());
-    if (definition.options().getFormat().equals("json") && !columnsWithDefault.isEmpty()) {
-      throw FileOptions.newMissingDefaultError(columnsWithDefault.getFirst());
-    }
     if (definition.options().isParquet()) {
       return splitPlanner.planSplits(
           UnsampledColumns.checkFiles(

@@ -1,5 +1,7 @@
 package io.willow.connector.hive;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
@@ -16,12 +18,18 @@ import org.jspecify.annotations.Nullable;
  * The version of a directory's log that a job reads, and what later commits change. Thread-safe.
  */
 final class PinnedLog {
-  static final PinnedLog UNREADABLE = new PinnedLog(null, null);
+  /** When this process first listed each entry. It outlives a job's attempt at planning. */
+  private static final Cache<FileEntry, Long> FIRST_SEEN_NANOS =
+      Caffeine.newBuilder().maximumSize(10_000).build();
+
+  static final PinnedLog UNREADABLE = new PinnedLog(null, null, 0);
 
   private final @Nullable DirectoryLog log;
   private final @Nullable FileEntry entry;
   private final Set<String> laterPaths = ConcurrentHashMap.newKeySet();
   private final List<Change> changes = new ArrayList<>();
+  private final long startNanos;
+  private final long firstSeenNanos;
   private long latestVersion;
 
   /**
@@ -30,8 +38,14 @@ final class PinnedLog {
    */
   record Change(String directory, boolean isRemoval, FileEntry record) {}
 
-  /** {@code entry} is the latest one of {@code log}, or null if that is empty. */
-  PinnedLog(@Nullable DirectoryLog log, @Nullable FileEntry entry) {
+  /**
+   * {@code entry} is the latest one of {@code log}, or null if that is empty. Its listing began at
+   * {@code startNanos}.
+   */
+  PinnedLog(@Nullable DirectoryLog log, @Nullable FileEntry entry, long startNanos) {
+    this.startNanos = startNanos;
+    firstSeenNanos =
+        entry == null ? startNanos : FIRST_SEEN_NANOS.get(entry, _ -> System.nanoTime());
     this.log = log;
     this.entry = entry;
     latestVersion = getVersion();
@@ -41,11 +55,15 @@ final class PinnedLog {
     return entry == null ? 0 : DirectoryLog.getVersion(entry);
   }
 
-  boolean mayFollow(Change change) {
+  /** Returns whether the pinned commit may have followed {@code change} of {@code changedLog}. */
+  boolean mayFollow(PinnedLog changedLog, Change change) {
+    if (entry == null) {
+      return false;
+    }
     // Different stores have different clocks and precisions.
-    return entry != null
-        && (entry.modifiedMillis() >= change.record.modifiedMillis()
-            || !identifyStore(entry).equals(identifyStore(change.record)));
+    return identifyStore(entry).equals(identifyStore(change.record))
+        ? entry.modifiedMillis() >= change.record.modifiedMillis()
+        : firstSeenNanos - changedLog.startNanos >= 0;
   }
 
   private static Object identifyStore(FileEntry file) {

@@ -35,10 +35,20 @@ final class ReplacedSubdirectories {
     otherLocations =
         Stream.concat(
                 table.partitionLocations().values().stream(),
-                otherTables.stream().flatMap(other -> HiveConnector.listLocations(other).stream()))
+                otherTables.stream()
+                    .filter(other -> !isAlias(other, table))
+                    .flatMap(other -> HiveConnector.listLocations(other).stream()))
             .map(store::resolveLocation)
             .collect(Collectors.toSet());
     otherPatterns = otherLocations.stream().filter(PathGlobs::isPattern).toList();
+  }
+
+  private boolean isAlias(TableRecord other, HiveDefinition table) {
+    return !table.partitionColumns().isEmpty()
+        && other.partitionColumns().equals(table.partitionColumns())
+        && HiveConnector.listLocations(other).stream()
+            .map(store::resolveLocation)
+            .allMatch(resolvedRoot::equals);
   }
 
   /**
@@ -52,6 +62,8 @@ final class ReplacedSubdirectories {
     // Unlike a partition's directory, a table's location often has unrelated subdirectories.
     List<Node> candidates =
         subdirectories.stream()
+            // A directory such as hour=1 is a partition of some other table.
+            .filter(node -> node.plainDepth() > 0)
             .filter(
                 node ->
                     !table.partitionColumns().isEmpty()
@@ -63,6 +75,13 @@ final class ReplacedSubdirectories {
             .listFiles(
                 candidates.stream(),
                 new ReplacedSubdirectories(store, table, otherTables.get())::isOwned);
+  }
+
+  private boolean isInOtherLocation(String path) {
+    int separator = path.lastIndexOf('/');
+    return otherLocations.contains(path)
+        || otherPatterns.stream().anyMatch(pattern -> matchesPath(pattern, path))
+        || (separator > 0 && isInOtherLocation(path.substring(0, separator)));
   }
 
   private static boolean matchesPath(String pattern, String path) {
@@ -80,8 +99,7 @@ final class ReplacedSubdirectories {
   private boolean isOwned(Node node) {
     String location = node.entry().location();
     String path = resolvedRoot + location.substring(root.length());
-    if (otherLocations.contains(path)
-        || otherPatterns.stream().anyMatch(pattern -> matchesPath(pattern, path))) {
+    if (isInOtherLocation(path)) {
       return false;
     }
     return !node.isDirectory()

@@ -9,6 +9,7 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.connector.hive.MemoryS3Server.Reply;
 import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.format.HivePartitions;
@@ -24,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -177,11 +179,31 @@ class S3CommitTest {
   @Test
   void timesOfDifferentStoresDoNotOrderCommits(@TempDir Path localRecord) {
     String name = "/.willow/log/9999999998.commit";
-    PinnedLog log = new PinnedLog(null, new FileEntry("s3://b/t" + name, false, 1, "", 1000));
+    PinnedLog log =
+        new PinnedLog(
+            null, new FileEntry("s3://b/t" + name, false, 1, "", 1000), System.nanoTime());
     for (String location : List.of("s3://b/other" + name, localRecord.toString())) {
       FileEntry record = new FileEntry(location, false, 1, "", 1500);
-      assertThat(log.mayFollow(new PinnedLog.Change("", false, record)))
+      assertThat(log.mayFollow(log, new PinnedLog.Change("", false, record)))
           .isEqualTo(location.startsWith("/"));
+    }
+  }
+
+  @Test
+  void commitThatAnEarlierListingSawPrecedesTheChangesOfAnotherStore(@TempDir Path directory)
+      throws IOException {
+    try (MemoryS3Server server = new MemoryS3Server()) {
+      FileStore store = server.createStorage();
+      runJob(store, UUID.randomUUID().toString(), false, OLD);
+      PinnedLog.Change change =
+          new PinnedLog.Change("", false, new FileEntry(directory.toString(), false, 1, "", 0));
+      for (boolean isFirstAttempt : List.of(true, false)) {
+        DirectorySnapshot snapshot = new DirectorySnapshot();
+        PinnedLog local =
+            snapshot.pinLog(ExternalStorage.ofDirectory(directory), directory.toString(), false);
+        var _ = snapshot.pinLog(store, "s3://b/t", false);
+        assertThat(snapshot.hasCommitAfter(local, change)).isEqualTo(isFirstAttempt);
+      }
     }
   }
 

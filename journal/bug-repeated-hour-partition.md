@@ -6,4 +6,5 @@ Found by a model that did not write the code (aops-6).
 - **Cause:** A directory name has the local time, as in Spark, and that hour is repeated.
 - **Fix:** `HivePartitions.formatPath` adds the offset to the later of the two instants. All other names are unchanged.
 - **Test:** `DirectoryTableTest.timestampPartitionsOfARepeatedHourStayApart`.
-- **Cost:** A reader that infers partition types by Spark's rules takes a column with such a name as `STRING`.
+- **Regression:** Willow then inferred `STRING` for such a column (blake-8). It now ignores an offset among local times; see `HiveConnectorTest.offsetOfARepeatedHourKeepsTheTypeOfLocalTimes`.
+- **Cost:** Spark infers `STRING` for such a column. `SHOW PARTITIONS` prints both partitions by their local time.

@@ -679,6 +679,24 @@ class ClusterSimulationTest {
     cluster.checkConvergence();
   }
 
+  /** The query stays the oldest running job, and no job ends while the other is suspended. */
+  @Test
+  void suspendedJobResumesBesideAnUnreadResult() {
+    for (long seed = 0; seed < 10; seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
+      cluster.openQuery();
+      cluster.time.runFor(60_000);
+      cluster.workers.forEach(worker -> worker.spillBudgetBytes = 0);
+      cluster.submitRun(List.of(ModelJobs.createSpec(ModelJobs.Operation.APPEND, "a", List.of())));
+      cluster.waitUntil(() -> isSuspended(cluster, 2), "the job was not suspended");
+
+      cluster.workers.forEach(worker -> worker.spillBudgetBytes = 1L << 40);
+      cluster.waitUntil(
+          () -> cluster.checker.state.getCatalog().findTable("a") != null,
+          "the job did not resume");
+    }
+  }
+
   /** Job 11 broadcasts 240 rows, and the five disks together hold 120. */
   @Test
   void retriesOfAnOversizedJobSuspendNoOtherJob() {

@@ -6,6 +6,7 @@ import java.lang.ref.Reference;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 import org.safere.BoundedPattern;
 import org.safere.Utf8Input;
@@ -67,7 +68,7 @@ final class HybridRegex implements Regex {
   private final @Nullable BacktrackingRegex backtracking;
   private final int patternLength;
   private final boolean alwaysPrefersBacktracking;
-  private final boolean hasCountedGroup;
+  private final boolean hasEmptyCountedGroup;
   private final boolean hasEndAnchor;
   private final boolean hasWordBoundary;
   private int remainingBacktrackedTextCount;
@@ -78,8 +79,7 @@ final class HybridRegex implements Regex {
    */
   HybridRegex(int index, String pattern, long programBytes, boolean avoidsCompilation) {
     // The JDK ends a counted repetition at an empty match, even below its count. SafeRE does not.
-    hasCountedGroup = pattern.contains("){");
-    alwaysPrefersBacktracking = avoidsCompilation || hasCountedGroup;
+    alwaysPrefersBacktracking = avoidsCompilation || pattern.contains("){");
     linear =
         new ParsedArgument<>(
             index,
@@ -92,9 +92,35 @@ final class HybridRegex implements Regex {
                   programBytes);
             });
     backtracking = tryCompileBacktracking(pattern);
+    hasEmptyCountedGroup = backtracking != null && mayCountEmptyMatch(pattern);
     patternLength = pattern.length();
     hasEndAnchor = END_ANCHOR.matcher(pattern).find();
     hasWordBoundary = WORD_BOUNDARY.matcher(pattern).find();
+  }
+
+  /** Tries each earlier parenthesis as the start of a counted group, so it needs no parser. */
+  private static boolean mayCountEmptyMatch(String pattern) {
+    for (int start = pattern.indexOf('('); start >= 0; start = pattern.indexOf('(', start + 1)) {
+      int end = pattern.indexOf("){", start);
+      for (int count = 0; end >= 0 && count < MAX_GROUP_COUNT; count++) {
+        if (isPatternOfEmptyText(pattern.substring(start, end + 1))) {
+          return true;
+        }
+        end = pattern.indexOf("){", end + 1);
+      }
+    }
+    return false;
+  }
+
+  private static boolean isPatternOfEmptyText(String candidate) {
+    try {
+      return Pattern.matches(candidate, "");
+    } catch (PatternSyntaxException _) {
+      return false;
+    } catch (StackOverflowError _) {
+      // Only thousands of consecutive empty matches recurse that deep.
+      return true;
+    }
   }
 
   private static @Nullable BacktrackingRegex tryCompileBacktracking(String pattern) {
@@ -158,7 +184,7 @@ final class HybridRegex implements Regex {
       int textBytes, boolean allowsDepthChecks) {
     return backtracking != null
             && backtracking.computeHeapBytes(textBytes) <= MAX_BACKTRACKING_HEAP_BYTES
-            && (allowsDepthChecks || hasCountedGroup || !backtracking.checksDepth(textBytes))
+            && (allowsDepthChecks || hasEmptyCountedGroup || !backtracking.checksDepth(textBytes))
         ? backtracking
         : null;
   }

@@ -28,6 +28,9 @@ final class PartitionNames {
   private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final Pattern TIMESTAMP = Pattern.compile(DATE + " \\d\\d:\\d\\d:\\d\\d(\\.\\d)?");
 
+  private static final Pattern TIME_OFFSET =
+      Pattern.compile("^(" + TIMESTAMP + ")(Z|[-+]\\d\\d:\\d\\d)$");
+
   /** One level of a partition's path, unescaped. */
   record Segment(String column, String text) {}
 
@@ -64,6 +67,15 @@ final class PartitionNames {
     }
     Object value = SparkValues.tryParse(type, text, zone);
     return value == null ? null : HivePartitions.formatValue(value);
+  }
+
+  /**
+   * Among local times, an offset marks a repeated hour. If all names have one, Spark reads text.
+   */
+  static Stream<String> removeRepeatedHourOffsets(List<String> texts) {
+    return texts.stream().anyMatch(TIMESTAMP.asMatchPredicate())
+        ? texts.stream().map(text -> TIME_OFFSET.matcher(text).replaceFirst("$1"))
+        : texts.stream();
   }
 
   /** Returns {@link TypeMerger#UNKNOWN} for NULL. */

@@ -228,12 +228,15 @@ final class TableInference {
 
   private static Stream<DataType> streamPartitionTypes(
       FileOptions options, TableSample sample, String column) {
-    return sample
-        .streamKnownNodes()
-        .flatMap(node -> node.segments().stream())
-        .filter(segment -> segment.column().equalsIgnoreCase(column))
-        .map(Segment::text)
-        .distinct()
+    List<String> texts =
+        sample
+            .streamKnownNodes()
+            .flatMap(node -> node.segments().stream())
+            .filter(segment -> segment.column().equalsIgnoreCase(column))
+            .map(Segment::text)
+            .distinct()
+            .toList();
+    return PartitionNames.removeRepeatedHourOffsets(texts)
         .map(
             options.getFlag(FileOptions.FIRST_RELEASE_PARTITIONS, false)
                 ? PartitionNames::inferFirstReleaseType

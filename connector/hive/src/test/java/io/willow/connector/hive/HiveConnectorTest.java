@@ -102,6 +102,16 @@ class HiveConnectorTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"'', TIMESTAMP", "+02%3A00, VARCHAR"})
+  void offsetOfARepeatedHourKeepsTheTypeOfLocalTimes(String otherOffset, String expectedKind)
+      throws IOException {
+    String name = "p=2026-10-25 02%3A00%3A00";
+    writeFiles(name + otherOffset + "/a.json", name + "+01%3A00/a.json");
+
+    assertThat(attach("", Map.of()).schema().field(1).type().kind()).hasToString(expectedKind);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "_delta_log/0.json, '', Delta Lake",
     "_delta_log/0.json, data/day=1, Delta Lake",

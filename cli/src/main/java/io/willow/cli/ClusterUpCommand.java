@@ -206,6 +206,10 @@ final class ClusterUpCommand implements Callable<Integer> {
       }
     }
 
+    if (noWait && isFirstStart) {
+      tryUndrainUnstartedWorkers(startedIds);
+    }
+
     boolean isStartComplete = noWait;
     while (true) {
       if (!isStartComplete) {
@@ -251,6 +255,20 @@ final class ClusterUpCommand implements Callable<Integer> {
       if (ids.contains(node.id()) && node.load() != null && node.load().draining()) {
         client.setDraining(node.id(), false);
       }
+    }
+  }
+
+  /** As {@link #undrainWorkers}, but a worker that is down has no drain in its status. */
+  private void tryUndrainUnstartedWorkers(List<String> ids) throws IOException {
+    WillowClient client = cluster.createClient(Duration.ZERO);
+    try {
+      for (NodeStatus node : client.getClusterStatus().nodes()) {
+        if (ids.contains(node.id()) && node.role() == NodeStatus.Role.WORKER) {
+          client.setDraining(node.id(), false);
+        }
+      }
+    } catch (ApiException coordinatorsMayStartLater) {
+      // Without waiting, that is the normal first start of a new cluster.
     }
   }
 

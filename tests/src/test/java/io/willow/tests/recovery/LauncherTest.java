@@ -30,6 +30,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts, stops and supervises nodes after faults and after an operator's mistakes. */
@@ -383,8 +385,9 @@ class LauncherTest {
     }
   }
 
-  @Test
-  void newHostDoesNotInheritTheDrainOfItsPredecessor() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newHostDoesNotInheritTheDrainOfItsPredecessor(boolean noWait) throws IOException {
     try (TestCluster cluster = startCluster("--workers=0")) {
       for (String name : List.of("removed", "replacement")) {
         Path host = Files.createDirectory(directory.resolve(name));
@@ -401,8 +404,14 @@ class LauncherTest {
               "--workers=1",
               "--worker-memory=256m",
               "--aot-cache=off",
+              "--no-wait=" + noWait,
               "--allow-path",
               cluster.getFilesDirectory());
+          TestCluster.waitUntil(
+              "the worker of " + name + " is up",
+              () ->
+                  cluster.getClient().getClusterStatus().nodes().stream()
+                      .anyMatch(node -> node.load() != null && node.dataDir().contains(name)));
           assertThat(cluster.tryCommand("cluster", "status").output())
               .contains("worker-127.0.0.2-1")
               .doesNotContain("drain");

@@ -5,6 +5,5 @@ Found by a model that did not write the code (vcore-3).
 - **Symptom:** A report committed without the rows of a cancelled job, if an append to the whole table was queued between them.
 - **Cause:** `TableLocks.findSuccessors` took every writer with a covering scope for a rerun that replaces the rows.
 - **Fix:** `Locks.keepsRows` marks appends, row changes and maintenance, which no longer end the search. Jobs of earlier logs lack it, so their replay is unchanged.
-  An overwrite counts as a rerun even if it is dynamic, since its partitions are unknown until it ends.
 - **Test:** `RunControlTest.readerOfACancelledWriterRunsOnlyIfTheRowsAreReplacedBeforeIt`.
 - **Cost:** A field in format 7.

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param newName the name that a renamed table gets
  * @param readScopes by input; the others are read whole
  * @param keepsRows whether rows that the target had in {@code writeScope} may remain
+ * @param overwrite null unless the statement is an INSERT OVERWRITE of a table, which keeps rows if
+ *     it is dynamic
  * @param impliedInputs by a name like {@code table.history}: the input that the statement reads
  *     only if no table has that name
  */
@@ -29,15 +31,35 @@ public record StatementSummary(
     Map<String, RowScope> readScopes,
     RowScope writeScope,
     boolean keepsRows,
+    @Nullable Overwrite overwrite,
     TargetFiles targetFiles,
     Map<String, String> impliedInputs) {
+  /**
+   * What the text says about the partitions that an overwrite replaces.
+   *
+   * @param constantCount the columns that the PARTITION clause gives a constant
+   * @param hasDynamicColumns whether that clause names other columns
+   * @param mode the overwrite mode that the script or its parameters set, if any
+   */
+  public record Overwrite(int constantCount, boolean hasDynamicColumns, @Nullable String mode) {}
+
   /**
    * Returns the summary of a statement that uses whole tables and neither drops nor renames one.
    */
   public static StatementSummary ofTables(
       @Nullable String target, List<String> inputs, TargetFiles targetFiles) {
     return new StatementSummary(
-        target, inputs, false, false, null, Map.of(), RowScope.ALL, false, targetFiles, Map.of());
+        target,
+        inputs,
+        false,
+        false,
+        null,
+        Map.of(),
+        RowScope.ALL,
+        false,
+        null,
+        targetFiles,
+        Map.of());
   }
 
   /** Returns the summary without the inputs that are implied only by names that {@code isTable}. */
@@ -58,6 +80,7 @@ public record StatementSummary(
         readScopes,
         writeScope,
         keepsRows,
+        overwrite,
         targetFiles,
         Map.of());
   }

@@ -279,6 +279,34 @@ class RunControlTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          setting       | PARTITIONED BY (p) | dynamic | VALUES ('b', 2)                | SKIPPED
+          static        | PARTITIONED BY (p) | static  | VALUES ('b', 2)                | COMMITTED
+          constant      | PARTITIONED BY (p) | dynamic | PARTITION (p = 1) VALUES ('b') | COMMITTED
+          unpartitioned | ''                 | dynamic | VALUES ('b', 2)                | COMMITTED
+          property      | PARTITIONED BY (p) TBLPROPERTIES (partitionOverwriteMode = 'dynamic') | static | VALUES ('b', 2) | SKIPPED
+          """)
+  void dynamicOverwriteDoesNotMakeUpForACancelledWriter(
+      String name, String clauses, String mode, String overwrite, JobState expected) {
+    String table = "overwritten_" + name;
+    cluster.queryRows("CREATE TABLE " + table + " (v STRING, p INT) " + clauses);
+    String rows = clauses.isEmpty() ? " VALUES ('a', 1)" : " PARTITION (p = 1) VALUES ('a')";
+    String writerId =
+        cluster.submitJobs(List.of(TestCluster.ENDLESS_QUERY + "; INSERT INTO " + table + rows));
+    cluster.submitJobs(
+        List.of(
+            "SET spark.sql.sources.partitionOverwriteMode=%s; INSERT OVERWRITE %s %s"
+                .formatted(mode, table, overwrite)));
+    String readerId =
+        cluster.submitJobs(List.of("CREATE TABLE %s_report AS TABLE %<s".formatted(table)));
+    cluster.getClient().cancelRun(writerId);
+    assertThat(cluster.awaitRun(readerId).jobs().getFirst().state()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({"INTO, SKIPPED", "OVERWRITE, COMMITTED"})
   void readerOfACancelledWriterRunsOnlyIfTheRowsAreReplacedBeforeIt(
       String mode, JobState expected) {

@@ -87,6 +87,8 @@ public final class JobOrdering {
     /** An earlier attempt has committed the job, so the loaded definitions include its changes. */
     boolean isCommitted;
 
+    boolean mayOverwriteDynamically;
+
     /** The inputs whose files have a writer, under any name, before the job or in its file. */
     final Set<String> writtenInputs = new HashSet<>();
 
@@ -145,7 +147,7 @@ public final class JobOrdering {
               summary.writeScope(),
               summary.newName(),
               locationLocks,
-              summary.keepsRows()),
+              summary.keepsRows() || mayOverwriteDynamically),
           new JobSpec.Origin(file.key(), statementHash, 0));
     }
 
@@ -199,6 +201,9 @@ public final class JobOrdering {
       addHiddenWriters(file, reachedNames, definitions);
       for (Node node : file.nodes()) {
         node.index = nodes.size();
+        node.mayOverwriteDynamically =
+            node.summary.overwrite() instanceof StatementSummary.Overwrite overwrite
+                && OverwriteModes.mayBeDynamic(overwrite, definitions.findStoredTable(node.name));
         nodes.add(node);
       }
     }
@@ -291,7 +296,7 @@ public final class JobOrdering {
         nodes.get(node.index - 1).addSuccessor(node);
       }
     }
-    addEdges(nodes, earlierViewInputs);
+    addEdges(nodes, earlierViewInputs, definitions);
     // Any order that keeps the edges so far gives each job the same definitions.
     for (Node node : sortTopologically(nodes)) {
       // A job on a cycle keeps its read locks, because they may show that the cycle is false.
@@ -416,7 +421,8 @@ public final class JobOrdering {
     }
   }
 
-  private static void addEdges(List<Node> nodes, Map<String, List<String>> earlierViewInputs) {
+  private static void addEdges(
+      List<Node> nodes, Map<String, List<String>> earlierViewInputs, NameDefinitions definitions) {
     Map<String, NavigableMap<Integer, Node>> writersByTable = new HashMap<>();
     Map<String, List<String>> latestViewInputs = new HashMap<>(earlierViewInputs);
     for (Node node : nodes) {
@@ -455,9 +461,7 @@ public final class JobOrdering {
         NavigableMap<Integer, Node> writers = writersByTable.get(input);
         if (writers != null
             && !writers.containsKey(reader.index)
-            && mayWriteRows(
-                writers.values(),
-                expanded.locks().readScopes().getOrDefault(input, RowScope.ALL))) {
+            && mayWriteRows(writers.values(), definitions.findReadScope(expanded, input))) {
           addReader(reader, input, writers);
           TargetFiles firstWrite = writers.firstEntry().getValue().summary.targetFiles();
           if (!keepsPosition(reader, writers)

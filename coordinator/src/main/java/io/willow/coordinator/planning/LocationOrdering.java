@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * writer if its input has a writer of that table before it or in its file. Otherwise it moves
  * behind that writer. A move may close a cycle only if the input certainly has that writer and no
  * earlier one; in other cases the listed position is valid too.
+ *
+ * <p>An overwrite that deletes a plain subdirectory precedes its later writers, and follows its
+ * earlier readers if the run has written it.
  */
 final class LocationOrdering {
   private LocationOrdering() {}
@@ -84,6 +88,18 @@ final class LocationOrdering {
       return selectWriters(
           overlap != null && overlap.isOneTable() ? overlap : null, writer.summary.writeScope());
     }
+
+    /** Returns the jobs that delete the files at {@code inner}, which is a plain subdirectory. */
+    Stream<Node> selectDeleters(LocationLock inner) {
+      // No table name has a slash.
+      return inner.findOverlap(lock) instanceof LocationLock.Overlap overlap
+              && overlap.isInner()
+              && !overlap.isOneTable()
+              && (overlap.isInPartition() || lock.name().contains("/"))
+          ? selectWriters(overlap, RowScope.ALL).values().stream()
+              .filter(node -> !node.summary.keepsRows())
+          : Stream.of();
+    }
   }
 
   /** Finds a run's writers by location. Each {@link BitSet} has indexes of jobs. */
@@ -91,7 +107,10 @@ final class LocationOrdering {
     final LocationIndex<WriterQueue> index = new LocationIndex<>();
     private final Map<LocationLock, BitSet> tableWriters = new HashMap<>();
 
+    private final List<Node> nodes;
+
     LocationWriters(List<Node> nodes) {
+      this.nodes = nodes;
       for (Node node : nodes) {
         for (LocationLock lock : node.locationLocks) {
           if (lock.isWrite()) {
@@ -113,6 +132,20 @@ final class LocationOrdering {
             .forEach(writer -> indexes.set(writer.index));
       }
       return indexes;
+    }
+
+    /** Returns whether {@code queue} deletes a subdirectory that is written for {@code reader}. */
+    boolean deletesEarlierOutput(WriterQueue queue, Node reader, LocationLock read) {
+      return queue.selectDeleters(read).findAny().isPresent()
+          && index.findOverlapping(read, _ -> true).stream()
+              .filter(inner -> JobOrdering.keepsPosition(reader, inner.nodes()))
+              .anyMatch(inner -> queue.selectDeleters(inner.lock()).findAny().isPresent());
+    }
+
+    /** The writers of one table keep their order even if their partitions differ. */
+    boolean hasEarlierTableWriter(WriterQueue queue, Node reader) {
+      return JobOrdering.isEarlierOrInSameFile(
+          nodes.get(findTableWriters(queue).nextSetBit(0)), reader);
     }
 
     /** Returns the jobs that write the same table as a job of {@code queue}, under any name. */
@@ -156,6 +189,10 @@ final class LocationOrdering {
       NavigableMap<Integer, Node> selected =
           alias.selectTableWriters(writer, lock.findOverlap(alias.lock()));
       JobOrdering.insertAmongWriters(writer, writer.index, selected);
+      alias
+          .selectDeleters(lock)
+          .filter(deleter -> deleter.index < writer.index)
+          .forEach(deleter -> deleter.addSuccessor(writer));
       if (selected.size() < alias.nodes().size()) {
         writer.unrelatedWriters.add(alias.nodes().headMap(writer.index, false));
       }
@@ -170,10 +207,12 @@ final class LocationOrdering {
         reader.unrelatedWriters.add(
             alias.nodes().headMap(JobOrdering.findPosition(reader, alias.nodes()), true));
       } else if (JobOrdering.keepsPosition(reader, selected)
+          || writers.deletesEarlierOutput(alias, reader, lock)
           || (!reader.redefinedInputs.contains(lock.name())
               && writers.findTableWriters(alias).intersects(earlierWriters))) {
         JobOrdering.insertAmongWriters(reader, reader.index, selected);
       } else if (earlierWriters.isEmpty()
+          && !writers.hasEarlierTableWriter(alias, reader)
           && requireNonNull(lock.findOverlap(alias.lock())).isExact()
           && JobOrdering.mayWriteRows(selected.values(), reader.getReadScope(lock.name()))) {
         JobOrdering.insertAmongWriters(

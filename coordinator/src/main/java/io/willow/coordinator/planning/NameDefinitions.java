@@ -1,10 +1,12 @@
 package io.willow.coordinator.planning;
 
+import io.willow.columnar.DataType;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.spi.RowScope;
 import io.willow.sql.TargetFiles;
+import io.willow.sql.parser.RowScopes;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,6 +58,19 @@ public final class NameDefinitions {
 
   @Nullable TableDefinition findStoredTable(String name) {
     return storedTables.get(name);
+  }
+
+  /** Returns the rows that {@code job} reads of {@code input}, given its stored column types. */
+  RowScope findReadScope(JobSpec job, String input) {
+    RowScope rows = job.locks().readScopes().getOrDefault(input, RowScope.ALL);
+    return !rows.equals(RowScope.ALL) && storedTables.get(input) instanceof TableDefinition table
+        ? RowScopes.removeTimeZones(
+            rows,
+            table.schema().fields().stream()
+                .filter(field -> Set.of(DataType.DATE, DataType.VARCHAR).contains(field.type()))
+                .map(field -> field.name())
+                .toList())
+        : rows;
   }
 
   boolean hasLocations(String name) {

@@ -34,12 +34,20 @@ public record LocationLock(String name, String location, boolean isWrite) {
    *
    * @param ownRows the rows at the first location that are also at the second
    * @param otherRows the reverse
-   * @param isOneTable whether only partition directories lie between the locations. Most tables
-   *     neither read nor overwrite other subdirectories
-   * @param isExact false if the scopes omit a partition value, such as a pattern
+   * @param isOneTable whether only partition directories lie between the locations. Most tables do
+   *     not read other subdirectories
+   * @param isExact false if the scopes omit a partition value, such as a pattern, or a plain
+   *     subdirectory lies between the locations
+   * @param isInner whether the first location is beneath the second
+   * @param isInPartition whether the inner location is in a partition directory of the outer one
    */
   public record Overlap(
-      RowScope ownRows, RowScope otherRows, boolean isOneTable, boolean isExact) {}
+      RowScope ownRows,
+      RowScope otherRows,
+      boolean isOneTable,
+      boolean isExact,
+      boolean isInner,
+      boolean isInPartition) {}
 
   /**
    * Returns null if the locations differ, or the inner one is hidden in the outer one. This is more
@@ -56,7 +64,8 @@ public record LocationLock(String name, String location, boolean isWrite) {
       String ownSegment = ownSegments.get(index);
       String otherSegment = otherSegments.get(index);
       if (maySpanSegments(ownSegment) || maySpanSegments(otherSegment)) {
-        return new Overlap(RowScope.ALL, RowScope.ALL, location.equals(other.location), false);
+        return new Overlap(
+            RowScope.ALL, RowScope.ALL, location.equals(other.location), false, false, false);
       }
       if (!matchesSegment(ownSegment, otherSegment) && !matchesSegment(otherSegment, ownSegment)) {
         return null;
@@ -72,7 +81,11 @@ public record LocationLock(String name, String location, boolean isWrite) {
         ownSuffix.isEmpty() ? RowScope.ALL : rows,
         partitions.size() == suffix.size(),
         partitions.stream().filter(segment -> !segment.endsWith("=*")).count()
-            == rows.ranges().size());
+                == rows.ranges().size()
+            && suffix.stream()
+                .allMatch(segment -> segment.contains("=") || segment.startsWith("*")),
+        !ownSuffix.isEmpty(),
+        !suffix.isEmpty() && suffix.getFirst().contains("="));
   }
 
   private static boolean matchesSegment(String glob, String segment) {

@@ -3,7 +3,11 @@ package io.willow.coordinator.planning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.RunRequest;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -127,9 +131,9 @@ class JobOrderingTest {
   void cycleThroughALocationFails() {
     List<String> statements =
         List.of(
-            "CREATE TABLE report AS SELECT * FROM parquet.`/d/t`",
+            "CREATE TABLE report AS SELECT * FROM parquet.`/d/p=1`",
             "CREATE TABLE staged AS SELECT * FROM attached",
-            "CREATE TABLE t LOCATION '/d/t' AS SELECT * FROM staged");
+            "CREATE TABLE t LOCATION '/d/p=1' AS SELECT * FROM staged");
 
     assertThat(orderJobs(statements, index -> "file" + index))
         .filteredOn(job -> job.statement() instanceof JobSpec.Invalid)
@@ -270,6 +274,50 @@ class JobOrderingTest {
         .containsSubsequence("attached", "r");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE r AS TABLE csv.`/d/incoming` | INSERT INTO attached PARTITION (p = 1) TABLE r",
+        "CREATE TABLE r AS TABLE attached | INSERT OVERWRITE DIRECTORY '/d/report' USING csv TABLE r",
+        "INSERT OVERWRITE attached PARTITION (p = 2) TABLE parquet.`/d/p=1` | INSERT OVERWRITE attached PARTITION (p = 1) SELECT 1",
+        "INSERT OVERWRITE DIRECTORY '/out' USING csv TABLE csv.`/d/m=2026-01` | INSERT OVERWRITE DIRECTORY '/out/detail' USING csv SELECT 1; INSERT INTO attached PARTITION (m = '2026-02') SELECT 2",
+        "INSERT OVERWRITE DIRECTORY '/out/detail' USING csv SELECT 1 | CREATE TABLE r AS TABLE csv.`/out/detail` | INSERT OVERWRITE DIRECTORY '/out' USING csv SELECT 2"
+      })
+  void runOnNestedLocationsKeepsItsValidOrder(String files) {
+    List<JobSpec> jobs = orderFiles(files.split("\\|"));
+    assertThat(jobs).allMatch(job -> job.statement() instanceof JobSpec.Sql);
+    assertThat(jobs)
+        .extracting(job -> files.indexOf(job.describeStatement().strip()))
+        .doesNotContain(-1)
+        .isSorted();
+  }
+
+  @Test
+  void overwriteThatWouldDeleteALaterJobsOutputFailsAsACycle() {
+    assertThat(
+            orderFiles(
+                "INSERT OVERWRITE attached PARTITION (p = 1) TABLE clean",
+                "INSERT OVERWRITE DIRECTORY '/d/p=1/rejects' USING csv SELECT 1; CREATE TABLE clean AS SELECT 1"))
+        .allMatch(job -> job.statement() instanceof JobSpec.Invalid);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"dates, true", "instants, false"})
+  void strictDateBoundHoldsAcrossTimeZonesUnlessItsColumnHasInstants(
+      String table, boolean isValid) {
+    assertThat(
+            orderFiles(
+                "SET TIME ZONE 'Asia/Tokyo'; INSERT INTO r SELECT v FROM "
+                    + table
+                    + " WHERE day < '2026-01-09'",
+                "INSERT INTO " + table + " PARTITION (day = '2026-01-09') TABLE r"))
+        .allMatch(job -> (job.statement() instanceof JobSpec.Sql) == isValid);
+  }
+
+  private static TableDefinition defineTable(DataType dayType) {
+    return new TableDefinition.Managed(Schema.of(new Field("day", dayType)), List.of("day"));
+  }
+
   private static List<JobSpec> orderFiles(String... scripts) {
     return orderJobs(List.of(scripts), index -> "file" + index);
   }
@@ -286,7 +334,11 @@ class JobOrderingTest {
                 new NameDefinitions(
                     Map.of("stored_view", List.of("t")),
                     Map.of("attached", List.of("/d")),
-                    Map.of(),
+                    Map.of(
+                        "dates",
+                        defineTable(DataType.DATE),
+                        "instants",
+                        defineTable(DataType.TIMESTAMP)),
                     location -> location,
                     (_, _) -> List.of()),
             _ -> new BitSet())

@@ -21,6 +21,7 @@ import io.willow.sql.syntax.RelationNode.JoinedRelation;
 import io.willow.sql.syntax.RelationNode.TableName;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -42,10 +43,53 @@ public final class RowScopes {
   private final Map<String, RowScope> scopes = new TreeMap<>();
   private final Set<ParsedQuery> visitedViews = new HashSet<>();
 
-  private final String timeZone;
+  /** That of the query or temporary view that is being visited. */
+  private String timeZone = "";
 
-  private RowScopes(String timeZone) {
-    this.timeZone = timeZone;
+  /**
+   * A condition on a USING column does not always prune the other side's files, so a job that
+   * relies on it can fail on a deleted file. Directory writes have never relied on it.
+   */
+  private final boolean narrowsUsingJoins;
+
+  private RowScopes(boolean narrowsUsingJoins) {
+    this.narrowsUsingJoins = narrowsUsingJoins;
+  }
+
+  /** The cluster's default zone is unknown here, so it differs from every explicit one. */
+  private static String getTimeZone(ParsedQuery query) {
+    return query.getSettings().findValue(SessionSettings.TIME_ZONE).orElse("");
+  }
+
+  /** Returns {@code rows} with the strict bounds of {@code dateColumns} valid in every zone. */
+  public static RowScope removeTimeZones(RowScope rows, Collection<String> dateColumns) {
+    Map<String, RowScope.Range> ranges = new TreeMap<>(rows.ranges());
+    for (String name : dateColumns) {
+      String column = name.toLowerCase(Locale.ROOT);
+      rows.ranges()
+          .forEach(
+              (key, range) -> {
+                if (key.startsWith(formatZonedKey(column, ""))) {
+                  ranges.merge(column, range, RowScopes::intersectDates);
+                }
+              });
+    }
+    return new RowScope(ranges);
+  }
+
+  private static RowScope.Range intersectDates(RowScope.Range left, RowScope.Range right) {
+    return left.kind() != right.kind()
+        ? right
+        : new RowScope.Range(
+            RowScope.Kind.DATE,
+            Stream.of(left.min(), right.min())
+                .filter(Objects::nonNull)
+                .max(String::compareTo)
+                .orElse(null),
+            Stream.of(left.max(), right.max())
+                .filter(Objects::nonNull)
+                .min(String::compareTo)
+                .orElse(null));
   }
 
   /**
@@ -56,7 +100,7 @@ public final class RowScopes {
     return column + "\0" + timeZone;
   }
 
-  public static RowScope findWriteScope(Statement statement, String timeZone) {
+  public static RowScope findWriteScope(Statement statement) {
     Map<String, RowScope.Range> ranges = new TreeMap<>();
     if (statement instanceof Statement.Insert insert) {
       insert
@@ -73,24 +117,33 @@ public final class RowScopes {
         .forEach(
             (column, range) -> {
               if (range.kind() == RowScope.Kind.DATE) {
-                ranges.put(formatZonedKey(column, timeZone), range);
+                ranges.put(
+                    formatZonedKey(column, getTimeZone(Objects.requireNonNull(statement.query()))),
+                    range);
               }
             });
     return new RowScope(ranges);
   }
 
   /** Omits the tables that are read whole. */
-  public static Map<String, RowScope> findReadScopes(Statement statement, String timeZone) {
-    RowScopes collector = new RowScopes(timeZone);
+  public static Map<String, RowScope> findReadScopes(Statement statement) {
+    RowScopes collector = new RowScopes(!(statement instanceof Statement.WriteDirectory));
     if ((statement instanceof Statement.Insert
             || statement instanceof Statement.CreateTable
             || statement instanceof Statement.WriteDirectory
             || statement instanceof Statement.Select)
         && statement.query() instanceof ParsedQuery query) {
-      collector.visitNode(query.getRoot(), List.of(), query.getScope());
+      collector.visitQuery(query);
     }
     collector.scopes.values().removeIf(RowScope.ALL::equals);
     return collector.scopes;
+  }
+
+  private void visitQuery(ParsedQuery query) {
+    String outerTimeZone = timeZone;
+    timeZone = getTimeZone(query);
+    visitNode(query.getRoot(), List.of(), query.getScope());
+    timeZone = outerTimeZone;
   }
 
   /** Only rows of {@code node} that satisfy all {@code conditions} matter. */
@@ -101,7 +154,9 @@ public final class RowScopes {
           when columns.isEmpty() ->
           addTable(table, alias, conditions, names);
       case RelationNode.SharedRelation shared -> visitNode(shared.input(), conditions, names);
-      case JoinedRelation join when !join.isLateral() -> {
+      case JoinedRelation join
+          when !join.isLateral()
+              && (narrowsUsingJoins || (!join.isNatural() && join.usingColumns().isEmpty())) -> {
         // A row without a match is NULL on the other side, which a comparison rejects, too.
         boolean hidesRight = join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI;
         boolean preservesRight = join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL;
@@ -167,7 +222,7 @@ public final class RowScopes {
     String writtenName = TableScope.joinName(table.parts());
     if (names.temporaryViews().get(writtenName) instanceof ParsedQuery view
         && visitedViews.add(view)) {
-      visitNode(view.getRoot(), List.of(), view.getScope());
+      visitQuery(view);
     }
   }
 

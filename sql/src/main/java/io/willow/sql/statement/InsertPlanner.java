@@ -47,7 +47,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the statements that add rows or replace whole partitions. */
-record InsertPlanner(PlanningContext context, ParsedQuery session) {
+public record InsertPlanner(PlanningContext context, ParsedQuery session) {
   private static final String ACCEPT_ANY_SCHEMA = "write.spark.accept-any-schema";
 
   PlannedStatement planInsert(Statement.Insert insert) {
@@ -187,7 +187,7 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
     return property.or(() -> setting);
   }
 
-  private static Optional<String> findOverwriteMode(Map<String, String> properties) {
+  public static Optional<String> findOverwriteMode(Map<String, String> properties) {
     return properties.keySet().stream()
         .filter(OVERWRITE_MODE_PROPERTY::equalsIgnoreCase)
         // New statements store the canonical spelling, which overrides any stored before.

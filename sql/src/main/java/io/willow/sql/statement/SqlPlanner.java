@@ -18,6 +18,7 @@ import io.willow.sql.parser.MultiInserts;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.RowScopes;
+import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.TableScope;
@@ -38,7 +39,6 @@ public final class SqlPlanner {
           ParsedStatement parsed = StatementParser.parseStatement(sql, parameters);
           Statement statement = parsed.statement();
 
-          String timeZone = parsed.session().getSettings().createDialect(Instant.EPOCH).timeZone();
           return new StatementSummary(
               statement.target(),
               Lists.union(statement.listInputs(), listNamesOfLaterBranches(sql, parameters)),
@@ -47,9 +47,19 @@ public final class SqlPlanner {
               statement instanceof Statement.ChangeTable(_, TableChange.Rename(String name))
                   ? name
                   : null,
-              RowScopes.findReadScopes(statement, timeZone),
-              RowScopes.findWriteScope(statement, timeZone),
+              RowScopes.findReadScopes(statement),
+              RowScopes.findWriteScope(statement),
               keepsRows(statement),
+              statement instanceof Statement.Insert insert && insert.overwrite()
+                  ? new StatementSummary.Overwrite(
+                      insert.partitionConstants().size(),
+                      !insert.partitionConstants().keySet().containsAll(insert.partitionColumns()),
+                      parsed
+                          .session()
+                          .getSettings()
+                          .findValue(SessionSettings.OVERWRITE_MODE)
+                          .orElse(null))
+                  : null,
               findTargetFiles(statement),
               statement.query() instanceof ParsedQuery query
                   ? query.findImpliedTables()

@@ -213,6 +213,8 @@ final class LocationOrdering {
         JobOrdering.insertAmongWriters(reader, reader.index, selected);
       } else if (earlierWriters.isEmpty()
           && !writers.hasEarlierTableWriter(alias, reader)
+          && isFirstLocation(reader, lock)
+          && isFirstLocation(selected.firstEntry().getValue(), alias.lock())
           && requireNonNull(lock.findOverlap(alias.lock())).isExact()
           && JobOrdering.mayWriteRows(selected.values(), reader.getReadScope(lock.name()))) {
         JobOrdering.insertAmongWriters(
@@ -244,5 +246,13 @@ final class LocationOrdering {
           .findFirst()
           .ifPresent(writer -> writer.addSuccessor(node));
     }
+  }
+
+  /** The other locations of a name hold single partitions, which the job may not use. */
+  private static boolean isFirstLocation(Node node, LocationLock lock) {
+    return node.locationLocks.stream()
+        .filter(other -> other.name().equals(lock.name()) && other.isWrite() == lock.isWrite())
+        .limit(1)
+        .allMatch(lock::equals);
   }
 }

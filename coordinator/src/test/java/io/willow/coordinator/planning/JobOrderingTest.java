@@ -277,6 +277,8 @@ class JobOrderingTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "CREATE TABLE r AS SELECT * FROM csv.`/linked` WHERE m = '2026-01' | INSERT INTO attached TABLE r",
+        "CREATE TABLE r AS TABLE attached | CREATE TABLE l USING csv LOCATION '/linked'; INSERT INTO l TABLE r",
         "CREATE TABLE r AS TABLE csv.`/d/incoming` | INSERT INTO attached PARTITION (p = 1) TABLE r",
         "CREATE TABLE r AS TABLE attached | INSERT OVERWRITE DIRECTORY '/d/report' USING csv TABLE r",
         "INSERT OVERWRITE attached PARTITION (p = 2) TABLE parquet.`/d/p=1` | INSERT OVERWRITE attached PARTITION (p = 1) SELECT 1",
@@ -340,7 +342,7 @@ class JobOrderingTest {
                         "instants",
                         defineTable(DataType.TIMESTAMP)),
                     location -> location,
-                    (_, _) -> List.of()),
+                    (location, _) -> location.equals("/linked") ? List.of("/d") : List.of()),
             _ -> new BitSet())
         .createSpecs(_ -> 1_000);
   }

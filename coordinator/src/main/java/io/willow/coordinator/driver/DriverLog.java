@@ -35,6 +35,11 @@ public final class DriverLog {
   /** The key of an intent with the longest time for which a new query waits for the commit. */
   private static final String EXCLUSION_MILLIS = "exclusion-millis";
 
+  /**
+   * The key of an intent with the last job that the commit waits for, which must not wait in turn.
+   */
+  private static final String LAST_READER_ID = "last-reader-id";
+
   /** A commit whose storage fails must not block queries forever. */
   private static final long EXCLUSIVE_COMMIT_MILLIS = 30_000;
 
@@ -164,19 +169,32 @@ public final class DriverLog {
    */
   public CompletableFuture<Boolean> tryExcludeReaders(long timeoutMillis) {
     CompletableFuture<Boolean> isExclusive = new CompletableFuture<>();
-    return setExclusion(
-            Long.toString(timeoutMillis + EXCLUSIVE_COMMIT_MILLIS),
-            () -> {
+    String millis = Long.toString(timeoutMillis + EXCLUSIVE_COMMIT_MILLIS);
+    return setExclusion(Map.of(EXCLUSION_MILLIS, millis))
+        .thenCompose(
+            readers ->
+                readers.isEmpty()
+                    ? CompletableFuture.completedFuture(readers)
+                    : setExclusion(
+                            Map.of(
+                                EXCLUSION_MILLIS,
+                                millis,
+                                LAST_READER_ID,
+                                Long.toString(
+                                    readers.stream().mapToLong(Job::id).max().orElseThrow())))
+                        .thenApply(_ -> readers))
+        .thenComposeAsync(
+            readers -> {
               pollReaders(
-                  this::usesTarget,
+                  readers,
                   reader -> isExclusive.isDone() || needsNoWait(reader),
                   () -> isExclusive.complete(true));
               loop.schedule(timeoutMillis, () -> isExclusive.complete(false));
-            })
-        .thenCompose(_ -> isExclusive)
+              return isExclusive;
+            },
+            loop)
         .thenCompose(
-            succeeded ->
-                succeeded ? isExclusive : setExclusion(null, () -> {}).thenApply(_ -> false));
+            succeeded -> succeeded ? isExclusive : setExclusion(Map.of()).thenApply(_ -> false));
   }
 
   /**
@@ -201,6 +219,8 @@ public final class DriverLog {
                         && commit.intent().get(EXCLUSION_MILLIS) instanceof String maxMillis
                         && loop.getElapsedMillis() - startMillis < Long.parseLong(maxMillis)
                         && writer.id() < job.id()
+                        && Long.parseLong(commit.intent().getOrDefault(LAST_READER_ID, "0"))
+                            < job.id()
                         && new DriverLog(loop, state, proposer, writer).usesTarget(job));
     if (isExcluded) {
       loop.schedule(READER_POLL_MILLIS, () -> pollExcludingWriters(startMillis, action));
@@ -209,20 +229,20 @@ public final class DriverLog {
     }
   }
 
-  private CompletableFuture<Boolean> setExclusion(@Nullable String millis, Runnable onApplied) {
+  /** Returns the readers that are running once {@code entries} are in the intent. */
+  private CompletableFuture<List<Job>> setExclusion(Map<String, String> entries) {
     return CompletableFuture.supplyAsync(() -> Optional.ofNullable(findPendingCommit()), loop)
         .thenCompose(
             pending -> {
               PendingCommit commit = pending.orElseThrow(CancellationException::new);
               Map<String, String> intent = new TreeMap<>(commit.intent());
-              intent.compute(EXCLUSION_MILLIS, (_, _) -> millis);
+              intent.keySet().removeAll(List.of(EXCLUSION_MILLIS, LAST_READER_ID));
+              intent.putAll(entries);
               return propose(
                   new Command.SetPendingCommit(
                       job.id(), epoch, new PendingCommit(commit.connector(), intent, false)),
-                  () -> {
-                    onApplied.run();
-                    return true;
-                  });
+                  () ->
+                      state.getJobs().listRunningJobs().stream().filter(this::usesTarget).toList());
             });
   }
 

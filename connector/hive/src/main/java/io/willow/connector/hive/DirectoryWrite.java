@@ -30,14 +30,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +52,7 @@ final class DirectoryWrite implements ExternalTransaction {
   @FunctionalInterface
   private interface ReplacedFiles {
     /** {@code writtenPartitions} are relative paths that end with a slash. */
-    Stream<FileEntry> list(Set<String> writtenPartitions, Supplier<List<TableRecord>> otherTables)
-        throws IOException;
+    Stream<FileEntry> list(Set<String> writtenPartitions) throws IOException;
   }
 
   private final FileStore store;
@@ -140,18 +136,11 @@ final class DirectoryWrite implements ExternalTransaction {
         table,
         job,
         Kind.INSERT,
-        (written, otherTables) ->
-            listReplacedFiles(
-                store, table, mode, written, otherTables, table.getPartitionZone(job)));
+        written -> listReplacedFiles(store, table, mode, written, table.getPartitionZone(job)));
   }
 
   private static Stream<FileEntry> listReplacedFiles(
-      FileStore store,
-      HiveDefinition table,
-      WriteMode mode,
-      Set<String> written,
-      Supplier<List<TableRecord>> otherTables,
-      ZoneId zone)
+      FileStore store, HiveDefinition table, WriteMode mode, Set<String> written, ZoneId zone)
       throws IOException {
     PartitionSelector selector = new PartitionSelector(table, zone);
     List<Field> columns = table.getPartitionFields();
@@ -197,18 +186,9 @@ final class DirectoryWrite implements ExternalTransaction {
     if (mode instanceof WriteMode.Append) {
       return Stream.of();
     }
-    Queue<DirectoryWalker.Node> subdirectories = new ConcurrentLinkedQueue<>();
-    List<DirectoryWalker.Node> files =
-        selector
-            .listFiles(
-                new TableDirectory(store, table.location(), table.options()),
-                isReplaced,
-                subdirectories::add)
-            .toList();
     // A file in a directory that is no valid partition fails the commit instead of being deleted.
-    return Stream.concat(
-            files.stream(),
-            ReplacedSubdirectories.listFiles(store, table, subdirectories, otherTables))
+    return selector
+        .listFiles(new TableDirectory(store, table.location(), table.options()), isReplaced)
         .map(
             file -> {
               var _ = selector.getFileValues(file);
@@ -235,7 +215,7 @@ final class DirectoryWrite implements ExternalTransaction {
             table,
             job,
             kind,
-            (_, _) ->
+            _ ->
                 Stream.concat(
                     kind == Kind.OVERWRITE_DIRECTORY
                         ? DirectoryWalker.listAllFiles(store, table.location())
@@ -253,7 +233,7 @@ final class DirectoryWrite implements ExternalTransaction {
         || write.log.applyLatestCommit() == 0
         || !write.log.isAppliedAfter(0, job.id())) {
       // Fails before any task has run.
-      var _ = write.replacedFiles.list(Set.of(), List::of).findAny();
+      var _ = write.replacedFiles.list(Set.of()).findAny();
     }
     return write;
   }
@@ -420,11 +400,7 @@ final class DirectoryWrite implements ExternalTransaction {
           .forEach(file -> added.put(file.getKey(), file.getValue()));
     }
     for (long version = firstVersion; ; version = applyLaterCommit(version)) {
-      List<DataFile> removed =
-          replacedFiles
-              .list(partitions, commitLog::listOtherRecords)
-              .map(FileEntry::toDataFile)
-              .toList();
+      List<DataFile> removed = replacedFiles.list(partitions).map(FileEntry::toDataFile).toList();
       validation.checkDirectories(added.keySet(), removed);
       String definitionLocation = definitions.getLocation(replacedId, version + 1, job.id());
       if (definition != null) {

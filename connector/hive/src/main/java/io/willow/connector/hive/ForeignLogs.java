@@ -29,7 +29,6 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** The logs in which other systems record which files of a directory are table data. */
 final class ForeignLogs {
@@ -45,23 +44,17 @@ final class ForeignLogs {
 
   private ForeignLogs() {}
 
-  /** Returns the table format whose metadata {@code entry} is, or null. */
-  static @Nullable String findTableFormat(FileStore store, FileEntry entry) {
-    String name = entry.getName();
-    if (ACID_DIRECTORY.matcher(name).matches()) {
-      return "Hive ACID";
-    }
-    if (name.equals("metadata")
-        && ConcurrentIo.callUnchecked(() -> store.listDirectory(entry.location()))
-            .anyMatch(file -> file.getName().contains(".metadata.json"))) {
-      return "Iceberg";
-    }
-    return TABLE_FORMATS.get(name);
-  }
-
   /** Throws if {@code entry} shows that the files beside it include deleted rows. */
   static void rejectTableFormat(FileStore store, FileEntry entry) {
-    String format = findTableFormat(store, entry);
+    String name = entry.getName();
+    String format = TABLE_FORMATS.get(name);
+    if (ACID_DIRECTORY.matcher(name).matches()) {
+      format = "Hive ACID";
+    } else if (name.equals("metadata")
+        && ConcurrentIo.callUnchecked(() -> store.listDirectory(entry.location()))
+            .anyMatch(file -> file.getName().contains(".metadata.json"))) {
+      format = "Iceberg";
+    }
     if (format != null) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,

@@ -17,7 +17,6 @@ import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,19 +101,6 @@ final class PartitionSelector {
 
   /** Returns the table's files, without listing a directory that {@code mayMatch} rejects. */
   Stream<Node> listFiles(TableDirectory directory, Predicate<List<Segment>> mayMatch) {
-    return listFiles(
-        directory,
-        mayMatch,
-        node -> {
-          if (node.segments().size() == columns.size()) {
-            skippedSubdirectory = node.entry().location();
-          }
-        });
-  }
-
-  /** {@code onSkipped} receives each subdirectory of a partition that the table does not read. */
-  Stream<Node> listFiles(
-      TableDirectory directory, Predicate<List<Segment>> mayMatch, Consumer<Node> onSkipped) {
     Stream<Node> roots = Stream.concat(directory.getRoots().stream(), streamAddedPartitions());
     return directory
         .getWalker()
@@ -122,10 +108,8 @@ final class PartitionSelector {
             roots.filter(root -> mayMatch.test(root.segments())),
             node -> {
               boolean isData = isTableData(node);
-              if (!isData
-                  && node.isDirectory()
-                  && countMatchingSegments(node.segments()) == columns.size()) {
-                onSkipped.accept(node);
+              if (!isData && node.isDirectory() && node.segments().size() == columns.size()) {
+                skippedSubdirectory = node.entry().location();
               }
               return isData
                   && (!node.isDirectory() || (!isReplaced(node) && mayMatch.test(node.segments())));

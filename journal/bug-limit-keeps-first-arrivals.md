@@ -1,12 +1,12 @@
-# Pages without ORDER BY repeated and omitted rows
+# Pages without ORDER BY repeat and omit rows
 
 Found by a model that did not write the code (acore-7).
 
-- **Symptom:** Ten queries with `LIMIT 100 OFFSET n` returned 710 to 769 of 1,000 rows.
-- **Cause:** A query's last `LIMIT` without `ORDER BY` kept the rows that arrived first, so that its tasks could stop early. Stored results broke ties by their columns.
-- **Fix:** A limit with a written `OFFSET`, even 0, breaks ties by its columns too.
-- **Status:** open for a query's last `LIMIT` without `OFFSET`, whose rows Spark also leaves to chance.
-- **Rejected:** Breaking those ties would make `SELECT * FROM t LIMIT 10` read the whole table, and fail on any bad row in it. Keeping the first rows in
+- **Status:** open.
+- **Symptom:** Ten queries with `LIMIT 100 OFFSET n` return 710 to 769 of 1,000 rows. Spark leaves these rows to chance, but Willow promises one choice.
+- **Cause:** A query's last `LIMIT` without `ORDER BY` keeps the rows that arrive first, so that its tasks can stop early. Stored results break ties by their columns.
+- **Failed attempt:** 32894ad5 broke the ties of every limit with a written `OFFSET`. Clients omit it on the first page, which then overlapped the others
+  even in a small table (bsql-10), so it was undone.
+- **Rejected:** Breaking all ties would make `SELECT * FROM t LIMIT 10` read the whole table, and fail on any bad row in it. Keeping the first rows in
   stored order needs an order that managed tables do not have. Neither was built.
-- **Test:** `RepeatedEvaluationTest.pagesWithAnOffsetReturnEachRowOnce`. `finalLimitBreaksTiesByItsColumns` is expected to fail.
-- **Cost:** Each page reads the whole input.
+- **Test:** `RepeatedEvaluationTest.pagesFollowOneOrderOfTheirColumns` and `finalLimitBreaksTiesByItsColumns`, which are expected to fail.

@@ -115,7 +115,8 @@ class RepeatedEvaluationTest {
   }
 
   @Test
-  void pagesWithAnOffsetReturnEachRowOnce() {
+  @ExpectedToFail("A query's last LIMIT without ORDER BY keeps the rows that arrive first")
+  void pagesFollowOneOrderOfTheirColumns() {
     List<List<String>> rows = new ArrayList<>();
     for (int offset = 0; offset < 1000; offset += 250) {
       rows.addAll(
@@ -130,8 +131,7 @@ class RepeatedEvaluationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "A query's last LIMIT without ORDER BY or OFFSET keeps the rows that arrive first")
+  @ExpectedToFail("A query's last LIMIT without ORDER BY keeps the rows that arrive first")
   void finalLimitBreaksTiesByItsColumns() {
     assertThat(CLUSTER.queryRows("SELECT md5(string(id)) FROM tied_values LIMIT 10"))
         .isEqualTo(

@@ -134,16 +134,13 @@ public final class QueryBinder {
                 .deriveOrder(
                     query.relation(), findColumns(query.columns().stream().map(NamedColumn::value)))
             : new RowOrders.Ordered(query.relation(), query.order(), false);
-    Relation.Limit limit =
+    return new BoundQuery(
         Relation.Limit.create(
             input.relation(),
             input.keys(),
             readCount(clause.limit(), Relation.Limit.UNLIMITED, environment),
-            environment.allocator());
-    return new BoundQuery(
-        clause.offset() == null
-            ? limit
-            : limit.withOffset(readCount(clause.offset(), 0, environment)),
+            readCount(clause.offset(), 0, environment),
+            environment.allocator()),
         query.columns(),
         input.keys());
   }

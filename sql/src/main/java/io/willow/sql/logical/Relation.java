@@ -80,13 +80,7 @@ public sealed interface Relation {
               node.maxRangeCount,
               node.output);
       case Limit node ->
-          new Limit(
-              rewrite.apply(node.input),
-              node.keys,
-              node.limit,
-              node.offset,
-              node.isPage,
-              node.ties);
+          new Limit(rewrite.apply(node.input), node.keys, node.limit, node.offset, node.ties);
       case Explode node ->
           new Explode(rewrite.apply(node.input), node.collection, node.outer, node.outputs);
       case Join node ->
@@ -454,21 +448,15 @@ public sealed interface Relation {
     }
   }
 
-  /** {@code isPage} marks a written {@code OFFSET}, even 0: other queries read the other rows. */
-  record Limit(
-      Relation input, List<SortKey> keys, long limit, long offset, boolean isPage, TieOrder ties)
+  record Limit(Relation input, List<SortKey> keys, long limit, long offset, TieOrder ties)
       implements Sorting {
     /** Leaves room to add an offset. */
     public static final long UNLIMITED = Long.MAX_VALUE / 4;
 
     public static Limit create(
-        Relation input, List<SortKey> keys, long limit, ColumnAllocator allocator) {
+        Relation input, List<SortKey> keys, long limit, long offset, ColumnAllocator allocator) {
       return new Limit(
-          input, keys, limit, 0, false, new TieOrder(allocator.createColumn(DataType.BIGINT)));
-    }
-
-    public Limit withOffset(long newOffset) {
-      return new Limit(input, keys, limit, newOffset, true, ties);
+          input, keys, limit, offset, new TieOrder(allocator.createColumn(DataType.BIGINT)));
     }
 
     @Override
@@ -478,7 +466,7 @@ public sealed interface Relation {
 
     @Override
     public Limit withTies(TieOrder newTies) {
-      return new Limit(input, keys, limit, offset, isPage, newTies);
+      return new Limit(input, keys, limit, offset, newTies);
     }
   }
 

@@ -54,7 +54,7 @@ public final class RowOrders {
       Relation relation, List<SortKey> keys, ColumnAllocator allocator) {
     return keys.isEmpty()
         ? relation
-        : Relation.Limit.create(relation, keys, Relation.Limit.UNLIMITED, allocator);
+        : Relation.Limit.create(relation, keys, Relation.Limit.UNLIMITED, 0, allocator);
   }
 
   /** Returns whether all rows derive from literals, so that Spark reads them in a fixed order. */

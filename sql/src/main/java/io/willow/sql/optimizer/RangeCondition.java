@@ -154,7 +154,7 @@ record RangeCondition(JoinInput points, Expression point, Expression low, Expres
             Project.create(ranges, List.of(), Map.of(pointShift, shift)), List.of(pointShift));
     // The limit removes nothing, but bounds the estimate.
     Relation shifts =
-        Relation.Limit.create(distinctShifts, List.of(), Long.SIZE / BITS_PER_LEVEL, allocator);
+        Relation.Limit.create(distinctShifts, List.of(), Long.SIZE / BITS_PER_LEVEL, 0, allocator);
     return new Join(
         JoinType.INNER,
         new Join(JoinType.INNER, points.getRelation(), shifts, List.of()),

@@ -112,9 +112,7 @@ public final class PhysicalPlanner {
     Fragment fragment =
         relation instanceof Relation.Limit limit
             ? planner.planLimit(
-                limit,
-                required,
-                limit.keys().isEmpty() && !limit.isPage() && output instanceof StageOutput.Result)
+                limit, required, limit.keys().isEmpty() && output instanceof StageOutput.Result)
             : planner.planRelation(relation, required);
     if (!order.isEmpty()) {
       fragment = fragment.orderColumns(List.of());

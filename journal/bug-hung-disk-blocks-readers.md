@@ -10,8 +10,7 @@ Found by reading, during the fix for [writers](bug-hung-disk-blocks-writers.md).
   - Spill I/O that has taken 2 s on such a disk is abandoned. Pages of a write become dirty again. A page of a read counts as lost, and its
     memory stays allocated until the call returns.
   - The spill store also started a thread each second to check the file's size, without limit on a hung disk. It now has one at a time.
+  - The launcher first reads each `--data-dir` in a child process, and leaves a disk that takes 10 s to the worker's own checks.
 - **Test:** `BlockStoreTest.readStopsWaitingForAHungDiskOnceItIsOutOfUse`; `PageSpillTest.allocationStopsWaitingForAHungDiskAndLosesNothing`,
-  `pinStopsWaitingForAHungDiskWhoseLateReadOverwritesNoOtherPage`
-- **Status:** open for the launcher, which reads each disk's owner file without a timeout. No fix was attempted. `LauncherTest.hungReadOfOneDiskPreventsNoStart`
-  is expected to fail.
+  `pinStopsWaitingForAHungDiskWhoseLateReadOverwritesNoOtherPage`; `LauncherTest.hungReadOfOneDiskPreventsNoStart`
 - **Cost:** One more copy and change of thread for each read of a stored file. The pool is smaller by the hung reads until the disk answers.

@@ -6,14 +6,24 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Properties;
 import java.util.stream.Stream;
 
 /** Where a host's workers keep their files: in a subdirectory of each of {@code disks}. */
-record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
+record DataDirectories(
+    ClusterDirectory cluster, List<Path> disks, Map<Path, Boolean> isHungByDirectory) {
   private static final String OWNER_FILE = "cluster-directory";
-  private static final Duration DELETION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
+
+  DataDirectories(ClusterDirectory cluster, List<Path> disks) {
+    this(cluster, disks, new HashMap<>());
+  }
 
   /** Works even if other saved settings are invalid. */
   static DataDirectories readSaved(ClusterDirectory cluster) throws IOException {
@@ -34,7 +44,60 @@ record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
     if (disks.isEmpty() || hasTableFiles(cluster.getDataRoot())) {
       directories.add(defaultDirectory);
     }
-    return directories.stream().distinct().toList();
+    // Two links can lead to one directory.
+    Map<Path, Path> directoriesByTarget = new LinkedHashMap<>();
+    directories.forEach(
+        directory -> directoriesByTarget.putIfAbsent(resolveLinks(directory), directory));
+    return List.copyOf(directoriesByTarget.values());
+  }
+
+  private Path resolveLinks(Path directory) {
+    try {
+      return isHung(directory) ? directory : directory.toRealPath();
+    } catch (IOException _) {
+      return directory;
+    }
+  }
+
+  /** Returns whether {@link #probeDirectory} has timed out on a worker's {@code directory}. */
+  private boolean isHung(Path directory) {
+    return isHungByDirectory.getOrDefault(directory, false);
+  }
+
+  /** Returns false if reads of {@code directory} hang. The worker then checks the disk itself. */
+  private boolean probeDirectory(Path directory) throws IOException, InterruptedException {
+    if (!isHungByDirectory.containsKey(directory)) {
+      String script = "test -e \"$0/spill\"; exec cat \"$0/" + OWNER_FILE + "\"";
+      boolean isDiskHung =
+          isHungByDirectory.keySet().stream()
+              .anyMatch(
+                  other ->
+                      isHung(other) && Objects.equals(other.getParent(), directory.getParent()));
+      isHungByDirectory.put(directory, isDiskHung || runScript(script, directory).isEmpty());
+      if (isHung(directory)) {
+        System.err.printf(
+            "warning: %s did not answer within %d s.%n", directory, DISK_TIMEOUT.toSeconds());
+      }
+    }
+    return !isHung(directory);
+  }
+
+  /**
+   * Returns the exit code, or nothing after a timeout. A thread that waits for a hung disk would
+   * keep this process from exiting.
+   */
+  private static OptionalInt runScript(String script, Path argument)
+      throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder("sh", "-c", script, argument.toString())
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    if (process.waitFor(DISK_TIMEOUT)) {
+      return OptionalInt.of(process.exitValue());
+    }
+    process.destroyForcibly();
+    return OptionalInt.empty();
   }
 
   private static boolean hasTableFiles(Path disk) throws IOException {
@@ -57,9 +120,12 @@ record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
   }
 
   /** A worker deletes the files that its catalog does not name, so no two clusters may share. */
-  void claimDirectories(String workerId) throws IOException {
+  void claimDirectories(String workerId) throws IOException, InterruptedException {
     Properties mountPoints = readMountPoints();
     for (Path disk : disks) {
+      if (!probeDirectory(disk.resolve(workerId))) {
+        continue;
+      }
       if (isUnmounted(disk, mountPoints)) {
         System.err.printf(
             "warning: %s cannot use data-dir %s, because %s is not mounted. If that is intended, remove its line from %s.%n",
@@ -93,7 +159,7 @@ record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
   List<Path> listUnmountedDirectories(String workerId) throws IOException {
     Properties mountPoints = readMountPoints();
     return disks.stream()
-        .filter(disk -> isUnmounted(disk, mountPoints))
+        .filter(disk -> !isHung(disk.resolve(workerId)) && isUnmounted(disk, mountPoints))
         .map(disk -> disk.resolve(workerId))
         .toList();
   }
@@ -145,30 +211,23 @@ record DataDirectories(ClusterDirectory cluster, List<Path> disks) {
 
   boolean isAnyMemoryBacked(String workerId) throws IOException {
     for (Path directory : listDirectories(workerId)) {
-      if (Files.isDirectory(directory) && ClusterDirectory.isMemoryBacked(directory)) {
+      if (!isHung(directory)
+          && Files.isDirectory(directory)
+          && ClusterDirectory.isMemoryBacked(directory)) {
         return true;
       }
     }
     return false;
   }
 
-  /**
-   * Deletes what a killed worker has spilled. A directory may be a link or a mount point. A child
-   * process does that, since a thread that waits for a hung disk would keep this one from exiting.
-   */
+  /** Deletes what a killed worker has spilled. A directory may be a link or a mount point. */
   void deleteSpillFiles(String nodeId) throws IOException, InterruptedException {
     for (Path disk : Stream.concat(disks.stream(), Stream.of(cluster.getDataRoot())).toList()) {
       Path directory = disk.resolve(nodeId).resolve("spill");
-      if (Files.isWritable(directory)) {
-        Process deletion =
-            new ProcessBuilder("sh", "-c", "exec rm -f -- \"$0\"/*.spill", directory.toString())
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        if (!deletion.waitFor(DELETION_TIMEOUT) || deletion.exitValue() != 0) {
-          deletion.destroyForcibly();
-          System.err.println("warning: cannot delete the spill files in " + directory);
-        }
+      if ((!disks.contains(disk) || probeDirectory(disk.resolve(nodeId)))
+          && Files.isWritable(directory)
+          && runScript("exec rm -f -- \"$0\"/*.spill", directory).orElse(1) != 0) {
+        System.err.println("warning: cannot delete the spill files in " + directory);
       }
     }
   }

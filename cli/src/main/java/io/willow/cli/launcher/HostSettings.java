@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One host's settings. The configuration file has the same keys as the options of {@code cluster
@@ -59,9 +60,22 @@ public record HostSettings(
   static Properties readProperties(Path file) throws IOException {
     Properties properties = new Properties();
     if (Files.exists(file)) {
-      properties.load(new StringReader(Files.readString(file)));
+      Properties lines = new MergingProperties();
+      lines.load(new StringReader(Files.readString(file)));
+      properties.putAll(lines);
     }
     return properties;
+  }
+
+  /** A second {@code data-dir} line adds disks, as a second option does. */
+  private static final class MergingProperties extends Properties {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public synchronized @Nullable Object put(Object key, Object value) {
+      return super.put(
+          key, key.equals("data-dir") && containsKey(key) ? get(key) + "," + value : value);
+    }
   }
 
   /** Throws if these settings omit a saved data directory that holds table files. */
@@ -121,6 +135,7 @@ public record HostSettings(
         .map(String::strip)
         .filter(path -> !path.isEmpty())
         .map(path -> Path.of(path).toAbsolutePath().normalize())
+        .distinct()
         .toList();
   }
 

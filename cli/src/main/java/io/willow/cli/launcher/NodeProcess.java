@@ -108,7 +108,7 @@ public record NodeProcess(Path directory) {
         List.of(
             "-Djava.util.logging.config.file=logging.properties",
             "-cp",
-            program.getJarDirectory().resolve("*").toString(),
+            program.getClassPath(),
             program.mainClass(),
             getConfigurationFile().toString()));
     ProcessBuilder builder =
@@ -220,6 +220,7 @@ public record NodeProcess(Path directory) {
         StandardCopyOption.REPLACE_EXISTING);
     ClusterDirectory.syncPath(temporaryFile);
     Files.move(temporaryFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
+    program.deleteOutdatedAotCaches();
   }
 
   public boolean isMemoryLimitEnforced() {

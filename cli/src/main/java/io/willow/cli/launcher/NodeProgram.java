@@ -1,11 +1,16 @@
 package io.willow.cli.launcher;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.StringJoiner;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The installed files of a node's JVM. */
 public record NodeProgram(String module, String mainClass) {
@@ -22,25 +27,59 @@ public record NodeProgram(String module, String mainClass) {
     return getLibraryDirectory().resolve(module);
   }
 
-  /** Returns the path of the ahead-of-time cache, which is valid for one JDK build only. */
-  Path getAotCacheFile() {
-    return getLibraryDirectory().resolve(module + "-" + Runtime.version() + ".aot");
+  /** An archive has this file, because unpacking it leaves the jars of earlier releases. */
+  private Path getJarListFile() {
+    return getLibraryDirectory().resolve(module + ".jars");
   }
 
-  /** Returns whether the ahead-of-time cache exists and is newer than every jar. */
-  public boolean hasCurrentAotCache() throws IOException {
-    if (!Files.exists(getAotCacheFile())) {
-      return false;
+  private List<Path> listJars() throws IOException {
+    if (Files.exists(getJarListFile())) {
+      return Files.readAllLines(getJarListFile()).stream().map(getJarDirectory()::resolve).toList();
     }
-    FileTime cacheTime = Files.getLastModifiedTime(getAotCacheFile());
-    try (DirectoryStream<Path> jars = Files.newDirectoryStream(getJarDirectory())) {
-      for (Path jar : jars) {
-        if (Files.getLastModifiedTime(jar).compareTo(cacheTime) > 0) {
-          return false;
+    try (Stream<Path> jars = Files.list(getJarDirectory())) {
+      return jars.sorted().toList();
+    }
+  }
+
+  String getClassPath() throws IOException {
+    return Files.exists(getJarListFile())
+        ? listJars().stream().map(Path::toString).collect(Collectors.joining(":"))
+        : getJarDirectory().resolve("*").toString();
+  }
+
+  /**
+   * Returns the path of the ahead-of-time cache for this JDK build and these jars. The JVM would
+   * load the classes of other jars from a cache without noticing.
+   */
+  Path getAotCacheFile() throws IOException {
+    StringJoiner versions = new StringJoiner("\n");
+    for (Path jar : listJars()) {
+      versions.add(
+          jar.getFileName()
+              + " "
+              + Files.size(jar)
+              + " "
+              + Files.getLastModifiedTime(jar).to(TimeUnit.SECONDS));
+    }
+    UUID digest = UUID.nameUUIDFromBytes(versions.toString().getBytes(StandardCharsets.UTF_8));
+    return getLibraryDirectory().resolve(module + "-" + Runtime.version() + "-" + digest + ".aot");
+  }
+
+  public boolean hasCurrentAotCache() throws IOException {
+    return Files.exists(getAotCacheFile());
+  }
+
+  void deleteOutdatedAotCaches() throws IOException {
+    Path current = getAotCacheFile();
+    try (DirectoryStream<Path> caches =
+        Files.newDirectoryStream(
+            getLibraryDirectory(), module + "-" + Runtime.version() + "*.aot")) {
+      for (Path cache : caches) {
+        if (!cache.equals(current)) {
+          Files.delete(cache);
         }
       }
     }
-    return true;
   }
 
   static List<Path> listProgramDirectories() {

@@ -87,6 +87,9 @@ final class RatisMember implements AutoCloseable {
   /** Confined to the thread that applies entries. */
   private boolean hasReachedNewTerm;
 
+  private final AtomicLong lastProgressTerm = new AtomicLong();
+  private volatile @Nullable ElectionBackoff electionBackoff;
+
   /** {@code consumedIndex} is the last index that {@code consumer} has from any member. */
   RatisMember(
       Options options, PeerTransport transport, LogConsumer consumer, AtomicLong consumedIndex)
@@ -128,12 +131,16 @@ final class RatisMember implements AutoCloseable {
   void start() throws IOException {
     directory.prepareFiles();
     server.start();
-    division = server.getDivision(GROUP_ID);
+    RaftServer.Division started = server.getDivision(GROUP_ID);
+    lastProgressTerm.set(started.getInfo().getCurrentTerm());
+    electionBackoff = new ElectionBackoff(started);
+    division = started;
     executor.execute(this::recover);
   }
 
   private void onEntryCommitted(long term) {
     rpc.publishCommitIndex();
+    lastProgressTerm.accumulateAndGet(term, Math::max);
     if (!hasReachedNewTerm && term > directory.getInitialLogTerm()) {
       hasReachedNewTerm = true;
       if (isClusterRestored()) {
@@ -480,6 +487,8 @@ final class RatisMember implements AutoCloseable {
   void checkWriteProgress() throws IOException {
     RaftServer.Division current = requireNonNull(division);
     try {
+      requireNonNull(electionBackoff)
+          .updateTimeouts(current.getInfo().getCurrentTerm() - lastProgressTerm.get());
       RaftLog log = current.getRaftLog();
       voteProgress.recordCheck(log.loadMetadata().getTerm(), current.getInfo().getCurrentTerm());
       logProgress.recordCheck(log.getFlushIndex(), log.getNextIndex() - 1);

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +34,9 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
@@ -98,6 +101,7 @@ class RaftNodeTest {
   private volatile RaftRequest lastSnapshotRequest;
   private volatile String isolatedId = "";
   private volatile String onlyCandidateId;
+  private volatile Duration voteDelay = Duration.ZERO;
 
   @AfterEach
   void stopMembers() throws IOException {
@@ -562,6 +566,18 @@ class RaftNodeTest {
     commitValue("second", 0);
   }
 
+  @Test
+  void leaderIsElectedAlthoughStoringAVoteExceedsTheElectionTimeout() throws Exception {
+    voteDelay = Duration.ofMillis(1_500);
+    startAllMembers();
+    commitValue("first", 0);
+
+    stopMember(waitForLeader());
+    commitValue("second", 0);
+
+    assertThat(members.values()).allMatch(member -> member.state().values.size() == 2);
+  }
+
   private void commitPurgedValues() throws Exception {
     startAllMembers();
     for (int index = 0; index < 30; index++) {
@@ -757,7 +773,12 @@ class RaftNodeTest {
           if (request.kind() == RaftRequest.Kind.INSTALL_SNAPSHOT) {
             lastSnapshotRequest = request;
           }
-          return callInterruptibly(peer.node(), request);
+          byte[] reply = callInterruptibly(peer.node(), request);
+          if (request.kind() == RaftRequest.Kind.REQUEST_VOTE
+              && !RequestVoteRequestProto.parseFrom(request.payload()).getPreVote()) {
+            Uninterruptibles.sleepUninterruptibly(voteDelay);
+          }
+          return reply;
         };
     StringSet state = new StringSet();
     RaftNode node =

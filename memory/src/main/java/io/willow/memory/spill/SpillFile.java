@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -37,8 +38,16 @@ final class SpillFile implements Closeable {
   private static final int FALLOC_FL_KEEP_SIZE_PUNCH_HOLE = 3;
 
   private final Path path;
-  private final FileChannel channel;
-  private final int descriptor;
+
+  /** Null while the file system has no room for the file. */
+  private volatile @Nullable FileChannel channel;
+
+  private volatile int descriptor = -1;
+  private volatile boolean hasWriteFailed;
+
+  /** Identifies the file of {@link #channel}. Guarded by {@link #growthLock}. */
+  private @Nullable Object fileKey;
+
   private final long maxBudgetBytes;
   private final LongSupplier usableBytes;
   private volatile long budgetBytes;
@@ -62,23 +71,58 @@ final class SpillFile implements Closeable {
   SpillFile(Path directory, MemoryConfig.Spill config, LongSupplier usableBytes)
       throws IOException {
     path = Files.createDirectories(directory).resolve(FILE_NAME);
-    channel = DirectIo.openFile(path, CREATE, READ, WRITE);
     try {
-      if (channel.tryLock() == null) {
-        throw new OverlappingFileLockException();
+      var _ = openChannel();
+    } catch (IOException e) {
+      // The worker must still start, and serve and delete the disk's table files.
+      if (!DirectIo.isDiskFull(e)) {
+        throw e;
       }
-    } catch (OverlappingFileLockException e) {
-      channel.close();
-      throw new IOException(path + " is in use by another memory manager", e);
     }
-    // Discards what a crashed process left.
-    channel.truncate(0);
-    path.toFile().deleteOnExit();
-    descriptor = SystemCall.openFile(path, DirectIo.isSupported(path));
     maxBudgetBytes = config.budgetBytes();
     bytesPerSecond = config.bytesPerSecond();
     this.usableBytes = usableBytes;
     growBudget();
+  }
+
+  /**
+   * Opens the file unless it is open. After its disk was mounted again, the path leads to another
+   * file, in which reads of the earlier pages fail their checksums.
+   */
+  private FileChannel openChannel() throws IOException {
+    growthLock.lock();
+    try {
+      FileChannel previous = channel;
+      if (previous != null && Files.exists(path) && readFileKey().equals(fileKey)) {
+        return previous;
+      }
+      FileChannel opened = DirectIo.openFile(path, CREATE, READ, WRITE);
+      try {
+        if (opened.tryLock() == null) {
+          throw new OverlappingFileLockException();
+        }
+      } catch (OverlappingFileLockException e) {
+        opened.close();
+        throw new IOException(path + " is in use by another memory manager", e);
+      }
+      // Discards what a crashed process left.
+      opened.truncate(0);
+      path.toFile().deleteOnExit();
+      descriptor =
+          SystemCall.replaceFile(SystemCall.openFile(path, DirectIo.isSupported(path)), descriptor);
+      fileKey = readFileKey();
+      channel = opened;
+      if (previous != null) {
+        previous.close();
+      }
+      return opened;
+    } finally {
+      growthLock.unlock();
+    }
+  }
+
+  private Object readFileKey() throws IOException {
+    return Files.getAttribute(path, "fileKey");
   }
 
   /** A tenth of the free space is left for data that cannot be recomputed. */
@@ -120,7 +164,7 @@ final class SpillFile implements Closeable {
 
   /** Returns whether free ranges may occupy more of the file system than is left of it. */
   boolean shouldPunchHoles() throws IOException {
-    long sizeBytes = channel.size();
+    long sizeBytes = channel instanceof FileChannel opened ? opened.size() : 0;
     long leftBytes = DirectIo.getUsableBytes(path);
     synchronized (this) {
       return Math.min(freedBytes, sizeBytes - getUsedBytes()) > leftBytes;
@@ -157,8 +201,8 @@ final class SpillFile implements Closeable {
       synchronized (this) {
         tail = freeRanges.findRangeEndingAt(budgetBytes);
       }
-      if (tail != null) {
-        channel.truncate(tail.offset());
+      if (tail != null && channel instanceof FileChannel opened) {
+        opened.truncate(tail.offset());
       }
     } finally {
       growthLock.unlock();
@@ -167,10 +211,18 @@ final class SpillFile implements Closeable {
 
   void write(long address, int bytes, long offset) throws IOException {
     DirectIo.checkUsableSpace(path, bytes);
+    FileChannel output =
+        !hasWriteFailed && channel instanceof FileChannel opened ? opened : openChannel();
     long endNanos = reserveBandwidth(bytes);
     ByteBuffer buffer = NativeMemory.asByteBuffer(address, bytes);
-    while (buffer.hasRemaining()) {
-      channel.write(buffer, offset + buffer.position());
+    try {
+      while (buffer.hasRemaining()) {
+        output.write(buffer, offset + buffer.position());
+      }
+      hasWriteFailed = false;
+    } catch (IOException e) {
+      hasWriteFailed = !DirectIo.isDiskFull(e);
+      throw e;
     }
     sleepUntil(endNanos);
     writtenBytes.addAndGet(bytes);
@@ -197,7 +249,7 @@ final class SpillFile implements Closeable {
   private void readExtent(Extent extent, long address) throws IOException {
     ByteBuffer buffer = NativeMemory.asByteBuffer(address, extent.bytes());
     while (buffer.hasRemaining()) {
-      if (channel.read(buffer, extent.offset() + buffer.position()) < 0) {
+      if (Objects.requireNonNull(channel).read(buffer, extent.offset() + buffer.position()) < 0) {
         throw new EOFException(path + " ends before offset " + (extent.offset() + extent.bytes()));
       }
     }
@@ -241,8 +293,8 @@ final class SpillFile implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (channel) {
-      if (channel.isOpen()) {
+    try (FileChannel opened = channel) {
+      if (opened != null && opened.isOpen()) {
         SystemCall.CLOSE.invoke(descriptor, 0, 0, 0);
       }
       Files.deleteIfExists(path);

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 enum SystemCall {
   OPENAT(257, 56),
   CLOSE(3, 57),
+  DUP3(292, 24),
   FALLOCATE(285, 47),
   IO_SETUP(206, 0),
 
@@ -40,6 +41,18 @@ enum SystemCall {
       long name = arena.allocateFrom(path.toString()).address();
       return (int) OPENAT.invoke(AT_FDCWD, name, O_RDWR | (isDirect ? O_DIRECT : 0) | O_CLOEXEC, 0);
     }
+  }
+
+  /**
+   * Moves the file of {@code source} to {@code target}, and returns its descriptor. Closing {@code
+   * target} instead could give its number to another file during a concurrent call.
+   */
+  static int replaceFile(int source, int target) {
+    if (DUP3.invoke(source, target, O_CLOEXEC, 0) < 0) {
+      return source;
+    }
+    CLOSE.invoke(source, 0, 0, 0);
+    return target;
   }
 
   /** Returns the result, or -1 on failure and on other architectures. A fifth argument is 0. */

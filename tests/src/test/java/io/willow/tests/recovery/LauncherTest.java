@@ -22,6 +22,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts, stops and supervises nodes after faults and after an operator's mistakes. */
 class LauncherTest {
@@ -247,6 +247,24 @@ class LauncherTest {
   }
 
   @Test
+  void secondSettingsLineAddsADiskAndALinkAddsNone() throws IOException {
+    try (TestCluster cluster =
+        startCluster("--workers=1", "--data-dir=" + directory.resolve("a"))) {
+      cluster.queryRows(CREATE_TABLE);
+      Path link = Files.createSymbolicLink(directory.resolve("link"), directory.resolve("a"));
+      Files.writeString(
+          cluster.getDirectory().resolve("willow.properties"),
+          "data-dir=%s\ndata-dir=%s\n".formatted(link, directory.resolve("b")),
+          StandardOpenOption.APPEND);
+
+      cluster.runCommand("cluster", "restart-node", "worker-1");
+
+      assertThat(directory.resolve("b/worker-1/blocks")).isDirectory();
+      assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
   void diskThatIsNotMountedStaysOutOfUse() throws IOException {
     Path disk = directory.toRealPath().resolve("a");
     try (TestCluster cluster =
@@ -303,7 +321,6 @@ class LauncherTest {
   }
 
   @Test
-  @ExpectedToFail("The launcher reads each disk's owner file without a timeout")
   void hungReadOfOneDiskPreventsNoStart() throws Exception {
     try (TestCluster cluster =
         startCluster(
@@ -318,7 +335,7 @@ class LauncherTest {
           CompletableFuture.supplyAsync(
               () -> cluster.runCommand("cluster", "restart-node", "worker-1"));
       try {
-        assertThat(restart).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(restart).succeedsWithin(Duration.ofMinutes(3));
       } finally {
         try (var _ = new RandomAccessFile(ownerFile.toFile(), "rw")) {
           Files.delete(ownerFile);

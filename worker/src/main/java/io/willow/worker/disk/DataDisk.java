@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.filesystem.DirectoryIdentity;
 import io.willow.memory.DirectIo;
+import io.willow.memory.Page;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.CatalogHistory;
 import io.willow.rpc.control.DiskId;
@@ -14,6 +15,7 @@ import io.willow.rpc.control.DiskMark;
 import io.willow.rpc.control.DiskReport;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -305,8 +307,10 @@ public final class DataDisk {
   }
 
   private void writeProbeFile() throws IOException {
-    try {
-      Files.write(root.resolve("probe"), new byte[1], CREATE, WRITE, SYNC);
+    // A cached page whose writeback hangs would block the cgroup's reclaim, and with it the JVM.
+    try (FileChannel channel = DirectIo.openFile(root.resolve("probe"), CREATE, WRITE, SYNC);
+        Arena arena = Arena.ofConfined()) {
+      channel.write(arena.allocate(Page.MIN_BYTES, Page.MIN_BYTES).asByteBuffer());
     } catch (IOException e) {
       // A full disk still serves its files.
       if (!DirectIo.isDiskFull(e)) {

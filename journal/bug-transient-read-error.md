@@ -11,4 +11,4 @@ Found by a model that did not write the code.
   `ClusterSimulationTest.readerWaitsForCopiesWhoseReadErrorsAreTransient`
 - **Cost:** Each listing spends about 1 s at most on blocks that are still damaged. The reader of a file that is really lost fails 20 s later.
 - **Status:** open for an error that outlasts 10 s on every copy, on disks that accept writes. It counts as a loss until a later listing. It looks like
-  a bad sector, whose readers would wait without end. `ClusterSimulationTest.readerWaitsForCopiesThatAreUnreadableForAMinute` is expected to fail.
+  a bad sector, whose readers would wait without end. `ReadErrorSimulationTest.readerOutlastsAMinuteOfErrors` is expected to fail.

@@ -314,19 +314,24 @@ public final class ControlPlane {
    */
   public void failRestoredJobs(Predicate<String> isOutsideName, Runnable onApplied) {
     List<Long> writerIds = new ArrayList<>();
-    List<Long> readerIds = new ArrayList<>();
-    // Newest first, so that each job reports its own reason instead of being skipped.
-    for (Job job : state.getJobs().listUnfinishedJobs()) {
+    List<Long> otherIds = new ArrayList<>();
+    for (Job job : state.getJobs().listUnfinishedJobs().reversed()) {
       JobSpec spec = job.spec();
+      // A later job could drop or overwrite the inputs that the repetition of a failed one needs.
+      boolean followsFailedJob = !writerIds.isEmpty() || !otherIds.isEmpty();
       if (environment.preparer().writesOutsideCluster(spec)) {
         writerIds.add(job.id());
-      } else if (!spec.locks().locations().isEmpty()
-          || spec.inputs().stream().anyMatch(isOutsideName)) {
-        readerIds.add(job.id());
+      } else if (!state.getJobs().getRun(job).spec().hasOwner()
+          && (followsFailedJob
+              || !spec.locks().locations().isEmpty()
+              || spec.inputs().stream().anyMatch(isOutsideName))) {
+        otherIds.add(job.id());
       }
     }
-    LOG.info("The catalog is from a backup; failing jobs {} and {}", writerIds, readerIds);
-    proposer.propose(new Command.FailRestoredJobs(writerIds, readerIds), onApplied);
+    LOG.info("The catalog is from a backup; failing jobs {} and {}", writerIds, otherIds);
+    // Newest first, so that no writer is merely skipped, which would permit a blind retry.
+    proposer.propose(
+        new Command.FailRestoredJobs(writerIds.reversed(), otherIds.reversed()), onApplied);
   }
 
   private void broadcastHistory() {

@@ -224,6 +224,14 @@ public final class WorkerRegistry {
         .anyMatch(worker -> !hasDiskSpace(worker) && !worker.haveAllDisksFailed());
   }
 
+  /** Returns the active workers that can take no copy. */
+  public List<String> listWorkersWithoutDiskSpace() {
+    return listAvailable().stream()
+        .filter(worker -> !hasDiskSpace(worker) && !members.isDraining(worker.getId()))
+        .map(WorkerSession::getId)
+        .toList();
+  }
+
   private static boolean hasDiskSpace(WorkerSession worker) {
     return worker.heartbeat == null || worker.heartbeat.freeDiskBytes() >= MIN_FREE_DISK_BYTES;
   }

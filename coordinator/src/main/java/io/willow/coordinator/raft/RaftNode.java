@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -128,6 +129,11 @@ public final class RaftNode implements AutoCloseable {
     Path probe = Path.of(options.directory() + "-probe");
     for (boolean hasFailed = false; ; hasFailed = true) {
       sleepUnlessClosed(PROBE_INTERVAL);
+      // The probe would pass on the mount point, and no peer could replace the log.
+      if (options.memberIds().size() == 1 && Files.notExists(options.directory())) {
+        failure = options.directory() + " does not exist; mount its disk";
+        continue;
+      }
       try (FileChannel channel = FileChannel.open(probe, CREATE, WRITE, DELETE_ON_CLOSE)) {
         Channels.newOutputStream(channel).write(new byte[PROBE_BYTES]);
         channel.force(true);

@@ -143,8 +143,23 @@ public final class ClusterReporter {
             .filter(refusal -> refusal.worker().id().equals(info.id()))
             .map(refusal -> NodeStatus.formatRefusal(refusal.worker().pid()) + refusal.reason())
             .reduce((first, second) -> first + ". " + second)
-            .orElse(
-                session != null && census.needsFailedDisk(session) ? FAILED_DISK_REASON : null));
+            .orElse(session == null ? null : findDrainWaitReason(session, census)));
+  }
+
+  private @Nullable String findDrainWaitReason(WorkerSession worker, ReplicationCensus census) {
+    if (census.needsFailedDisk(worker)) {
+      return FAILED_DISK_REASON;
+    }
+    if (!state.getMembers().isDraining(worker.getId())
+        || !census.hasBlockOnWorker(state, worker.getId())) {
+      return null;
+    }
+    List<String> fullIds = workers.listWorkersWithoutDiskSpace();
+    return fullIds.isEmpty()
+        ? null
+        : "Its files cannot be copied to "
+            + String.join(", ", fullIds)
+            + " for lack of disk space. If the drain does not end, add space or undrain it";
   }
 
   private WorkerLoad describeLoad(

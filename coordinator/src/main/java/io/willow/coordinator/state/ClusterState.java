@@ -204,9 +204,9 @@ public final class ClusterState {
         JobOutcome outcome =
             JobOutcome.ofError(
                 JobState.FAILED,
-                "The job was unfinished in a restored backup, and its inputs outside the cluster may have"
-                    + " changed since. Check them before retrying it");
-        fail.readerIds().forEach(jobId -> jobs.endJob(jobId, outcome, timeMillis));
+                "The job was unfinished in a restored backup, and it or an earlier job uses data outside the cluster,"
+                    + " which may have changed since. Check that before retrying it");
+        fail.otherIds().forEach(jobId -> jobs.endJob(jobId, outcome, timeMillis));
       }
       case Command.UpdateReplicas update -> {
         update

@@ -105,10 +105,11 @@ public sealed interface Command {
   record CancelJob(long jobId, String reason) implements Command {}
 
   /**
-   * Ends the unfinished jobs of a backup that use data outside the cluster. The original cluster
-   * may since have committed the writers, and changed the inputs of the readers.
+   * Ends a backup's unfinished jobs from the first that uses data outside the cluster. The original
+   * cluster may since have committed the writers of such data, and changed the inputs of its
+   * readers.
    */
-  record FailRestoredJobs(List<Long> writerIds, List<Long> readerIds) implements Command {}
+  record FailRestoredJobs(List<Long> writerIds, List<Long> otherIds) implements Command {}
 
   /** Adds what only its driver knows to the outcome of a job that has been cancelled. */
   record SaveCounters(long jobId, JobOutcome.Counters counters) implements Command {}

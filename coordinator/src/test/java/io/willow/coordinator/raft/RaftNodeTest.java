@@ -578,6 +578,33 @@ class RaftNodeTest {
     assertThat(members.values()).allMatch(member -> member.state().values.size() == 2);
   }
 
+  @Test
+  void singleMemberWaitsForItsUnmountedDisk() throws Exception {
+    Path disk = directory.resolve("a");
+    StringSet state = new StringSet();
+    RaftNode node =
+        new RaftNode(
+            new RaftNode.Options("a", List.of("a"), disk, 8, RaftNode.StartMode.BOOTSTRAP),
+            (peerId, _) -> {
+              throw new IOException(peerId + " is no member");
+            },
+            state);
+    node.start();
+    members.put("a", new Member(node, state));
+    commitValue("first", 0);
+
+    Path unmounted = Files.move(disk, directory.resolve("unmounted"));
+    waitUntil(
+        () -> {
+          node.append(() -> encodeValue("unconfirmed", 0));
+          return hasWaitReason("Cannot write its log: " + disk + " does not exist");
+        });
+    Files.move(unmounted, disk);
+
+    commitValue("second", 0);
+    assertThat(node.hasStopped()).isFalse();
+  }
+
   private void commitPurgedValues() throws Exception {
     startAllMembers();
     for (int index = 0; index < 30; index++) {

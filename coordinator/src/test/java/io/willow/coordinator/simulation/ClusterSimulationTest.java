@@ -1,7 +1,5 @@
 package io.willow.coordinator.simulation;
 
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 

@@ -202,6 +202,26 @@ class DiskFaultTest {
     }
   }
 
+  @Test
+  void drainNamesTheWorkersThatHaveNoSpaceForItsFiles() throws IOException {
+    try (TestCluster cluster = SmallClusters.startCluster("--data-dir=" + disks.resolve("a"))) {
+      cluster.queryRows(SmallClusters.CREATE_TABLE);
+      breakDisk("a");
+      awaitDisks(cluster, false);
+
+      cluster.getClient().forceDrain("worker-2");
+
+      TestCluster.waitUntil(
+          "the status has the reason",
+          () ->
+              cluster
+                  .tryCommand("cluster", "status")
+                  .output()
+                  .contains("worker-2: Its files cannot be copied to worker-1"));
+      assertThat(isAnyWorkerDrained(cluster)).isFalse();
+    }
+  }
+
   private static boolean isAnyWorkerDrained(TestCluster cluster) {
     return cluster.getClient().getClusterStatus().nodes().stream()
         .anyMatch(node -> node.load() != null && node.load().drained());

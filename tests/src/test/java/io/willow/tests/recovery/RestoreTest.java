@@ -209,7 +209,7 @@ class RestoreTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "3, false", "3, true"})
-  void onlyARestoreFailsUnfinishedJobsAndOnlyThoseThatUseOutsideData(
+  void onlyARestoreFailsUnfinishedJobsFromTheFirstThatUsesOutsideData(
       int coordinatorCount, boolean isVolumeSnapshot) throws IOException {
     try (TestCluster cluster =
         TestCluster.start(
@@ -228,9 +228,9 @@ class RestoreTest {
       String runId =
           submitWithoutWorker(
               cluster,
-              insert,
-              "CREATE TABLE copy AS TABLE t",
-              "CREATE TABLE loaded AS SELECT id FROM json.`" + input + "`");
+              "CREATE TABLE copy AS TABLE t; CREATE TABLE loaded AS SELECT id FROM json.`%s`; %s"
+                  .formatted(input, insert),
+              "DROP TABLE t");
       Path backup = createBackup(cluster, cluster.getDirectory(), "backup");
       cluster.awaitRun(runId);
       ClusterDirectory.deleteTree(location);
@@ -245,9 +245,9 @@ class RestoreTest {
       }
 
       assertThat(awaitJobStates(cluster, runId))
-          .containsExactly(JobState.FAILED, JobState.COMMITTED, JobState.FAILED);
-      assertThat(cluster.getClient().getRun(runId, 0).jobs().getFirst().error())
-          .contains("restored backup");
+          .containsExactly(JobState.COMMITTED, JobState.FAILED, JobState.FAILED, JobState.FAILED);
+      assertThat(cluster.getClient().getRun(runId, 0).jobs().get(2).error())
+          .contains("restored backup, and may have committed");
       assertThat(location).doesNotExist();
 
       String laterRunId = submitWithoutWorker(cluster, insert);
@@ -270,6 +270,12 @@ class RestoreTest {
       cluster.runCommand("cluster", "down");
       ClusterDirectory.deleteTree(disk);
       Files.move(diskBackup, disk);
+      // This file fails the creation of the directory, as a full disk does.
+      Path obstacle = Files.createFile(disk.resolve("worker-1/blocks-unknown"));
+      cluster.runCommand("cluster", "up");
+      SmallClusters.awaitReplication(cluster);
+      cluster.runCommand("cluster", "down");
+      Files.delete(obstacle);
 
       cluster.runCommand("cluster", "up");
 

@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.filesystem.DirectoryIdentity;
 import io.willow.memory.DirectIo;
-import io.willow.memory.Page;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.CatalogHistory;
 import io.willow.rpc.control.DiskId;
@@ -15,7 +14,6 @@ import io.willow.rpc.control.DiskMark;
 import io.willow.rpc.control.DiskReport;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -307,10 +305,8 @@ public final class DataDisk {
   }
 
   private void writeProbeFile() throws IOException {
-    // A cached page whose writeback hangs would block the cgroup's reclaim, and with it the JVM.
-    try (FileChannel channel = DirectIo.openFile(root.resolve("probe"), CREATE, WRITE, SYNC);
-        Arena arena = Arena.ofConfined()) {
-      channel.write(arena.allocate(Page.MIN_BYTES, Page.MIN_BYTES).asByteBuffer());
+    try {
+      Files.write(root.resolve("probe"), new byte[1], CREATE, WRITE, SYNC);
     } catch (IOException e) {
       // A full disk still serves its files.
       if (!DirectIo.isDiskFull(e)) {

@@ -44,6 +44,11 @@ final class BlockDirectory {
   /** Quarantined blocks that are still in {@link #blockDirectory}, as after damage to the inode. */
   private final Set<BlockId> unmovableBlockIds = ConcurrentHashMap.newKeySet();
 
+  /**
+   * Blocks that {@link #preserveBlock} could not move. No listing has them, so none is collected.
+   */
+  private final Set<BlockId> hiddenBlockIds = ConcurrentHashMap.newKeySet();
+
   /** One thread, so a listing reflects every deletion that was requested before it. */
   private final Executor maintenanceExecutor = BlockingIo.createExecutor("block-directory-", 1);
 
@@ -357,12 +362,25 @@ final class BlockDirectory {
 
   synchronized void preserveBlock(BlockId blockId) throws IOException {
     if (!Files.notExists(getFile(blockId))) {
-      storedBytes.addAndGet(-Files.size(getFile(blockId)));
-      Files.move(
-          getFile(blockId),
-          Files.createDirectories(disk.getUnknownDirectory()).resolve(blockId.toString()),
-          StandardCopyOption.ATOMIC_MOVE);
+      long fileBytes = Files.size(getFile(blockId));
+      try {
+        Files.move(
+            getFile(blockId),
+            Files.createDirectories(disk.getUnknownDirectory()).resolve(blockId.toString()),
+            StandardCopyOption.ATOMIC_MOVE);
+        storedBytes.addAndGet(-fileBytes);
+      } catch (IOException e) {
+        if (!hasHiddenBlocks()) {
+          LOGGER.log(
+              Level.WARNING, "Cannot move blocks to " + disk.getUnknownDirectory() + ": " + e);
+        }
+        hiddenBlockIds.add(blockId);
+      }
     }
+  }
+
+  boolean hasHiddenBlocks() {
+    return !hiddenBlockIds.isEmpty();
   }
 
   void deleteQuarantinedBefore(Instant limit) throws IOException {
@@ -392,7 +410,7 @@ final class BlockDirectory {
       DataDisk.visitBlocks(
           blockDirectory,
           blockId -> {
-            if (!unmovableBlockIds.contains(blockId)) {
+            if (!unmovableBlockIds.contains(blockId) && !hiddenBlockIds.contains(blockId)) {
               visitor.visit(blockId);
             }
           });

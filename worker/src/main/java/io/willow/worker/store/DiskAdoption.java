@@ -55,8 +55,11 @@ public final class DiskAdoption {
   public void adoptDisks(CatalogHistory history) {
     runStep(
         () -> {
-          for (DataDisk disk : disks.listUsableDisks()) {
-            if (Objects.equals(listedDisks.get(disk), disk.getFaultCount())) {
+          for (BlockDirectory directory : store.getDirectory().listUsable()) {
+            DataDisk disk = directory.getDisk();
+            // Otherwise the next start tries again.
+            if (!directory.hasHiddenBlocks()
+                && Objects.equals(listedDisks.get(disk), disk.getFaultCount())) {
               disk.adoptHistory(history);
             }
           }

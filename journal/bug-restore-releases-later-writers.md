@@ -3,7 +3,8 @@
 Found by a model that did not write the code (bops-1).
 
 - **Symptom:** An insert into a directory table failed as [unfinished in a backup](bug-restored-job-commits-twice.md), and the later `DROP` of its source committed.
-- **Cause:** A failure skips only the users of the job's target.
-- **Fix:** All later unfinished jobs of the backup fail too. The manual says how to move a cluster with its jobs.
-- **Test:** `RestoreTest.onlyARestoreFailsUnfinishedJobsFromTheFirstThatUsesOutsideData`
-- **Cost:** Unrelated later jobs need a retry. As with any failure of a running job, an input that was dropped during its run is gone.
+- **Cause:** A failure skips only the users of the job's target. It also releases the snapshot of a running job.
+- **Fix:** All later unfinished jobs of the backup fail too. A running job whose snapshot has the last copy of stored rows resumes, and looks for its commit id.
+  The manual says how to move a cluster with its jobs.
+- **Test:** `RestoreTest.onlyARestoreFailsUnfinishedJobsFromTheFirstThatUsesOutsideData`, `movedClusterResumesAJobWhoseInputWasDropped`
+- **Cost:** Unrelated later jobs need a retry. After a real restore, a job that resumes takes effect again if the trace of its commit is gone.

@@ -21,6 +21,7 @@ import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.runtime.ReplicatedLog;
+import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
@@ -29,7 +30,9 @@ import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.Segment;
 import io.willow.coordinator.state.StateListener;
+import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
@@ -41,6 +44,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -317,6 +321,9 @@ public final class ControlPlane {
     List<Long> otherIds = new ArrayList<>();
     for (Job job : state.getJobs().listUnfinishedJobs().reversed()) {
       JobSpec spec = job.spec();
+      if (hasLastCopyOfInput(job)) {
+        continue; // Its failure would lose those rows. It resumes, and looks for its commit id.
+      }
       // A later job could drop or overwrite the inputs that the repetition of a failed one needs.
       boolean followsFailedJob = !writerIds.isEmpty() || !otherIds.isEmpty();
       if (environment.preparer().writesOutsideCluster(spec)) {
@@ -332,6 +339,24 @@ public final class ControlPlane {
     // Newest first, so that no writer is merely skipped, which would permit a blind retry.
     proposer.propose(
         new Command.FailRestoredJobs(writerIds.reversed(), otherIds.reversed()), onApplied);
+  }
+
+  /**
+   * Returns whether a stored input of the running job has been dropped or changed, except by
+   * appends.
+   */
+  private boolean hasLastCopyOfInput(Job job) {
+    Catalog catalog = state.getCatalog();
+    return job.execution() instanceof Job.Execution execution
+        && execution.snapshot().entrySet().stream()
+            .anyMatch(
+                input -> {
+                  List<Segment> pinned = catalog.getVersion(input.getValue()).segments();
+                  return catalog.findTable(input.getKey()) instanceof TableVersion current
+                      ? current.id() != input.getValue()
+                          && !Set.copyOf(current.segments()).containsAll(pinned)
+                      : !pinned.isEmpty();
+                });
   }
 
   private void broadcastHistory() {

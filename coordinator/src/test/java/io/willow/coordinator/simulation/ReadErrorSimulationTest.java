@@ -3,8 +3,6 @@ package io.willow.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -26,18 +24,15 @@ class ReadErrorSimulationTest {
     SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
     cluster.submitRun(List.of(ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "a", List.of())));
     cluster.checkConvergence();
-    List<Runnable> recoveries = new ArrayList<>();
     for (SimulatedWorker worker : cluster.workers) {
-      var quarantined = new LinkedHashMap<>(worker.disk);
-      quarantined.keySet().forEach(worker::reportReadError);
-      worker.disk.clear();
-      recoveries.add(() -> worker.disk.putAll(quarantined));
+      worker.disk.keySet().forEach(worker::reportReadError);
+      worker.isQuarantined = true;
     }
     cluster.time.runFor(1_000);
     cluster.submitRun(
         List.of(ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "b", List.of("a"))));
     cluster.time.runFor(errorMillis - 1_000);
-    recoveries.forEach(Runnable::run);
+    cluster.workers.forEach(worker -> worker.isQuarantined = false);
     cluster.waitForJobs();
     return cluster.checker.state.getJobs().getJob(2).getState();
   }

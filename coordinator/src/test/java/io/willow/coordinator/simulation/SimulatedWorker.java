@@ -77,6 +77,10 @@ final class SimulatedWorker extends SimulatedNode {
   int slowdownFactor = 1;
   boolean isHostOverloaded;
   long spillBudgetBytes = 1L << 40;
+
+  /** Whether listings omit every block, as after read errors. */
+  boolean isQuarantined;
+
   long diskBytes = 1L << 40;
   long maxPoolBytes = Long.MAX_VALUE;
   long maxMinimumBytes = Long.MAX_VALUE;
@@ -224,7 +228,11 @@ final class SimulatedWorker extends SimulatedNode {
           disk.keySet().retainAll(StoredBlocks.listBlockIds(cluster.checker.state));
         }
         channel.send(
-            new WorkerEvent.BlockList(list.requestId(), null, List.copyOf(disk.keySet()), true));
+            new WorkerEvent.BlockList(
+                list.requestId(),
+                null,
+                isQuarantined ? List.of() : List.copyOf(disk.keySet()),
+                true));
       }
       case WorkerCommand.DeleteBlocks delete -> {
         delete.blockIds().forEach(cluster.checker::checkDeletable);

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts workers' files together with a catalog that did not write them. */
@@ -148,11 +149,12 @@ class RestoreTest {
     }
   }
 
-  @Test
-  void restoredJobKeepsTheFilesThatItHasCommittedOutside() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredJobKeepsTheFilesThatItHasCommittedOutside(boolean isVolumeSnapshot)
+      throws Exception {
     assertThat(
-            queryAfterRenameAndRestore(
-                "SELECT sum(id) FROM lake.db.published", /* isVolumeSnapshot= */ true))
+            queryAfterRenameAndRestore("SELECT sum(id) FROM lake.db.published", isVolumeSnapshot))
         .isEqualTo(EXPECTED_SUM);
   }
 
@@ -255,6 +257,26 @@ class RestoreTest {
       cluster.runCommand("cluster", "up");
       assertThat(awaitJobStates(cluster, laterRunId)).containsExactly(JobState.COMMITTED);
       assertThat(cluster.queryRows("TABLE appended")).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  void movedClusterResumesAJobWhoseInputWasDropped() throws IOException {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      cluster.queryRows(
+          CREATE_TABLE
+              + "; CREATE TABLE archive (id BIGINT) USING parquet LOCATION '%s'"
+                  .formatted(cluster.getFilesDirectory().resolve("archive")));
+      String runId = submitWithoutWorker(cluster, "INSERT INTO archive SELECT sum(id) FROM t");
+      cluster.queryRows("DROP TABLE t");
+      cluster.runCommand("cluster", "down");
+
+      restoreBackup(
+          cluster, copyDirectory(cluster, cluster.getDirectory(), directory.resolve("copy")));
+      cluster.runCommand("cluster", "up");
+
+      assertThat(awaitJobStates(cluster, runId)).containsExactly(JobState.COMMITTED);
+      assertThat(cluster.queryRows("TABLE archive")).isEqualTo(EXPECTED_SUM);
     }
   }
 

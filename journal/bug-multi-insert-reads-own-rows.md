@@ -11,6 +11,10 @@ Found by models that did not write the code (vlake-1, wsql-5, wsql-6, wcore-3, w
 - **Failed attempt:** Ordering by the names in the text refused harmless statements, and a middle branch only after the earlier ones had committed.
 - **Regression of the fix (blake-2):** Two writers of one directory under different names could swap. The check also ignored the partitions in paths (blake-5).
 - **Rejected:** One snapshot for all branches would have to outlive its job, and a directory keeps no replaced files.
-- **Limits:** As between any two jobs, other clients can commit between two branches. Two branches that each scan the other's partitions are refused.
+- **Limits:** As between any two jobs, other clients can commit between two branches.
+- **Status:** open for statements that the last release ran and that are refused before any commit (wlake-6a, bsql-4): an anti join with the target,
+  a partition value in the select list, a filter by `LIKE` or a subquery, and values such as `'2026-01'` if only another order is safe. Merging the
+  appends to one table into one job was drafted but not tested; a retry must then know which jobs wrote nothing. The fix stays, because the bug lost rows
+  silently. `MultiInsertTest.appendsMayFollowAnAntiJoinWithTheirTarget` is expected to fail.
 - **Test:** `MultiInsertTest`, `ScriptTest.branchesOfAMultiInsertReadTheRowsFromBeforeIt` and `multiInsertMayWriteOtherMonthsOfItsSource`.
 - **Cost:** Where the locks form a cycle, each branch is planned twice.

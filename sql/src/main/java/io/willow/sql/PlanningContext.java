@@ -7,7 +7,6 @@ import io.willow.plan.PlanNode;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
-import io.willow.sql.parser.CacheHistory;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -67,9 +66,9 @@ public interface PlanningContext {
     return names;
   }
 
-  /** Returns a history in which each event has its evaluation. */
-  default CacheHistory getCacheHistory() {
-    return CacheHistory.EMPTY;
+  /** Returns the SET statement of a cache history in which each event has its evaluation. */
+  default String formatCacheHistory() {
+    return "";
   }
 
   /** Returns the value of {@code now()}. */

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Multi-inserts that read their own targets. In a statement, # is the location of multi_t. */
 class MultiInsertTest {
@@ -90,6 +91,18 @@ class MultiInsertTest {
         """;
     assertThatThrownBy(() -> cluster.queryRows(script.replace("#", location)))
         .hasMessageContaining("Store the source in a table first");
+  }
+
+  @Test
+  @ExpectedToFail("Each branch scans the partition that the other writes, and has its own snapshot")
+  void appendsMayFollowAnAntiJoinWithTheirTarget() {
+    cluster.queryRows(
+        """
+        FROM (SELECT id FROM range(3) ANTI JOIN multi_t USING (id))
+          INSERT INTO multi_t PARTITION (p = 1) SELECT id WHERE id < 1
+          INSERT INTO multi_t PARTITION (p = 2) SELECT id WHERE id > 1
+        """);
+    assertRowCounts("3", "0");
   }
 
   @Test

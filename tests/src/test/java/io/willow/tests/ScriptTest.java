@@ -336,6 +336,36 @@ class ScriptTest {
   }
 
   @Test
+  @ExpectedToFail("Only a view with a star is bound over the former schema")
+  void inlineInATemporaryViewKeepsItsFields() {
+    assertThat(
+            queryText(
+                """
+        CREATE TABLE gaining_items AS SELECT array(named_struct('a', 1)) AS items;
+        CREATE TEMP VIEW v AS SELECT inline(items) FROM gaining_items;
+        ALTER TABLE gaining_items ADD COLUMN items.element.b INT; TABLE v
+        """))
+        .isEqualTo("[[1]]");
+  }
+
+  @Test
+  @ExpectedToFail("The cluster's defaults are read when a job is planned, and are not logged")
+  void queuedJobKeepsTheClusterDefaultsOfItsSubmission() {
+    try (TestCluster restarted = TestCluster.start("--workers", "2", "--coordinators", "1")) {
+      String blockingRunId =
+          restarted.submitJobs(List.of("CREATE TABLE zones AS " + TestCluster.ENDLESS_QUERY));
+      String queuedRunId =
+          restarted.submitJobs(List.of("CREATE TABLE zones AS SELECT current_timezone() AS z"));
+      restarted.runCommand("cluster", "down");
+      restarted.runCommand("cluster", "up", "--set", "spark.sql.session.timeZone=Asia/Tokyo");
+      restarted.getClient().cancelRun(blockingRunId);
+      restarted.awaitRun(queuedRunId);
+
+      assertThat(restarted.queryRows("TABLE zones")).containsExactly(List.of("UTC"));
+    }
+  }
+
+  @Test
   void temporaryViewOutlivesATableThatItNoLongerReads() {
     assertThat(
             queryText(

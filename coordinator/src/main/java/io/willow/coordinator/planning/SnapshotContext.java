@@ -35,7 +35,6 @@ import io.willow.spi.TableSpec;
 import io.willow.sql.BroadcastPolicy;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
-import io.willow.sql.parser.CacheHistory;
 import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.statement.SqlPlanner;
@@ -417,8 +416,8 @@ final class SnapshotContext implements PlanningContext {
   }
 
   @Override
-  public CacheHistory getCacheHistory() {
-    return request.cacheHistory();
+  public String formatCacheHistory() {
+    return request.cacheHistory().formatStatement();
   }
 
   @Override

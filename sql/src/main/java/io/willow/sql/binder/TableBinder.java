@@ -265,7 +265,7 @@ record TableBinder(Environment environment) {
         environment
             .findCachedView()
             .map(Environment.ViewReference::cacheHistory)
-            .orElseGet(environment.context()::getCacheHistory)
+            .orElseGet(() -> CacheHistory.parseJob(environment.context().formatCacheHistory()))
             .findViewHistory(name, () -> environment.context().expandViews(query.listTableNames()));
     List<Environment.ViewReference> views =
         Lists.concat(

@@ -110,7 +110,7 @@ public record CacheHistory(List<Event> events) {
   }
 
   /** Returns the SET statement with its semicolon. */
-  String formatStatement() {
+  public String formatStatement() {
     return events.stream().map(Event::formatEvent).collect(joining("", STATEMENT_PREFIX, ";"));
   }
 

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.RunRequest;
 import io.willow.columnar.WillowException;
+import io.willow.connector.hive.HiveConnector;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.RetrySelection;
+import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TextHash;
 import io.willow.spi.RowScope;
+import io.willow.spi.TableRecord;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.Script;
@@ -88,6 +91,7 @@ public final class JobOrdering {
     boolean isCommitted;
 
     boolean mayOverwriteDynamically;
+    boolean keepsSubdirectories;
 
     /** The inputs whose files have a writer, under any name, before the job or in its file. */
     final Set<String> writtenInputs = new HashSet<>();
@@ -201,6 +205,11 @@ public final class JobOrdering {
       addHiddenWriters(file, reachedNames, definitions);
       for (Node node : file.nodes()) {
         node.index = nodes.size();
+        node.keepsSubdirectories =
+            node.summary.overwrite() != null
+                && definitions.findStoredTable(node.name) instanceof TableDefinition table
+                && table.findRecord() instanceof TableRecord record
+                && HiveConnector.keepsSubdirectories(record);
         node.mayOverwriteDynamically =
             node.summary.overwrite() instanceof StatementSummary.Overwrite overwrite
                 && OverwriteModes.mayBeDynamic(overwrite, definitions.findStoredTable(node.name));

@@ -97,7 +97,7 @@ final class LocationOrdering {
               && !overlap.isOneTable()
               && (overlap.isInPartition() || lock.name().contains("/"))
           ? selectWriters(overlap, RowScope.ALL).values().stream()
-              .filter(node -> !node.summary.keepsRows())
+              .filter(node -> !node.summary.keepsRows() && !node.keepsSubdirectories)
           : Stream.of();
     }
   }
@@ -191,7 +191,7 @@ final class LocationOrdering {
       JobOrdering.insertAmongWriters(writer, writer.index, selected);
       alias
           .selectDeleters(lock)
-          .filter(deleter -> deleter.index < writer.index)
+          .filter(deleter -> deleter.index < writer.index && !readsDirectory(deleter, lock))
           .forEach(deleter -> deleter.addSuccessor(writer));
       if (selected.size() < alias.nodes().size()) {
         writer.unrelatedWriters.add(alias.nodes().headMap(writer.index, false));
@@ -254,5 +254,13 @@ final class LocationOrdering {
         .filter(other -> other.name().equals(lock.name()) && other.isWrite() == lock.isWrite())
         .limit(1)
         .allMatch(lock::equals);
+  }
+
+  /** An overwrite that loads a subdirectory follows its writer, like any reader. */
+  private static boolean readsDirectory(Node node, LocationLock directory) {
+    return node.locationLocks.stream()
+        .anyMatch(
+            lock ->
+                !lock.isWrite() && (lock.location() + "/").startsWith(directory.location() + "/"));
   }
 }

@@ -320,6 +320,22 @@ class JobOrderingTest {
     return new TableDefinition.Managed(Schema.of(new Field("day", dayType)), List.of("day"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"attached, /d, csv.`/d/p=1/raw`", "declared, /declared, staged"})
+  void overwriteFollowsTheWriterOfASubdirectoryThatItLoadsOrKeeps(
+      String table, String location, String source) {
+    String directory = location + "/p=1/raw";
+    assertThat(
+            orderFiles(
+                "INSERT OVERWRITE " + table + " PARTITION (p = 1) TABLE " + source,
+                "INSERT OVERWRITE DIRECTORY '"
+                    + directory
+                    + "' USING csv SELECT 1; CREATE TABLE staged AS SELECT 1"))
+        .allMatch(job -> job.statement() instanceof JobSpec.Sql)
+        .extracting(JobSpec::name)
+        .containsSubsequence(directory, table);
+  }
+
   private static List<JobSpec> orderFiles(String... scripts) {
     return orderJobs(List.of(scripts), index -> "file" + index);
   }
@@ -335,8 +351,17 @@ class JobOrderingTest {
             _ ->
                 new NameDefinitions(
                     Map.of("stored_view", List.of("t")),
-                    Map.of("attached", List.of("/d")),
+                    Map.of("attached", List.of("/d"), "declared", List.of("/declared")),
                     Map.of(
+                        "declared",
+                        new TableDefinition.Attached(
+                            Schema.of(),
+                            List.of("p"),
+                            "/declared",
+                            Map.of("hive.option.declared-partitions", "true"),
+                            0,
+                            0,
+                            0),
                         "dates",
                         defineTable(DataType.DATE),
                         "instants",

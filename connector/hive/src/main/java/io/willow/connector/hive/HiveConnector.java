@@ -167,6 +167,14 @@ public final class HiveConnector implements Connector {
         .toList();
   }
 
+  /** Returns true only if an overwrite keeps the plain subdirectories of the table's partitions. */
+  public static boolean keepsSubdirectories(TableRecord record) {
+    return record.connector().equals(NAME)
+        && HiveDefinition.fromRecord(record) instanceof HiveDefinition table
+        && table.options().has(HiveDefinition.DECLARED_PARTITIONS)
+        && !table.options().has("recursivefilelookup");
+  }
+
   /** Describes the columns of a table that may be meant as another type. */
   public static List<String> listWarnings(TableRecord record) {
     return HiveDefinition.fromRecord(record) instanceof HiveDefinition table

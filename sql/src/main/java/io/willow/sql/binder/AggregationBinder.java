@@ -26,6 +26,7 @@ import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.SortItem;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -60,6 +61,9 @@ record AggregationBinder(ExpressionBinder binder) {
     for (ExpressionNode item : listGroupItems(select)) {
       sets =
           multiplySets(sets, binder.environment.locateErrors(item, () -> bindItem(item, select)));
+    }
+    if (sets.size() > 1) {
+      sets = unifySpellings(keys.keySet(), sets);
     }
     sets.forEach(set -> set.forEach(key -> keys.put(key, assignKey(key))));
 
@@ -128,6 +132,19 @@ record AggregationBinder(ExpressionBinder binder) {
                     .expandGroupingSets(
                         aligned, setColumns, Lists.concat(outputKeys.values(), List.of(setIndex)))),
         Grouping.create(outputKeys, results, sets, setIndex));
+  }
+
+  /** Replaces each key of {@code sets} by the first equivalent one. */
+  private static List<List<GroupingKey>> unifySpellings(
+      Set<GroupingKey> declaredKeys, List<List<GroupingKey>> sets) {
+    Map<GroupingKey, GroupingKey> keysByForm = new HashMap<>();
+    Map<GroupingKey, GroupingKey> replacements = new HashMap<>();
+    Stream.concat(declaredKeys.stream(), sets.stream().flatMap(List::stream))
+        .distinct()
+        .forEachOrdered(
+            key ->
+                replacements.put(key, keysByForm.computeIfAbsent(key.toCanonicalForm(), _ -> key)));
+    return Lists.map(sets, set -> Lists.map(set, key -> requireNonNull(replacements.get(key))));
   }
 
   /**
@@ -244,8 +261,9 @@ record AggregationBinder(ExpressionBinder binder) {
 
   private GroupingKey bindKey(ExpressionNode key) {
     return binder.names.findAliasedItem(key) instanceof ExpressionNode item
-        ? GroupingKey.createForItem(item, binder.rememberValue(item, binder.bindExpression(key)))
-        : GroupingKey.create(key, binder.rememberValue(key, binder.bindExpression(key)));
+        ? GroupingKey.createForItem(
+            item, binder.rememberValue(item, binder.bindExpression(key)), binder)
+        : GroupingKey.create(key, binder.rememberValue(key, binder.bindExpression(key)), binder);
   }
 
   private GroupingKey bindPosition(int position, Select select) {
@@ -258,15 +276,25 @@ record AggregationBinder(ExpressionBinder binder) {
                 .scope
                 .expandStar(star)
                 .forEach(column -> items.add(() -> GroupingKey.createForColumn(column)));
-        case ColumnName _ -> items.add(() -> bindKey(item));
+        case ColumnName name -> items.add(() -> bindColumnAtPosition(name));
         default ->
             items.add(
                 () ->
                     GroupingKey.createForItem(
-                        value, binder.rememberValue(value, binder.bindExpression(value))));
+                        value, binder.rememberValue(value, binder.bindExpression(value)), binder));
       }
     }
     return OrderByBinder.selectByPosition(items, position).get();
+  }
+
+  /** Spark gives the field of a column an alias, which makes it a key of its own. */
+  private GroupingKey bindColumnAtPosition(ColumnName name) {
+    GroupingKey key = bindKey(name);
+    boolean isField =
+        !name.isSimple()
+            && binder.scope.columns().stream()
+                .noneMatch(column -> column.value().equals(key.value()));
+    return isField ? GroupingKey.createForItem(name, key.value(), binder) : key;
   }
 
   private static List<List<GroupingKey>> multiplySets(

@@ -1,9 +1,11 @@
 package io.willow.sql.binder;
 
+import io.willow.columnar.DataType;
 import io.willow.plan.EvaluationMode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,12 +25,14 @@ final class CanonicalForm {
     }
     Call call = EvaluationMode.decodeCall(configured).call();
     List<Expression> arguments = Lists.map(call.arguments(), CanonicalForm::create);
-    Call canonical = reorderArguments(new Call(call.function(), arguments, call.type()));
-    // try_add(a, b) is not a + b.
+    Call canonical = reorderArguments(expandShorthand(withArguments(call, arguments)));
+    // A chain is flattened without its mode, but try_add(a, b) is not a + b.
     EvaluationMode mode = EvaluationMode.decodeCall(configured).mode();
-    return mode.errorMode() == EvaluationMode.ErrorMode.TRY
-        ? mode.configureCall(canonical)
-        : canonical;
+    boolean isChain =
+        call.function() == ScalarFunction.ADD || call.function() == ScalarFunction.MULTIPLY;
+    return isChain && mode.errorMode() != EvaluationMode.ErrorMode.TRY
+        ? canonical
+        : mode.configureCall(canonical);
   }
 
   /**
@@ -45,6 +49,34 @@ final class CanonicalForm {
         .orElseGet(
             () ->
                 withArguments(call, Lists.map(call.arguments(), part -> respellParts(part, keys))));
+  }
+
+  private static Call expandShorthand(Call call) {
+    List<Expression> arguments = call.arguments();
+    return switch (call.function()) {
+      case LEFT ->
+          new Call(
+              ScalarFunction.SUBSTRING,
+              List.of(arguments.getFirst(), Expressions.createInteger(1), arguments.getLast()),
+              call.type());
+      case NVL2 ->
+          new Call(
+              ScalarFunction.IF,
+              Lists.replace(
+                  arguments,
+                  0,
+                  new Call(ScalarFunction.IS_NOT_NULL, arguments.subList(0, 1), DataType.BOOLEAN)),
+              call.type());
+      case LPAD, RPAD -> addThirdArgument(call, Expressions.createString(" "));
+      case SPLIT -> addThirdArgument(call, Expressions.createInteger(-1));
+      default -> call;
+    };
+  }
+
+  private static Call addThirdArgument(Call call, Expression defaultValue) {
+    return call.arguments().size() == 2
+        ? withArguments(call, Lists.concat(call.arguments(), List.of(defaultValue)))
+        : call;
   }
 
   private static Call reorderArguments(Call call) {

@@ -45,7 +45,12 @@ record Grouping(
     Map<Expression, ColumnReference> keys = new LinkedHashMap<>();
     outputs.entrySet().stream()
         .filter(output -> !findColumns(output.getKey().value()).isEmpty())
-        .sorted(Comparator.comparingInt(output -> output.getKey().nodeCount()))
+        .sorted(
+            Comparator.comparingInt(
+                output ->
+                    output.getKey().item() == null
+                        ? output.getKey().foldCount()
+                        : Integer.MAX_VALUE))
         .forEach(output -> keys.putIfAbsent(output.getKey().value(), output.getValue()));
     return new Grouping(outputs, keys, results, sets, setIndex);
   }

@@ -5,58 +5,69 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
 import io.willow.sql.syntax.ExpressionNode.Operation;
-import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.Operator;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A GROUP BY expression. As in Spark, grouping sets tell keys of equal value apart by how they are
- * written: {@code s}, {@code CAST(s AS STRING)} and each alias of {@code s} are different keys.
+ * A GROUP BY expression. As in Spark, {@code s}, {@code CAST(s AS STRING)} and each alias of {@code
+ * s} are different keys of grouping sets, but {@code m.k} and {@code m['k']} are one.
  *
  * @param item the expression of the select list, if the key is its alias or its position
- * @param nodeCount the size of the key's syntax tree, which folding and expansion do not change
+ * @param foldCount the number of operations that binding has removed from {@code value}
  * @param nullName the name of an untyped NULL, which has no column of its own; else empty
  */
 record GroupingKey(
-    Expression value, @Nullable ExpressionNode item, int nodeCount, String nullName) {
-  static GroupingKey create(ExpressionNode node, Expression value) {
+    Expression value, @Nullable ExpressionNode item, int foldCount, String nullName) {
+  static GroupingKey create(ExpressionNode node, Expression value, ExpressionBinder binder) {
     return node instanceof ColumnName name
         ? createForColumn(new NamedColumn("", name.parts().getLast(), value))
-        : new GroupingKey(value, null, countNodes(node), "");
+        : new GroupingKey(value, null, countFolds(node, binder), "");
   }
 
   static GroupingKey createForColumn(NamedColumn column) {
     boolean isUntyped = column.value().equals(Expressions.UNTYPED_NULL);
     return new GroupingKey(
-        column.value(), null, 1, isUntyped ? column.name().toLowerCase(Locale.ROOT) : "");
-  }
-
-  static GroupingKey createForItem(ExpressionNode item, Expression value) {
-    return new GroupingKey(value, item, Integer.MAX_VALUE, "");
+        column.value(), null, 0, isUntyped ? column.name().toLowerCase(Locale.ROOT) : "");
   }
 
   /** A constant matches no expression, so that equal literals stay constants. */
+  static GroupingKey createForItem(ExpressionNode item, Expression value, ExpressionBinder binder) {
+    boolean isConstant = Expressions.findColumns(value).isEmpty();
+    return new GroupingKey(
+        value, item, isConstant ? Integer.MAX_VALUE : countFolds(item, binder), "");
+  }
+
   GroupingKey stripAlias() {
-    if (item == null) {
-      return this;
-    }
-    return Expressions.findColumns(value).isEmpty()
-        ? new GroupingKey(value, null, nodeCount, "")
-        : create(item, value);
+    return new GroupingKey(value, null, foldCount, nullName);
   }
 
-  /** Returns whether {@code other} is this key, up to the order of commutative operands. */
+  /** Equal for the spellings of one key. */
+  GroupingKey toCanonicalForm() {
+    return new GroupingKey(CanonicalForm.create(value), item, foldCount, nullName);
+  }
+
+  /** Compares the columns first, because a canonical form is costly. */
   boolean isEquivalentTo(GroupingKey other) {
-    return item == null
-        && nodeCount == other.nodeCount
-        && nullName.equals(other.nullName)
-        && CanonicalForm.create(value).equals(CanonicalForm.create(other.value));
+    return Expressions.findColumns(value).equals(Expressions.findColumns(other.value))
+        && toCanonicalForm().equals(other.toCanonicalForm());
   }
 
-  /** NOT does not count, because {@code NOT a > b} is the key {@code a <= b}. */
-  static int countNodes(Node node) {
-    return (node instanceof Operation operation && operation.operator() == Operator.NOT ? 0 : 1)
-        + node.listChildren().stream().mapToInt(GroupingKey::countNodes).sum();
+  private static int countFolds(ExpressionNode key, ExpressionBinder binder) {
+    return (int) key.streamOwnNodes().filter(node -> isFolded(node, binder)).count();
+  }
+
+  /**
+   * Returns whether the bound {@code node} is an operation that Spark's analyzer keeps, but its
+   * value lacks.
+   */
+  private static boolean isFolded(ExpressionNode node, ExpressionBinder binder) {
+    Operator operator = node instanceof Operation operation ? operation.operator() : null;
+    return !node.listChildren().isEmpty()
+        && operator != Operator.UNARY_PLUS
+        && binder.findValue(node) instanceof Expression value
+        && (operator == Operator.BETWEEN
+            || value instanceof Expression.Literal
+            || binder.listOperandValues(node).contains(value));
   }
 }

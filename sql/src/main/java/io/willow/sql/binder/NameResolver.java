@@ -190,22 +190,22 @@ final class NameResolver {
       if (node instanceof FunctionCall call && call.name().matches("grouping(_id)?")) {
         groupingArguments.addAll(call.arguments());
       }
-      int nodeCount = GroupingKey.countNodes(node);
-      boolean mayBeKey = false;
+
       for (GroupingKey key : grouping.outputs().keySet()) {
         if (node.equals(key.item())) {
           return grouping.outputs().get(key);
         }
-        mayBeKey |= key.nodeCount() == nodeCount;
       }
+      // Each binding of a subquery has its own columns, so it equals no key.
+      boolean mayBeKey = node.streamOwnNodes().noneMatch(Subquery.class::isInstance);
       if (mayBeKey
           && !(prefersAliases && (mentionsAlias || readsOnlyOutputs(node)))
           && bindOverInput(node) instanceof Expression value
-          && grouping.findOutput(GroupingKey.create(node, value))
+          && grouping.findOutput(GroupingKey.create(node, value, binder))
               instanceof ColumnReference output) {
         return output;
       }
-      if (isInHaving && findRepeatedItem(node, grouping) instanceof Expression output) {
+      if (mayBeKey && isInHaving && findRepeatedItem(node, grouping) instanceof Expression output) {
         return output;
       }
     }
@@ -229,15 +229,12 @@ final class NameResolver {
 
   /** Returns the output of a key, given by alias or position, that {@code node} repeats. */
   private @Nullable Expression findRepeatedItem(ExpressionNode node, Grouping grouping) {
-    if (node instanceof ColumnName) {
+    if (node instanceof ColumnName || !(bindOverInput(node) instanceof Expression value)) {
       return null;
     }
-    int nodeCount = GroupingKey.countNodes(node);
+    GroupingKey repeated = GroupingKey.create(node, value, binder);
     for (GroupingKey key : grouping.outputs().keySet()) {
-      if (key.item() != null
-          && key.stripAlias().nodeCount() == nodeCount
-          && bindOverInput(node) instanceof Expression value
-          && key.stripAlias().isEquivalentTo(GroupingKey.create(node, value))) {
+      if (key.item() != null && key.stripAlias().isEquivalentTo(repeated)) {
         return grouping.outputs().get(key);
       }
     }

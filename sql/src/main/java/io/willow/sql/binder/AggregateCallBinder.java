@@ -15,6 +15,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.Infallibility;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Dialect;
@@ -101,11 +102,18 @@ final class AggregateCallBinder {
   }
 
   Expression bindCall() {
-    List<Expression> values =
-        Lists.map(
-            binder.bindArguments(listArguments(syntax)),
-            value -> guardByFilter(binder.applyGrouping(value)));
-    List<SortKey> keys = new OrderByBinder(binder, List.of()).bindItems(syntax.order());
+    List<Expression> values = new ArrayList<>();
+    // RowAlignment needs calls with different filters to share their sort key, which a guard
+    // prevents.
+    for (Expression argument : binder.bindArguments(listArguments(syntax))) {
+      Expression value = binder.applyGrouping(argument);
+      boolean isSortKey = name.matches("(min|max)_by|arg_(min|max)") && values.size() == 1;
+      values.add(isSortKey && !parsesOrDivides(value) ? value : guardByFilter(value));
+    }
+    boolean isAligned = FUNCTIONS.get(name) == AggregateFunction.COLLECT_LIST && !syntax.distinct();
+    List<SortKey> keys =
+        new OrderByBinder(binder, List.of())
+            .bindItems(syntax.order(), key -> isAligned ? key : guardByFilter(key));
     if (isAggregate(syntax)
         && !syntax.distinct()
         && FunctionMacros.findMacro(name, values.size()) instanceof FunctionMacros.Macro macro) {
@@ -115,7 +123,7 @@ final class AggregateCallBinder {
         && name.matches("skewness|kurtosis")
         && FunctionMacros.findMacro("_" + name, values.size())
             instanceof FunctionMacros.Macro macro) {
-      return expandMacro(macro, List.of(subtractMean(values.getFirst(), groups)));
+      return expandMacro(macro, List.of(subtractMean(guardString(values.getFirst()), groups)));
     }
     if (groups != null && name.equals("mode")) {
       return evaluateMeasure(createMode(values, keys, groups));
@@ -132,9 +140,27 @@ final class AggregateCallBinder {
 
   /** A FILTER often excludes the rows for which {@code value} fails. */
   private Expression guardByFilter(Expression value) {
-    return filter != null && parsesOrDivides(value)
-        ? Operators.createCase(List.of(filter), List.of(value, new Literal(null, value.type())))
-        : value;
+    return canFail(value) ? applyFilter(value) : value;
+  }
+
+  /** Guards a value that an implicit cast may parse. */
+  private Expression guardString(Expression value) {
+    return value.type().equals(DataType.VARCHAR) ? applyFilter(value) : value;
+  }
+
+  /** A constant, such as the fraction of a percentile, stays a constant. */
+  private Expression applyFilter(Expression value) {
+    return filter == null || Expressions.findColumns(value).isEmpty()
+        ? value
+        : Operators.createCase(List.of(filter), List.of(value, new Literal(null, value.type())));
+  }
+
+  private static boolean canFail(Expression value) {
+    return value instanceof Call call
+            && (call.function() == ScalarFunction.MAKE_STRUCT
+                || call.function() == ScalarFunction.GET_FIELD)
+        ? call.arguments().stream().anyMatch(AggregateCallBinder::canFail)
+        : !Infallibility.isInfallible(value);
   }
 
   private static boolean parsesOrDivides(Expression value) {
@@ -148,7 +174,7 @@ final class AggregateCallBinder {
   private Expression expandMacro(FunctionMacros.Macro macro, List<Expression> values) {
     return binder.bindWithAggregates(
         inner -> new AggregateCallBinder(inner, binder, null, this::evaluateMeasure).bindCall(),
-        () -> binder.expandMacro(macro, values));
+        () -> binder.expandMacro(macro, Lists.map(values, this::guardString)));
   }
 
   /** Sums of powers of the values themselves would cancel where the mean is large. */
@@ -397,7 +423,10 @@ final class AggregateCallBinder {
     }
     List<ColumnReference> arguments = new ArrayList<>();
     for (DataType type : function.getParameterTypes(Lists.map(values, Expression::type))) {
-      arguments.add(binder.assignColumn(createCast(values.get(arguments.size()), type)));
+      Expression value = values.get(arguments.size());
+      arguments.add(
+          binder.assignColumn(
+              createCast(value.type().equals(type) ? value : guardString(value), type)));
     }
     keys.forEach(key -> arguments.add(key.column()));
 

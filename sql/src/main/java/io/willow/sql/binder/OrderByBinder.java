@@ -12,16 +12,23 @@ import io.willow.sql.syntax.ExpressionNode.Constant;
 import io.willow.sql.syntax.SortItem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Binds ORDER BY items, which may give names or positions of {@code outputs}, or ALL of them. */
 record OrderByBinder(ExpressionBinder binder, List<NamedColumn> outputs) {
   List<SortKey> bindItems(List<SortItem> items) {
+    return bindItems(items, UnaryOperator.identity());
+  }
+
+  /** Sorts by the result of {@code mapper} for each item's value. */
+  List<SortKey> bindItems(List<SortItem> items, UnaryOperator<Expression> mapper) {
     List<SortKey> keys = new ArrayList<>();
     for (SortItem item : items) {
       for (ColumnReference column :
           binder.environment.locateErrors(
-              item.key(), () -> Lists.map(bindValues(item.key()), binder::assignKey))) {
+              item.key(),
+              () -> Lists.map(bindValues(item.key()), mapper.andThen(binder::assignKey)))) {
         keys.add(new SortKey(column, item.descending(), item.nullsFirst()));
       }
     }

@@ -17,3 +17,4 @@ CREATE TABLE op_large_ties AS SELECT id % 3 AS g, xxhash64(id, 2) AS v, id FROM 
 CREATE TABLE op_bands AS SELECT id * 5 AS low, id * 5 + 4 AS high FROM range(200);
 CREATE TABLE op_events AS SELECT id, timestamp_seconds(1709164800 + id * 1200) AS ts, named_struct('os', 'os' || id % 2, 'model', 'm' || id % 2) AS device FROM range(2400);
 CREATE TABLE op_rates AS SELECT CAST(rate AS DECIMAL(4, 2)) AS rate FROM VALUES (97.0), (98.5), (99.2), (99.9) v(rate);
+CREATE TABLE op_readings PARTITIONED BY (day) AS SELECT * FROM VALUES (1, 0, 'n/a', 1), (2, 2, '20260302', 2), (3, 4, '20260304', 2) v(id, qty, v, day);

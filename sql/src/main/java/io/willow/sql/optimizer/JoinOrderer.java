@@ -16,6 +16,7 @@ import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 
@@ -54,12 +55,15 @@ final class JoinOrderer {
     }
     conditions.addAll(Predicates.inferComparisons(conditions, conditions));
     List<Expression> facts = List.copyOf(conditions);
+    IdentityHashMap<Relation, List<Expression>> guardedConditions = joinScalarGuards();
     List<Set<ColumnReference>> equivalences =
         Predicates.findEquivalences(conditions).values().stream().distinct().toList();
     conditions.removeIf(Predicates::isColumnEquality);
     inputs.replaceAll(
         input ->
-            optimizer.pushPredicates(input, takeInputPredicates(input.columns(), equivalences)));
+            Filter.create(
+                optimizer.pushPredicates(input, takeInputPredicates(input.columns(), equivalences)),
+                guardedConditions.getOrDefault(input, List.of())));
     Relation tree =
         new JoinEnumerator(optimizer.estimator(), inputs, equivalences, conditions)
             .findCheapestTree();
@@ -67,6 +71,25 @@ final class JoinOrderer {
       tree = new OuterJoinOptimizer(optimizer).attachRightInput(join, tree, facts);
     }
     return tree;
+  }
+
+  /**
+   * Makes each {@link ScalarGuard} one input. Removes and returns the conditions to apply above it.
+   */
+  private IdentityHashMap<Relation, List<Expression>> joinScalarGuards() {
+    IdentityHashMap<Relation, List<Expression>> guardedConditions = new IdentityHashMap<>();
+    for (Relation input : Lists.filter(inputs, Estimator::isScanPipeline)) {
+      if (ScalarGuard.findGuard(input, inputs, conditions) instanceof ScalarGuard guard) {
+        inputs.removeAll(guard.inputs());
+        inputs.add(
+            guard.inputs().stream()
+                .reduce((left, right) -> new Join(JoinType.INNER, left, right, List.of()))
+                .orElseThrow());
+        conditions.removeAll(guard.guardedConditions());
+        guardedConditions.put(inputs.getLast(), guard.guardedConditions());
+      }
+    }
+    return guardedConditions;
   }
 
   /** Replaces the outer joins that the conditions make inner, or that can wait, by their inputs. */

@@ -152,6 +152,15 @@ class SparkCompatibilityTest {
     assertThat(cluster.queryRows("SELECT t FROM decoded")).containsExactly(List.of("bigint"));
   }
 
+  /** Spark fails with an internal error. */
+  @Test
+  void filteredDistinctListSortsByItsComputedArgument() {
+    assertThat(
+            cluster.queryRows(
+                "SELECT listagg(DISTINCT upper(s), ',') WITHIN GROUP (ORDER BY upper(s)) FILTER (WHERE k > 1) FROM op_items"))
+        .containsExactly(List.of("A,E"));
+  }
+
   @Test
   void calendarIntervalIsReturnedAsText() {
     assertThat(cluster.queryRows("SELECT make_interval(1, 2, 0, 3)"))
@@ -181,6 +190,25 @@ class SparkCompatibilityTest {
         .containsExactly(List.of("true", "1969-12-31 23:00:00"));
     assertThatThrownBy(() -> cluster.queryRows("SET TIME ZONE 'Mars'; SELECT 1"))
         .hasMessageContaining("'Mars' is not a time zone");
+  }
+
+  @Test
+  void variablesAndFunctionsConvertValuesInTheTimeZoneOfTheirDefinition() {
+    assertThat(
+            cluster.queryRows(
+                """
+  DECLARE cutoff TIMESTAMP = '2026-03-01 12:00:00';
+  DECLARE restored TIMESTAMP = '2026-03-01 12:00:00';
+  DECLARE assigned TIMESTAMP;
+  DECLARE first_zone = current_timezone();
+  CREATE TEMPORARY FUNCTION parse_time(t STRING) RETURNS TIMESTAMP RETURN t;
+  SET TIME ZONE 'Asia/Tokyo';
+  SET VAR assigned = DATE '2026-03-01';
+  SET TIME ZONE 'America/New_York';
+  SET VAR restored = DEFAULT;
+  SELECT hour(cutoff), hour(restored), hour(assigned), first_zone, hour(parse_time('2026-03-01 12:00:00'))
+  """))
+        .containsExactly(List.of("7", "12", "10", "UTC", "7"));
   }
 
   @Test

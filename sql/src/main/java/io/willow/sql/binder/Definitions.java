@@ -18,29 +18,30 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Expands the variables and temporary functions of a script. */
 final class Definitions {
   private Definitions() {}
 
   static Expression bindVariable(Definition variable, Environment caller) {
-    Expression value = bindBody(variable.source(), variable.body(), new Scope(List.of()), caller);
     DataType type =
         variable.declaration() == null
             ? variable.type()
             : bindVariable(variable.declaration(), caller).type();
-    return type == null ? value : castValue(value, type);
+    // Spark evaluates a variable when it is assigned, so no setting of the caller applies.
+    return bindBody(variable.source(), variable.body(), type, new Scope(List.of()), caller);
   }
 
   static Expression bindFunction(
       String name, Definition function, List<Expression> arguments, ExpressionBinder caller) {
-    ParsedQuery source = function.source().applyCallerSettings(caller.environment.getSettings());
     List<Definition.Parameter> parameters = function.parameters();
     Errors.checkArgumentCount(
         name,
         arguments,
         Lists.filter(parameters, parameter -> parameter.defaultValue() == null).size(),
         parameters.size());
+    ParsedQuery source = function.source().applyCallerSettings(caller.environment.getSettings());
     // Columns stand for the arguments, so that the body sees none of the caller's names.
     List<NamedColumn> placeholders = new ArrayList<>();
     Map<Expression, Expression> values = new HashMap<>();
@@ -52,6 +53,7 @@ final class Definitions {
               : bindBody(
                   source,
                   requireNonNull(parameter.defaultValue()),
+                  null,
                   new Scope(List.of()),
                   caller.environment);
       Expression argument = castValue(value, type);
@@ -63,12 +65,12 @@ final class Definitions {
       values.put(placeholder, argument);
     }
     Expression body =
-        bindBody(source, function.body(), new Scope(placeholders), caller.environment);
+        bindBody(
+            source, function.body(), function.type(), new Scope(placeholders), caller.environment);
     if (caller.lambdas.hasParameters() && hasLambda(body)) {
       throw Errors.createUnsupported("A function with a lambda, called inside a lambda,");
     }
-    return Expressions.substitute(
-        function.type() == null ? body : castValue(body, function.type()), values);
+    return Expressions.substitute(body, values);
   }
 
   private static boolean hasLambda(Expression expression) {
@@ -83,8 +85,13 @@ final class Definitions {
         .runInScope(() -> FunctionCalls.createCheckedCast(value, type));
   }
 
+  /** Binds {@code body} and casts it to {@code type}, both with the settings of {@code source}. */
   private static Expression bindBody(
-      ParsedQuery source, ExpressionNode body, Scope parameters, Environment caller) {
+      ParsedQuery source,
+      ExpressionNode body,
+      @Nullable DataType type,
+      Scope parameters,
+      Environment caller) {
     // Definitions can expand exponentially, which the allocator's limit bounds.
     var _ = caller.allocator().createColumn(DataType.BOOLEAN);
     Environment environment =
@@ -99,10 +106,13 @@ final class Definitions {
     return environment
         .createDialect()
         .runInScope(
-            () ->
-                new ExpressionBinder(
-                        new BoundQuery(Relation.Values.SINGLE_ROW, parameters.columns()),
-                        environment)
-                    .bindExpression(body));
+            () -> {
+              Expression value =
+                  new ExpressionBinder(
+                          new BoundQuery(Relation.Values.SINGLE_ROW, parameters.columns()),
+                          environment)
+                      .bindExpression(body);
+              return type == null ? value : castValue(value, type);
+            });
   }
 }

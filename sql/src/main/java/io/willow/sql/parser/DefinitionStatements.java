@@ -88,7 +88,12 @@ record DefinitionStatements(ParseContext context, Session session) {
     session.setDefinition(
         key,
         tree.value.getText().equalsIgnoreCase("default")
-            ? declaration
+            ? new Definition(
+                List.of(),
+                declaration.body(),
+                null,
+                declaration,
+                declaration.source().withSettingValues(context.settings.values()))
             : new Definition(List.of(), value, null, declaration, wrapBody(value)));
   }
 

@@ -82,7 +82,18 @@ public final class ParsedQuery {
     SessionSettings merged = settings.applyCallerSettings(caller);
     return merged.values().equals(settings.values())
         ? this
-        : new ParsedQuery(root, source, merged, scope, reuse, origin, laterChanges);
+        : withSettingValues(merged.values());
+  }
+
+  ParsedQuery withSettingValues(Map<String, String> values) {
+    return new ParsedQuery(
+        root,
+        source,
+        new SessionSettings(values, settings.definitions()),
+        scope,
+        reuse,
+        origin,
+        laterChanges);
   }
 
   ParsedQuery withOrigin(ViewOrigin viewOrigin) {

@@ -130,6 +130,30 @@ class TableStatementTest {
   }
 
   @Test
+  void lengthThatATableInheritsFromAUnionLimitsOnlyLaterAssignments() {
+    executeAll(
+        "CREATE TABLE country_codes (c CHAR(2))",
+        "INSERT INTO country_codes VALUES ('DE')",
+        "CREATE TABLE country_totals AS SELECT 1 AS n, c FROM country_codes UNION ALL VALUES (2, 'total'), (3, 'x'), (4, 'y   '), (5, 'z')",
+        "UPDATE country_totals SET c = 'F   ' WHERE n = 1",
+        "UPDATE country_totals SET c = 'no match' WHERE n = 9",
+        "DELETE FROM country_totals WHERE n = 5",
+        "CREATE TABLE copied_totals AS TABLE country_totals");
+    assertThat(queryText("SELECT c FROM copied_totals ORDER BY n"))
+        .isEqualTo("[[F ], [total], [x ], [y   ]]");
+    for (String statement :
+        List.of(
+            "INSERT INTO country_totals VALUES (6, 'other')",
+            "UPDATE country_totals SET c = 'other' WHERE n = 1",
+            "MERGE INTO country_totals t USING (SELECT 1 AS n, 'other' AS c) s ON t.n = s.n WHEN MATCHED THEN UPDATE SET *",
+            "MERGE INTO country_totals t USING (SELECT 6 AS n, 'other' AS c) s ON t.n = s.n WHEN NOT MATCHED THEN INSERT *",
+            "INSERT INTO country_totals REPLACE WHERE n = 1 VALUES (1, 'other')")) {
+      assertThatThrownBy(() -> executeAll(statement), "%s", statement)
+          .hasMessageContaining("exceeds the length");
+    }
+  }
+
+  @Test
   void aFailedOverwriteChangesNothing() {
     executeAll("CREATE TABLE divisors AS SELECT * FROM (VALUES (1), (0)) AS t(n)");
     assertThatThrownBy(() -> executeAll("INSERT OVERWRITE divisors SELECT 6 / n FROM divisors"))

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the declaration of a table's column to the values that are written to it or read. */
 public final class ColumnValues {
@@ -54,26 +55,39 @@ public final class ColumnValues {
     return Expressions.createStrictCast(source, column.type());
   }
 
-  /** Makes a write fail for a value that {@code rules} forbid, and pads a CHAR. */
-  public static Expression enforceRules(Expression value, String column, ColumnRules rules) {
+  /** Makes a write fail for a value that exceeds {@code length}, if any, and pads a CHAR. */
+  static Expression enforceLength(Expression value, String column, @Nullable StringLength length) {
+    if (length == null) {
+      return value;
+    }
+    Expression limit = createInteger(length.characterCount());
+    // Spaces beyond the limit are cut off.
+    return failIf(
+        createCall(
+            ScalarFunction.GREATER_THAN,
+            createCall(ScalarFunction.LENGTH, createCall(ScalarFunction.RTRIM, value)),
+            limit),
+        "A value exceeds the length of the column " + column + " " + length,
+        createCall(
+            ScalarFunction.RPAD,
+            value,
+            length.isPadded()
+                ? limit
+                : createCall(
+                    ScalarFunction.LEAST, createCall(ScalarFunction.LENGTH, value), limit)));
+  }
+
+  /**
+   * Makes a write fail for a value that {@code rules} forbid, and pads a CHAR. Without {@code
+   * checksLength}, a longer value is written unchanged.
+   */
+  public static Expression enforceRules(
+      Expression value, String column, ColumnRules rules, boolean checksLength) {
     Expression result = value;
-    if (rules.length() instanceof StringLength length) {
-      Expression limit = createInteger(length.characterCount());
-      // Spaces beyond the limit are cut off.
-      result =
-          failIf(
-              createCall(
-                  ScalarFunction.GREATER_THAN,
-                  createCall(ScalarFunction.LENGTH, createCall(ScalarFunction.RTRIM, value)),
-                  limit),
-              "A value exceeds the length of the column " + column + " " + length,
-              createCall(
-                  ScalarFunction.RPAD,
-                  value,
-                  length.isPadded()
-                      ? limit
-                      : createCall(
-                          ScalarFunction.LEAST, createCall(ScalarFunction.LENGTH, value), limit)));
+    if (checksLength) {
+      result = enforceLength(value, column, rules.length());
+    } else if (rules.length() instanceof StringLength length && length.isPadded()) {
+      result = padValue(value, length.characterCount());
     }
     return rules.isRequired()
             && !(result instanceof Literal(Object constant, _) && constant != null)

@@ -302,11 +302,14 @@ final class ExpressionBinder {
             : value;
       }
       case Assignment assignment ->
-          ColumnValues.assignValue(
-              bindOperand(assignment.value()),
-              assignment.column(),
-              assignment.byName(),
-              environment.getSettings());
+          ColumnValues.enforceLength(
+              ColumnValues.assignValue(
+                  bindOperand(assignment.value()),
+                  assignment.column(),
+                  assignment.byName(),
+                  environment.getSettings()),
+              assignment.column().name(),
+              assignment.length());
       case MetadataColumn column ->
           rememberValue(node, ScanMetadata.bindColumn(column.field(), this));
       case FieldAccess access ->

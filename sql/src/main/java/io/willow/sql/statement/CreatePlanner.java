@@ -106,7 +106,9 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
                     properties),
                 spec.schema(),
                 partitionFields,
-                properties)
+                // Iceberg has no CHAR, so an inherited length pads nothing.
+                isIceberg ? declared.properties() : properties,
+                /* checksLengths= */ false)
             : null,
         spec,
         create.ifExists());

@@ -124,13 +124,17 @@ final class JobPlanner {
         query.relation(), List.of(row), query.order(), new StageOutput.Result(), getSchema(query));
   }
 
-  /** Writes {@code values}, which are expressions over {@code query}, to the columns of a table. */
+  /**
+   * Writes {@code values}, which are expressions over {@code query}, to the columns of a table. As
+   * in Spark, only INSERT {@code checksLengths} of whole rows.
+   */
   JobPlan planWrite(
       BoundQuery query,
       List<Expression> values,
       Schema schema,
       List<PartitionField> partitionFields,
-      Map<String, String> properties) {
+      Map<String, String> properties,
+      boolean checksLengths) {
     TimestampParameters.recordFlow(flow -> flow.addInstantUses(values));
     Map<ColumnReference, Expression> casts = new LinkedHashMap<>();
     List<ColumnReference> columns = new ArrayList<>();
@@ -140,7 +144,10 @@ final class JobPlanner {
       ColumnRules rules = ColumnRules.readProperties(properties, field.name());
       columns.add(
           allocator.assignColumn(
-              hasRows ? ColumnValues.enforceRules(value, field.name(), rules) : value, casts));
+              hasRows
+                  ? ColumnValues.enforceRules(value, field.name(), rules, checksLengths)
+                  : value,
+              casts));
     }
     // A partition field that is no column of the table follows them in the row.
     List<Field> fields = new ArrayList<>(schema.fields());
@@ -197,7 +204,24 @@ final class JobPlanner {
   }
 
   JobPlan planWrite(BoundQuery query, List<Expression> values, TableSnapshot.Metadata table) {
-    return planWrite(query, values, table.schema(), table.partitionFields(), table.properties());
+    return planWrite(
+        query,
+        values,
+        table.schema(),
+        table.partitionFields(),
+        table.properties(),
+        /* checksLengths= */ true);
+  }
+
+  /** Writes rows whose values come from {@code table} itself, or from checked assignments. */
+  JobPlan planRewrite(BoundQuery rows, TableSnapshot.Metadata table) {
+    return planWrite(
+        rows,
+        listValues(rows),
+        table.schema(),
+        table.partitionFields(),
+        table.properties(),
+        /* checksLengths= */ false);
   }
 
   private JobPlan planJob(

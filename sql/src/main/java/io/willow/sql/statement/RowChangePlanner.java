@@ -104,7 +104,7 @@ final class RowChangePlanner {
         new JobPlanner(
             context, keepsPartitions ? new InPlaceRewrite(affectedFiles, scanBranchCount) : null);
     BoundQuery rows = planner.bindQuery(createRowQuery(affectedFiles));
-    return planner.planWrite(rows, JobPlanner.listValues(rows), table);
+    return planner.planRewrite(rows, table);
   }
 
   private ParsedQuery createFileQuery() {

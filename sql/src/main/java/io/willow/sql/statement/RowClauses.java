@@ -18,6 +18,8 @@ import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.Statement.RowClause;
 import io.willow.sql.parser.Statement.RowClause.Action;
 import io.willow.sql.parser.Statement.SetItem;
+import io.willow.sql.syntax.ColumnRules;
+import io.willow.sql.syntax.ColumnRules.StringLength;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
 import io.willow.sql.syntax.ExpressionNode.Assignment;
@@ -129,7 +131,11 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
             null,
             column ->
                 replaceEmptyPartition(
-                    column, InsertPlanner.createDefault(column, table.properties())))
+                    column,
+                    createAssignment(
+                        column,
+                        InsertPlanner.createDefault(column, table.properties()),
+                        findLength(column))))
         .withWhere(createAnyCondition(clauses));
   }
 
@@ -145,7 +151,7 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
       ExpressionNode original = unassigned.apply(column);
       List<ExpressionNode> values =
           assignments.stream()
-              .map(list -> applyAssignments(column, original, list))
+              .map(list -> applyAssignments(column, findLength(column), original, list))
               .map(value -> value.equals(original) ? value : replaceEmptyPartition(column, value))
               .toList();
       ExpressionNode value =
@@ -205,7 +211,7 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
 
   /** Applies those of {@code items} whose path starts with the name of {@code field}. */
   private ExpressionNode applyAssignments(
-      Field field, ExpressionNode original, List<SetItem> items) {
+      Field field, @Nullable StringLength length, ExpressionNode original, List<SetItem> items) {
     List<SetItem> remainders =
         items.stream()
             .filter(item -> item.path().getFirst().equalsIgnoreCase(field.name()))
@@ -219,10 +225,7 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
         throw new WillowException(
             ErrorCode.INVALID_QUERY, "The column " + field.name() + " is assigned twice");
       }
-      ExpressionNode value = remainders.getFirst().value();
-      // REPLACE WHERE, whose source has no condition, assigns struct fields as INSERT does.
-      boolean byName = change.source() == null || change.source().condition() != null;
-      return new Assignment(value.span(), value, field, byName);
+      return createAssignment(field, remainders.getFirst().value(), length);
     }
     if (field.type().kind() != TypeKind.STRUCT) {
       throw new WillowException(
@@ -239,8 +242,19 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
                 new Alias(
                     span,
                     applyAssignments(
-                        child, new FieldAccess(span, original, child.name()), remainders),
+                        child, null, new FieldAccess(span, original, child.name()), remainders),
                     List.of(child.name()))));
+  }
+
+  private @Nullable StringLength findLength(Field column) {
+    return ColumnRules.readProperties(table.properties(), column.name()).length();
+  }
+
+  private Assignment createAssignment(
+      Field field, ExpressionNode value, @Nullable StringLength length) {
+    // REPLACE WHERE, whose source has no condition, assigns struct fields as INSERT does.
+    boolean byName = change.source() == null || change.source().condition() != null;
+    return new Assignment(value.span(), value, field, length, byName);
   }
 
   private ExpressionNode createCase(

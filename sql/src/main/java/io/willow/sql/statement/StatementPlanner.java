@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.willow.plan.JobPlan;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
-import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.Statement;
 
@@ -39,8 +38,7 @@ public record StatementPlanner(PlanningContext context, ParsedQuery session) {
   /** Writes the rows of {@code query}, which come from the table {@code target}, back unchanged. */
   public JobPlan planCopy(String target, ParsedQuery query) {
     JobPlanner planner = new JobPlanner(context);
-    BoundQuery rows = planner.bindQuery(query);
-    return planner.planWrite(rows, JobPlanner.listValues(rows), context.getMetadata(target));
+    return planner.planRewrite(planner.bindQuery(query), context.getMetadata(target));
   }
 
   private PlannedStatement.Query planQuery(ParsedQuery query) {

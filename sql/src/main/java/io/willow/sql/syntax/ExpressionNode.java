@@ -123,7 +123,12 @@ public sealed interface ExpressionNode extends Node {
   }
 
   /** The value of {@code column = value} in UPDATE or MERGE. */
-  record Assignment(Span span, ExpressionNode value, Field column, boolean byName)
+  record Assignment(
+      Span span,
+      ExpressionNode value,
+      Field column,
+      ColumnRules.@Nullable StringLength length,
+      boolean byName)
       implements ExpressionNode {
     @Override
     public List<Node> listChildren() {

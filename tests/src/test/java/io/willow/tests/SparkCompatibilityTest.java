@@ -162,6 +162,15 @@ class SparkCompatibilityTest {
   }
 
   @Test
+  @ExpectedToFail("A cast ignores timeParserPolicy")
+  void legacyDateTextHasNoSignAfterTheYear9999() {
+    assertThat(
+            cluster.queryRows(
+                "SET spark.sql.legacy.timeParserPolicy=LEGACY; SELECT string(make_date(10000 + int(id), 1, 1)) FROM range(1)"))
+        .containsExactly(List.of("10000-01-01"));
+  }
+
+  @Test
   void calendarIntervalIsReturnedAsText() {
     assertThat(cluster.queryRows("SELECT make_interval(1, 2, 0, 3)"))
         .containsExactly(List.of("1 years 2 months 3 days"));

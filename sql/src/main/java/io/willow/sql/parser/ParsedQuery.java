@@ -80,9 +80,7 @@ public final class ParsedQuery {
   /** Returns this view or function as a text with the settings {@code caller} uses it. */
   public ParsedQuery applyCallerSettings(SessionSettings caller) {
     SessionSettings merged = settings.applyCallerSettings(caller);
-    return merged.values().equals(settings.values())
-        ? this
-        : withSettingValues(merged.values());
+    return merged.values().equals(settings.values()) ? this : withSettingValues(merged.values());
   }
 
   ParsedQuery withSettingValues(Map<String, String> values) {

@@ -156,11 +156,12 @@ final class AggregateCallBinder {
   }
 
   private static boolean canFail(Expression value) {
-    return value instanceof Call call
-            && (call.function() == ScalarFunction.MAKE_STRUCT
-                || call.function() == ScalarFunction.GET_FIELD)
-        ? call.arguments().stream().anyMatch(AggregateCallBinder::canFail)
-        : !Infallibility.isInfallible(value);
+    if (value instanceof Call call
+        && (call.function() == ScalarFunction.MAKE_STRUCT
+            || call.function() == ScalarFunction.GET_FIELD)) {
+      return call.arguments().stream().anyMatch(AggregateCallBinder::canFail);
+    }
+    return !Infallibility.isInfallible(value);
   }
 
   private static boolean parsesOrDivides(Expression value) {

@@ -6,7 +6,6 @@ import io.willow.spi.RowScope;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record LocationLock(String name, String location, boolean isWrite) {
   private static final Pattern WILDCARD = Pattern.compile("[*?\\[{\\\\]");
   private static final Pattern HIDDEN_SEGMENT = Pattern.compile("/(\\.|_[^/=]*(/|$))");
-  private static final Pattern FIRST_ALTERNATIVES =
-      Pattern.compile("(?s)([^{\\\\]*+)\\{([^{}\\[\\\\]*+)}(.*)");
+
   private static final Pattern UP_TO_LAST_WILDCARD = Pattern.compile("(?s).*[*?\\]}\\\\]");
 
   /** Returns the directory that contains every match of {@code location}, with a final slash. */
@@ -97,23 +95,6 @@ public record LocationLock(String name, String location, boolean isWrite) {
     } catch (WillowException | IllegalArgumentException reportedByItsJob) {
       return true;
     }
-  }
-
-  /** Returns whether this location is beneath {@code parent}, whose listings skip it. */
-  public boolean isHiddenIn(LocationLock parent) {
-    return location.startsWith(parent.location + "/")
-        && HIDDEN_SEGMENT.matcher(location).find(parent.location.length());
-  }
-
-  /** Returns a lock for each alternative in the first braces of the location, or else this one. */
-  public Stream<LocationLock> expandAlternatives() {
-    Matcher braces = FIRST_ALTERNATIVES.matcher(location);
-    return braces.matches()
-        ? Stream.of(braces.group(2).split(",", -1))
-            .map(
-                choice ->
-                    new LocationLock(name, braces.group(1) + choice + braces.group(3), isWrite))
-        : Stream.of(this);
   }
 
   /** Returns false only if no file can be at or below both locations. */

@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PageSpillTest extends ManagerTestBase {
   private static final int POOL_PAGE_COUNT = (int) (POOL_BYTES / PAGE_BYTES);
@@ -345,6 +346,16 @@ class PageSpillTest extends ManagerTestBase {
     assertThat(manager.getStatistics().spill().budgetBytes()).isLessThanOrEqualTo(2 * POOL_BYTES);
     pages.removeFirst().page().free();
     addPages(1);
+    pages.forEach(page -> page.verify(reservation));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A spilled page keeps its handle on the heap",
+      withExceptions = SpillDiskFullException.class)
+  void spilledPagesAreLimitedByTheDiskAndNotByTheHeap() {
+    start(newConfig().maxPageCount(2 * POOL_PAGE_COUNT));
+    addPages(3 * POOL_PAGE_COUNT);
     pages.forEach(page -> page.verify(reservation));
   }
 

@@ -1,0 +1,65 @@
+package io.willow.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.coordinator.StubMessages;
+import io.willow.coordinator.membership.WorkerChannel;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.state.Members;
+import io.willow.rpc.control.WorkerCommand;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class WorkerLossTest {
+  /**
+   * A loss takes about 6 ms under load, and a coordinator that is silent for 2 s loses its jobs.
+   */
+  private static final int MAX_LOSSES_PER_TURN = 300;
+
+  @Test
+  @ExpectedToFail("One turn of the event loop makes every driver handle every lost worker")
+  void lossOfAThousandWorkersIsHandledInSeveralTurns() {
+    VirtualTime time = new VirtualTime();
+    SimulatedProcess loop = new SimulatedProcess(time);
+    int[] turnIndex = {0};
+    Map<Integer, Integer> lossCountsByTurn = new HashMap<>();
+    WorkerRegistry.Listener listener =
+        new WorkerRegistry.Listener() {
+          @Override
+          public void onWorkerAvailable(WorkerSession worker) {}
+
+          @Override
+          public void onWorkerUnavailable(WorkerSession worker) {
+            lossCountsByTurn.merge(turnIndex[0], 1, Integer::sum);
+          }
+        };
+    WorkerChannel silentChannel =
+        new WorkerChannel() {
+          @Override
+          public void send(WorkerCommand command) {}
+
+          @Override
+          public void close() {}
+        };
+    WorkerRegistry workers =
+        new WorkerRegistry(loop, new SplittableRandom(1), new Members(), listener);
+    for (int index = 0; index < 1_000; index++) {
+      workers.openSession(
+          StubMessages.createWorkerInfo("worker-" + index, "host-" + index, 1, 1, 4),
+          silentChannel);
+    }
+    loop.repeat(500, workers::detectFailures);
+
+    for (long endMillis = time.getMillis() + 60_000; time.getMillis() < endMillis; turnIndex[0]++) {
+      time.runNextEvent();
+    }
+
+    assertThat(lossCountsByTurn.values())
+        .isNotEmpty()
+        .allMatch(count -> count <= MAX_LOSSES_PER_TURN);
+  }
+}

@@ -319,10 +319,18 @@ public final class ControlPlane {
   public void failRestoredJobs(Predicate<String> isOutsideName, Runnable onApplied) {
     List<Long> writerIds = new ArrayList<>();
     List<Long> otherIds = new ArrayList<>();
+    // Failing such a job would lose rows, so it resumes and looks for its commit id. So do the
+    // earlier running jobs, which include every reader of the rows that it replaces.
+    long lastResumedJobId =
+        state.getJobs().listRunningJobs().stream()
+            .filter(this::hasLastCopyOfInput)
+            .mapToLong(Job::id)
+            .max()
+            .orElse(0);
     for (Job job : state.getJobs().listUnfinishedJobs().reversed()) {
       JobSpec spec = job.spec();
-      if (hasLastCopyOfInput(job)) {
-        continue; // Its failure would lose those rows. It resumes, and looks for its commit id.
+      if (job.execution() != null && job.id() <= lastResumedJobId) {
+        continue;
       }
       // A later job could drop or overwrite the inputs that the repetition of a failed one needs.
       boolean followsFailedJob = !writerIds.isEmpty() || !otherIds.isEmpty();

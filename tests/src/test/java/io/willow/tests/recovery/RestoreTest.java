@@ -267,7 +267,10 @@ class RestoreTest {
           CREATE_TABLE
               + "; CREATE TABLE archive (id BIGINT) USING parquet LOCATION '%s'"
                   .formatted(cluster.getFilesDirectory().resolve("archive")));
-      String runId = submitWithoutWorker(cluster, "INSERT INTO archive SELECT sum(id) FROM t");
+      cluster.queryRows("CREATE TABLE latest AS SELECT CAST(7 AS BIGINT) AS id");
+      String runId = submitWithoutWorker(cluster, "INSERT INTO archive TABLE latest");
+      String laterRunId =
+          cluster.submitJobs(List.of("INSERT OVERWRITE latest SELECT sum(id) FROM t"));
       cluster.queryRows("DROP TABLE t");
       cluster.runCommand("cluster", "down");
 
@@ -276,7 +279,9 @@ class RestoreTest {
       cluster.runCommand("cluster", "up");
 
       assertThat(awaitJobStates(cluster, runId)).containsExactly(JobState.COMMITTED);
-      assertThat(cluster.queryRows("TABLE archive")).isEqualTo(EXPECTED_SUM);
+      assertThat(awaitJobStates(cluster, laterRunId)).containsExactly(JobState.COMMITTED);
+      assertThat(cluster.queryRows("TABLE archive")).containsExactly(List.of("7"));
+      assertThat(cluster.queryRows("TABLE latest")).isEqualTo(EXPECTED_SUM);
     }
   }
 

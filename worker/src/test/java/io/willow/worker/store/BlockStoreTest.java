@@ -212,8 +212,8 @@ class BlockStoreTest {
       maintenance.startDeletion(List.of(BLOCK_ID));
       BlockingQueue<WorkerEvent> laterEvents = new LinkedBlockingQueue<>();
       maintenance.startListing(2, laterEvents::add);
-      assertThat(takeListing(events)).containsExactly(BLOCK_ID);
-      assertThat(takeListing(laterEvents)).isEmpty();
+      assertThat(takeListing(events, 1)).containsExactly(BLOCK_ID);
+      assertThat(takeListing(laterEvents, 2)).isEmpty();
     }
   }
 
@@ -226,11 +226,11 @@ class BlockStoreTest {
         new BlockMaintenance(nodes.getFirst().blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
       maintenance.startDeletionByWriter(other -> !other.equals(writer));
       maintenance.startListing(1, events::add);
-      assertThat(takeListing(events)).containsExactly(BLOCK_ID);
+      assertThat(takeListing(events, 1)).containsExactly(BLOCK_ID);
 
       maintenance.startDeletionByWriter(writer::equals);
       maintenance.startListing(2, events::add);
-      assertThat(takeListing(events)).isEmpty();
+      assertThat(takeListing(events, 2)).isEmpty();
     }
   }
 
@@ -255,17 +255,18 @@ class BlockStoreTest {
     try (BlockMaintenance maintenance =
         new BlockMaintenance(node.blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
       maintenance.startListing(1, events::add);
-      assertThat(takeListing(events)).isEmpty();
+      assertThat(takeListing(events, 1)).isEmpty();
     }
   }
 
-  private static List<BlockId> takeListing(BlockingQueue<WorkerEvent> events)
+  private static List<BlockId> takeListing(BlockingQueue<WorkerEvent> events, long requestId)
       throws InterruptedException {
     List<BlockId> blockIds = new ArrayList<>();
     WorkerEvent.BlockList page;
     do {
       page = (WorkerEvent.BlockList) events.poll(1, TimeUnit.MINUTES);
       assertThat(page).as("the next page of the listing").isNotNull();
+      assertThat(page.requestId()).isEqualTo(requestId);
       blockIds.addAll(page.blockIds());
     } while (!page.isLast());
     return blockIds;
@@ -284,7 +285,7 @@ class BlockStoreTest {
         maintenance.startDeletion(List.of(BLOCK_ID));
         maintenance.startListing(1, events::add);
         failDisk(node);
-        assertThat(takeListing(events)).isEmpty();
+        assertThat(takeListing(events, 1)).isEmpty();
       }
     }
   }
@@ -372,7 +373,7 @@ class BlockStoreTest {
     try (BlockMaintenance maintenance =
         new BlockMaintenance(node.blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
       maintenance.startListing(1, events::add);
-      return takeListing(events);
+      return takeListing(events, 1);
     }
   }
 

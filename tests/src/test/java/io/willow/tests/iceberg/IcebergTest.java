@@ -22,9 +22,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
@@ -33,6 +35,7 @@ import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.deletes.BaseDVFileWriter;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
@@ -45,6 +48,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Iceberg tables on a real cluster. Iceberg's library and DuckDB play the other engine. */
 class IcebergTest extends IcebergFixture {
@@ -1070,6 +1074,29 @@ class IcebergTest extends IcebergFixture {
     }
     assertRows(
         "SELECT count(*) FROM (TABLE lake.db.bucket_field EXCEPT TABLE lake.db.clustered)", "0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "The Iceberg library refuses a commit that is a minute older than the last snapshot")
+  void writesAfterASnapshotOfAFastClock() {
+    execute("CREATE TABLE lake.db.correct_clock AS SELECT 1 AS id");
+    BaseTable table =
+        (BaseTable) server.getBackend().loadTable(TableIdentifier.of("db", "correct_clock"));
+    String json =
+        Pattern.compile("(?<=-ms\":)\\d+")
+            .matcher(TableMetadataParser.toJson(table.operations().current()))
+            .replaceAll(time -> Long.toString(Long.parseLong(time.group()) + 3_600_000));
+    String location = table.location() + "/metadata/fast.metadata.json";
+    TableMetadataParser.write(
+        TableMetadataParser.fromJson(json), table.io().newOutputFile(location));
+    server.getBackend().registerTable(TableIdentifier.of("db", "fast_clock"), location);
+    try {
+      execute("INSERT INTO lake.db.fast_clock VALUES (2)");
+      assertRows("SELECT sum(id) FROM lake.db.fast_clock", "3");
+    } finally {
+      server.getBackend().dropTable(TableIdentifier.of("db", "fast_clock"), /* purge= */ false);
+    }
   }
 
   @Test

@@ -238,6 +238,16 @@ class SparkCompatibilityTest {
   }
 
   @Test
+  void conditionOnAPartitionColumnKeepsItsGuardAfterAScalarSubquery() {
+    cluster.queryRows(
+        "CREATE TABLE guarded_codes PARTITIONED BY (p) AS SELECT * FROM VALUES (1, 'bad', 1), (1, '7', 1) t(day, v, p)");
+    assertThat(
+            cluster.queryRows(
+                "SELECT v FROM guarded_codes WHERE day = (SELECT max(day) FROM guarded_codes) AND v RLIKE '^[0-9]+$' AND (p = 0 OR int(v) > 0)"))
+        .containsExactly(List.of("7"));
+  }
+
+  @Test
   void countedGroupDoesNotDependOnTheLengthOfTheText() {
     assertThat(
             cluster.queryRows(

@@ -49,10 +49,12 @@ record ScalarGuard(List<Relation> inputs, List<Expression> guardedConditions) {
           return null;
         }
         comparisons.add(condition);
-      } else if (!comparisons.isEmpty()
-          && !Infallibility.isInfallible(condition)
-          && canDefer(condition, scan)) {
-        guarded.add(condition);
+      } else if (!comparisons.isEmpty() && !Infallibility.isInfallible(condition)) {
+        if (canDefer(condition, scan)) {
+          guarded.add(condition);
+        } else if (!guarded.isEmpty()) {
+          return null; // It stays in the scan, and may rely on the conditions before it.
+        }
       }
     }
     List<Relation> compared =

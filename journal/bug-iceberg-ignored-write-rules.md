@@ -2,9 +2,11 @@
 
 Found by a model that did not write the code (alake-6, alake-7).
 
+**Status:** open for `CLUSTERED BY`
+
 - **Symptom:** A dynamic overwrite replaced all buckets of a table with `CLUSTERED BY`. With `write.spark.accept-any-schema`, `SELECT 19 AS tax, 100 AS net` was stored swapped.
 - **Cause:** Spark makes the clause a partition field, and matches columns by name under that property.
-- **Fix:** `USING iceberg CLUSTERED BY (column)` adds the field `bucket`. Under the property, a positional insert is refused if a query column has the name of another column,
+- **Fix:** Under the property, a positional insert is refused if a query column has the name of another column,
   or any other name while `spark.sql.iceberg.merge-schema` is set.
-- **Test:** In `IcebergTest`: `dynamicOverwriteKeepsTheOtherBucketsOfClusteredBy`, `refusesAnInsertThatSparkWouldMatchByName`.
-- **Cost:** A new clustered table is partitioned, so its overwrite needs a mode.
+- **Test:** In `IcebergTest`: `dynamicOverwriteKeepsTheOtherBucketsOfClusteredBy` (expected to fail), `refusesAnInsertThatSparkWouldMatchByName`.
+- **Failed attempt:** Adding the `bucket` field broke statements that had worked on such tables (csql-6), and was undone.

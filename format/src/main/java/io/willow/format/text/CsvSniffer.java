@@ -73,8 +73,11 @@ final class CsvSniffer {
       return records.stream().flatMap(record -> record.getFields().stream());
     }
 
-    long countFieldsWithQuotes() {
-      return streamFields().filter(field -> field.contains("\"")).count();
+    long countQuotes() {
+      return streamFields()
+          .flatMapToInt(String::chars)
+          .filter(character -> character == '"')
+          .count();
     }
 
     long countRegularRecords() {
@@ -136,7 +139,7 @@ final class CsvSniffer {
         candidates.stream()
             .filter(other -> other.countRegularRecords() == preferred.countRegularRecords())
             .filter(other -> other.delimiter != ',' || !hasDecimalCommas)
-            .collect(groupingBy(Candidate::countFieldsWithQuotes, TreeMap::new, toList()))
+            .collect(groupingBy(Candidate::countQuotes, TreeMap::new, toList()))
             .firstEntry()
             .getValue();
     String tableDelimiter = options.get(DEFAULT_DELIMITER).orElse("");
@@ -173,7 +176,7 @@ final class CsvSniffer {
       quoting = Quoting.NONE;
     } else if (quoting == Quoting.ASSUMED_DOUBLED
         // A quote in a value shows that this file doubles its quotes.
-        && best.countFieldsWithQuotes() == 0) {
+        && best.countQuotes() == 0) {
       if (options.has(DEFAULT_QUOTING)) {
         quoting = Quoting.BACKSLASH;
       } else if (!hasQuotedLoneBackslash) {

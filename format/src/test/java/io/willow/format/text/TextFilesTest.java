@@ -136,6 +136,15 @@ class TextFilesTest {
   }
 
   @Test
+  void delimiterThatMergesValuesWithQuotesIsNotPreferred() throws IOException {
+    Map<String, String> options = Map.of("header", "false");
+    Path quoted = writeFile("a.csv", "1,\"a\"\"b\",\"c\"\"d\",x|y\n");
+    assertThat(openTable(quoted, options).readRows()).hasToString("[[1, a\"b, c\"d, x|y]]");
+    Path inches = writeFile("b.csv", "1;12\" pipe;3\" bend, steel\n");
+    assertThatThrownBy(() -> openTable(inches, options)).hasMessageContaining("option delimiter");
+  }
+
+  @Test
   void fileWithTwoPossibleDelimitersHasThatOfAnEarlierFile() throws IOException {
     Map<String, String> options = Map.of("header", "false");
     Path file = writeFile("b.csv", "eve,late; damaged,70\n");

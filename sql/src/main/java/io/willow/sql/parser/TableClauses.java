@@ -140,9 +140,6 @@ final class TableClauses {
       clauses.format = "";
       clauses.properties.clear();
     }
-    if (clauses.format.equals("iceberg") && !context.settings.hasEarlierReleaseRules()) {
-      clauses.addBucketField(statement);
-    }
     if (!FORMATS.contains(clauses.format)) {
       throw context.createUnsupported(statement, "The table format " + clauses.format);
     }
@@ -159,24 +156,6 @@ final class TableClauses {
     TableClauses clauses = new TableClauses(context);
     clauses.readChildren(list);
     return clauses.properties;
-  }
-
-  /** In Iceberg, CLUSTERED BY one column is the last partition field. Spark refuses other forms. */
-  private void addBucketField(ParserRuleContext statement) {
-    for (CreateTableClausesContext clauses :
-        statement.getRuleContexts(CreateTableClausesContext.class)) {
-      for (var buckets : clauses.bucketSpec()) {
-        var names = buckets.identifierList().identifierSeq().ident;
-        String bucketCount = buckets.getChild(buckets.getChildCount() - 2).getText();
-        if (names.size() == 1 && bucketCount.matches("[1-9]\\d{0,8}")) {
-          partitionFields.add(
-              new PartitionField(
-                  context.readName(names.getFirst()),
-                  PartitionField.Transform.BUCKET,
-                  Integer.parseInt(bucketCount)));
-        }
-      }
-    }
   }
 
   private void readChildren(ParserRuleContext tree) {

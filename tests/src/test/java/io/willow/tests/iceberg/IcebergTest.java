@@ -1061,6 +1061,7 @@ class IcebergTest extends IcebergFixture {
   }
 
   @Test
+  @ExpectedToFail("CLUSTERED BY adds no partition field")
   void dynamicOverwriteKeepsTheOtherBucketsOfClusteredBy() {
     execute(
         """

@@ -6,5 +6,7 @@ Found by models that did not write the code (acore-1, aops-7, acore-3).
 - **Cause:** `RetryPolicy` took a worker's own limit for an error in the data. Admission counted every worker that had ever registered.
 - **Fix:** After such an error the task runs only on larger workers, if one is up and not draining. Admission omits workers that are both drained and down.
   A started job still waits for a drained worker, and says so. Placement by locality now checks the worker's size too.
+- **Regression:** A job with a data error waited without end for a larger worker that was lost or had no disk (cops-2). Such workers no longer count, and the wait
+  ends after 15 s. See `ClusterSimulationTest.taskWaitsOnlyBrieflyForALargerWorkerThatIsLost`.
 - **Test:** `ClusterSimulationTest.taskThatExceedsAWorkersLimitMovesToALargerWorker` and `jobThatFitsOnlyAStoppedWorkerIsRefusedIfItWasDrained`.
 - **Cost:** On a mixed cluster, a task with an invalid argument runs once for each worker size before its job fails. While the only large worker is drained and restarting, new jobs that need it are refused.

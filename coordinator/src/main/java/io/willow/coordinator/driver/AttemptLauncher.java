@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses a worker for each attempt of one job, and sends it the assignment. */
 final class AttemptLauncher {
+  /** Outlasts the restart of a worker's process. */
+  private static final long LARGER_WORKER_TIMEOUT_MILLIS = 15_000;
+
   private static final int REPLICA_CANDIDATE_COUNT = 3;
   private static final long BLOCKED_RETRY_MILLIS = 250;
   private static final long MIN_STRAGGLER_MILLIS = 3_000;
@@ -227,6 +230,7 @@ final class AttemptLauncher {
       locator.checkBlockExists(unavailable);
       return "No worker that is up has a copy of file " + unavailable;
     }
+    expireWaitForLargerWorker(stage, task);
     TaskDemand demand = attempts.predictDemand(stage, task);
     Predicate<WorkerSlots> eligible =
         candidate ->
@@ -306,6 +310,18 @@ final class AttemptLauncher {
       division.divideIfCoresAreIdle(stage, task);
     }
     return null;
+  }
+
+  /** The task then runs on a small worker again, whose error fails the job. */
+  private void expireWaitForLargerWorker(StageExecution stage, Task task) {
+    long nowMillis = loop.getElapsedMillis();
+    Long memoryBytes = stage.insufficientMemoryBytes.get(task.index);
+    if (memoryBytes == null || workers.hasLargerWorker(memoryBytes)) {
+      stage.largerWorkerLossMillis.remove(task.index);
+    } else if (nowMillis - stage.largerWorkerLossMillis.computeIfAbsent(task.index, _ -> nowMillis)
+        >= LARGER_WORKER_TIMEOUT_MILLIS) {
+      stage.insufficientMemoryBytes.remove(task.index);
+    }
   }
 
   private static boolean hasEnoughMemory(WorkerInfo worker, StageExecution stage, Task task) {

@@ -94,6 +94,9 @@ final class StageExecution implements ShuffleClaim.Stage {
   /** By task index, the memory of the largest worker whose limits the task has exceeded. */
   final Map<Integer, Long> insufficientMemoryBytes = new TreeMap<>();
 
+  /** By task index, since when no worker has been larger than that. */
+  final Map<Integer, Long> largerWorkerLossMillis = new TreeMap<>();
+
   /** How often this driver has deleted the stage's table files. */
   int fileReleaseCount;
 

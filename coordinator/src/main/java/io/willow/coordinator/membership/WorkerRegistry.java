@@ -96,12 +96,14 @@ public final class WorkerRegistry {
     return findAvailable(workerId) != null;
   }
 
-  /** Returns whether an available worker that is not draining has over {@code memoryBytes}. */
+  /** Returns whether a worker that can take tasks has over {@code memoryBytes}. */
   public boolean hasLargerWorker(long memoryBytes) {
     return listAvailable().stream()
         .anyMatch(
             worker ->
                 worker.getInfo().memoryBytes() > memoryBytes
+                    && hasDiskSpace(worker)
+                    && !worker.haveAllDisksFailed()
                     && !members.isDraining(worker.getId()));
   }
 

@@ -134,6 +134,24 @@ class ClusterSimulationTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"5000, COMMITTED", "100000000, FAILED"})
+  void taskWaitsOnlyBrieflyForALargerWorkerThatIsLost(long downtimeMillis, JobState expected) {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    cluster.checker.allowsFailedJobs = true;
+    for (SimulatedWorker worker : cluster.workers.subList(0, 4)) {
+      worker.isSmall = true;
+      worker.crash(1);
+    }
+    cluster.time.runFor(10_000);
+    cluster.submitRun(createIndependentJobs(10));
+    cluster.waitUntil(() -> cluster.checker.lastBlockId != null, "no file was written");
+    cluster.workers.getLast().crash(downtimeMillis);
+    cluster.waitForJobs();
+    assertThat(cluster.checker.state.getJobs().getJobs())
+        .anyMatch(job -> job.getState() == expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({"true, REFUSED", "false, COMMITTED"})
   void jobThatFitsOnlyAStoppedWorkerIsRefusedIfItWasDrained(boolean isDrained, JobState expected) {
     SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);

@@ -40,6 +40,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextFilesTest {
   private static final String CSV =
@@ -152,6 +153,15 @@ class TextFilesTest {
     writeFile("a.csv", "bob,ok,20\n");
     assertThat(openTable(directory, options).readRows())
         .hasToString("[[bob, ok, 20], [eve, late; damaged, 70]]");
+  }
+
+  @Test
+  @ExpectedToFail("Only an earlier file of the same inference passes its delimiter on")
+  void fileWithTwoPossibleDelimitersHasThatOfALaterFile() throws IOException {
+    writeFile("a.csv", "1,Toy Story,Comedy|Family\n");
+    writeFile("b.csv", "2,Heat,Action\n");
+    assertThat(openTable(directory, Map.of("header", "false")).readRows())
+        .hasToString("[[1, Toy Story, Comedy|Family], [2, Heat, Action]]");
   }
 
   @Test

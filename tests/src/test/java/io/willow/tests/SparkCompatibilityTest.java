@@ -147,6 +147,24 @@ class SparkCompatibilityTest {
   }
 
   @Test
+  void pivotDoesNotGroupByTheSortKeysOfItsAggregates() {
+    assertThat(
+            cluster.queryRows(
+                """
+                SELECT * FROM (SELECT id AS x, id % 2 AS k FROM range(6))
+                PIVOT (percentile_cont(0.5) WITHIN GROUP (ORDER BY x) FOR k IN (0, 1))
+                """))
+        .containsExactly(List.of("2.0", "3.0"));
+    assertThat(
+            cluster.queryRows(
+                """
+                SELECT * FROM (SELECT id div 4 AS g, id AS x, string(id) AS s, id % 2 AS k FROM range(6))
+                PIVOT (listagg(s, '-') WITHIN GROUP (ORDER BY x + 1 DESC) FOR k IN (0, 1)) ORDER BY g
+                """))
+        .containsExactly(List.of("0", "2-0", "3-1"), List.of("1", "4", "5"));
+  }
+
+  @Test
   void decodeInANewViewHasSparksType() {
     cluster.queryRows("CREATE VIEW decoded AS SELECT typeof(decode(id, 0, 9)) AS t FROM range(1)");
     assertThat(cluster.queryRows("SELECT t FROM decoded")).containsExactly(List.of("bigint"));

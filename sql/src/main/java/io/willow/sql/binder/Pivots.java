@@ -175,6 +175,7 @@ final class Pivots {
     }
     new FormerRules(binder).checkAggregate(syntax);
     consumed.addAll(binder.bindArguments(AggregateCallBinder.listArguments(syntax)));
+    syntax.order().forEach(item -> consumeColumns(item.key()));
     if (!Collections.disjoint(findColumns(consumed.stream()), measures.keySet())) {
       throw Errors.createInvalid("An aggregate function is not allowed here");
     }

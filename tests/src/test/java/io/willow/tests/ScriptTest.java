@@ -211,6 +211,19 @@ class ScriptTest {
         .isEqualTo("[[1, " + expected + "]]");
   }
 
+  @Test
+  @ExpectedToFail("A lateral alias resolves to the column beneath a cast to the same type")
+  void lateralAliasOfACastInheritsNoDefault() {
+    assertThat(
+            queryText(
+                """
+        CREATE OR REPLACE TABLE lateral_source (id INT, q INT DEFAULT 5);
+        CREATE OR REPLACE TABLE lateral_copy AS SELECT id, int(q) AS r, r AS s FROM lateral_source;
+        INSERT INTO lateral_copy (id) VALUES (1); TABLE lateral_copy
+        """))
+        .isEqualTo("[[1, null, null]]");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"VIEW", "TEMPORARY VIEW"})
   void viewTakesItsEvaluationSettingsFromItsReader(String kind) {

@@ -10,6 +10,7 @@ Found by models that did not write the code (vlake-1, wsql-5, wsql-6, wcore-3, w
   admit a partition that an earlier branch writes. A repeated request and a retry keep the order of the branches that have run.
 - **Failed attempt:** Ordering by the names in the text refused harmless statements, and a middle branch only after the earlier ones had committed.
 - **Regression of the fix (blake-2):** Two writers of one directory under different names could swap. The check also ignored the partitions in paths (blake-5).
+- **Related:** [Outputs beneath an inferred partition](bug-multi-insert-partition-subdirectory.md).
 - **Rejected:** One snapshot for all branches would have to outlive its job, and a directory keeps no replaced files.
 - **Limits:** As between any two jobs, other clients can commit between two branches.
 - **Status:** open for statements that the last release ran and that are refused before any commit (wlake-6a, bsql-4): an anti join with the target,

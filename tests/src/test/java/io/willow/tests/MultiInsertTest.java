@@ -105,6 +105,35 @@ class MultiInsertTest {
     assertRowCounts("3", "0");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM parquet.`#`",
+        "DROP TABLE multi_t; CREATE TABLE multi_t USING parquet LOCATION '#'; FROM multi_t"
+      })
+  void inferredPartitionMustNotContainTheOutputOfAnEarlierBranch(String prefix) {
+    String statement =
+        prefix
+            + " INSERT OVERWRITE DIRECTORY '#/p=3/a' USING parquet SELECT id INSERT OVERWRITE DIRECTORY '#/p=4/a' USING parquet SELECT id";
+    assertThatThrownBy(() -> cluster.queryRows(statement.replace("#", location)))
+        .hasMessageContaining("Store the source in a table first");
+    assertThat(Path.of(location, "p=3")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"multi_t, p=, true", "parquet.`#`, p=, p = 0", "parquet.`#/p=0`, p=0/r, true"})
+  void branchesMayWriteSubdirectoriesThatTheirSourceSkips(
+      String source, String prefix, String condition) {
+    String script =
+        """
+        FROM %1$s INSERT OVERWRITE DIRECTORY '#/%2$s3/a' USING parquet SELECT id + 100 AS id
+        INSERT OVERWRITE DIRECTORY '#/%2$s4/a' USING parquet SELECT id WHERE %3$s;
+        SELECT id FROM parquet.`#/%2$s4/a`
+        """
+            .formatted(source, prefix, condition);
+    assertThat(cluster.queryRows(script.replace("#", location))).containsExactly(List.of("1"));
+  }
+
   @Test
   void invalidBranchFailsBeforeAnyCommits() {
     String statement =

@@ -128,6 +128,8 @@ record BranchCheck(SnapshotContext context, List<LocationLock> locks) {
         table.isAttached()
             || "textfile".equals(table.directoryFormat())
             || context.readsHiveSubdirectories()
+            || (segments.stream().anyMatch(segment -> segment.contains("="))
+                && context.mayReadPartitionSubdirectories(scan.table()))
             || table.properties().keySet().stream()
                 .anyMatch("recursiveFileLookup"::equalsIgnoreCase);
     if (writer.isDirectoryWrite()

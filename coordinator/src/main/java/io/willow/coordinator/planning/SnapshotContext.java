@@ -179,6 +179,16 @@ final class SnapshotContext implements PlanningContext {
             .readsHiveSubdirectories();
   }
 
+  /** Returns whether {@code name} is a path, or a directory table with inferred partitions. */
+  boolean mayReadPartitionSubdirectories(String name) {
+    return fileTableNames.containsValue(name)
+        || (request.tables().containsKey(name)
+            && request.tables().get(name).definition().findRecord() instanceof TableRecord record
+            && record.connector().equals(HiveConnector.NAME)
+            && !getMetadata(name).partitionFields().isEmpty()
+            && !HiveConnector.keepsSubdirectories(record));
+  }
+
   long getSizeFactor() {
     return settings.sizeFactor();
   }

@@ -119,28 +119,36 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 
 ### Open
 
-- [CACHE TABLE did not keep current_timestamp()](bug-cached-clock.md)
-- [A counted group captures other text in a long string](bug-counted-empty-group.md)
-- [A short CSV record reads NULL after DROP DEFAULT](bug-drop-default-reads-null.md)
+- [A temporary view returned an added column instead of its own](bug-added-column-shadows-view-column.md)
+- [A counted group captured other text in a long string](bug-counted-empty-group.md)
+- [CSV tables that were read correctly are refused as ambiguous](bug-csv-dialect-refusals.md)
 - [After a failover, a job reads files that have arrived in a directory since its start](bug-failover-lists-directory-again.md)
-- [A JSON date key changes under a five-digit pattern](bug-five-digit-date-key.md)
 - [One hung block device silences a worker](bug-hung-device-stalls-reclaim.md)
-- [A task that reads from or spills to a hung disk waits for it](bug-hung-disk-blocks-readers.md)
-- [Properties and settings of Hive tables were ignored](bug-ignored-hive-properties.md)
+- [Iceberg writes fail after a fast clock is corrected](bug-iceberg-fast-clock.md)
+- [Iceberg writes ignored CLUSTERED BY and accept-any-schema](bug-iceberg-ignored-write-rules.md)
 - [A late CREATE TABLE request recreates a dropped table](bug-late-create-recreates-table.md)
 - [A late deletion removed a later export's file](bug-late-deletion-hits-export.md)
-- [A reader does not wait for the writer behind a linked subdirectory](bug-linked-partition-unordered.md)
+- [A lateral alias of a cast inherits a column's default](bug-lateral-alias-inherits-default.md)
+- [A date after the year 9999 has a sign under the legacy parser policy](bug-legacy-date-sign.md)
+- [Pages without ORDER BY repeat and omit rows](bug-limit-keeps-first-arrivals.md)
+- [A reader did not wait for the writer behind a linked partition](bug-linked-partition-unordered.md)
+- [The loss of 1,000 workers stalls a coordinator](bug-mass-worker-loss-stalls.md)
+- [A coordinator without a catalog's setting creates managed tables in its name](bug-missing-catalog-setting.md)
 - [A branch of a multi-insert read what an earlier branch had written](bug-multi-insert-reads-own-rows.md)
-- [Jobs on nested locations can run in another order than listed](bug-nested-location-order.md)
-- [A coordinator that a restore overlooked undid it](bug-overlooked-coordinator-undoes-restore.md)
-- [CREATE TABLE AS drops the defaults of the columns that it copies](bug-query-drops-defaults.md)
+- [An overwrite keeps the subdirectories of its partitions](bug-overwrite-keeps-subdirectory.md)
 - [Queue shares are inexact on small clusters](bug-queue-share-rounding.md)
 - [A drop or rename in a REST catalog takes two requests](bug-rename-is-not-atomic.md)
 - [A 256 MB worker exceeds its resident limit](bug-resident-size-beside-wide-rows.md)
 - [With one of three coordinators down, a restart of another stops the cluster](bug-restart-needs-both-peers.md)
 - [A job that was queued in a backup committed again after the restore](bug-restored-job-commits-twice.md)
+- [A restored `DELETE` and `INSERT` lost confirmed rows](bug-restored-reload-loses-rows.md)
+- [A result ended early after every worker had restarted](bug-result-cut-after-worker-restart.md)
+- [A join read partitions that its job had not locked](bug-scan-outside-read-lock.md)
 - [A single coordinator cannot recover a corrupt log entry](bug-single-corrupt-log.md)
+- [A worker's heap limits how much it can spill](bug-spill-limited-by-heap.md)
 - [A temporary view lost or swapped columns](bug-temporary-view-columns.md)
+- [A transient read error made intact copies unavailable for good](bug-transient-read-error.md)
+- [Unfinished jobs take the cluster's new SQL defaults](bug-unfinished-job-takes-new-defaults.md)
 - [Views of earlier releases returned other rows after an upgrade](bug-upgrade-changes-view-rows.md)
 - [The web UI shows false states and figures](bug-web-ui-figures.md)
 
@@ -162,6 +170,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A BINARY partition column was read as NULL](bug-binary-partition-value.md)
 - [A branch was read with its snapshot's schema](bug-branch-read-with-old-schema.md)
 - [A busy table was never compacted, or its compaction made unrelated jobs wait](bug-busy-table-never-compacted.md)
+- [CACHE TABLE did not keep current_timestamp()](bug-cached-clock.md)
 - [A cached table had different rows in each statement](bug-cached-table-rows.md)
 - [A cancellation during a pending commit was lost](bug-cancellation-during-commit.md)
 - [A run committed after its cancellation had found nothing](bug-cancellation-misses-pending-submission.md)
@@ -177,14 +186,19 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [array_sort ordered ties opposite to Spark](bug-comparator-ties.md)
 - [Compressed text lost everything after its first stream](bug-compressed-remainder.md)
 - [Concurrent submissions of short scripts exhausted every coordinator](bug-concurrent-submissions-exhaust-heap.md)
+- [A condition ran before the scalar subquery that guards it](bug-condition-below-scalar-subquery.md)
 - [A grouping key replaced equal literals and parts of expanded functions](bug-constant-grouping-key.md)
 - [A coordinator's heap grew for hours](bug-coordinator-heap-growth.md)
 - [A coordinator that missed a restore could undo later commits](bug-coordinator-misses-restore.md)
+- [A worker whose restored disk was full never joined](bug-copied-full-disk-blocks-worker.md)
 - [Both copies of a file could be on one disk](bug-copies-on-one-disk.md)
+- [A recovered coordinator kept its corrupt snapshots](bug-corrupt-snapshots-retained.md)
 - [The loss of a third copy left the other two on one disk](bug-corrupt-third-copy.md)
 - [The covariance of values above 1e154 was NaN](bug-covariance-of-huge-values.md)
 - [CREATE TABLE LIKE lost the format, options and overwrite mode](bug-create-like-loses-clauses.md)
 - [Attached CSV codes with a point became numbers](bug-csv-decimal-codes.md)
+- [A semicolon in every row became the delimiter](bug-csv-delimiter-tie.md)
+- [Attached CSV kept Spark's doubled backslashes](bug-csv-doubled-backslash.md)
 - [CSV headers lost a column or became rows](bug-csv-header-names.md)
 - [CSV ids became text or were rounded](bug-csv-long-integers.md)
 - [A CSV file was read in another file's notation](bug-csv-notation-of-other-file.md)
@@ -193,6 +207,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A copy with a damaged inode counted as intact](bug-damaged-inode.md)
 - [Damage to the last log entry passed for a torn write](bug-damaged-last-entry.md)
 - [`--data-dir` silently dropped the saved disks](bug-data-dir-drops-saved-disks.md)
+- [Workers exited if a link named a data directory again](bug-data-directory-named-twice.md)
 - [A comparison with an integer literal rounded a decimal](bug-decimal-compared-with-literal.md)
 - [A RANGE frame was empty near a decimal type's maximum](bug-decimal-range-boundary.md)
 - [decode without a default had another type than in Spark](bug-decode-default-type.md)
@@ -202,11 +217,15 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A job that did not fit the disks kept resetting or blocking others](bug-disk-pressure-victims.md)
 - [Copies stayed on one disk, and no drain ended](bug-disk-separation-stalls.md)
 - [A struct field returned the values of a column with a dot in its name](bug-dotted-column-name.md)
+- [A drain ignored the files that only a running job's snapshot retained](bug-drain-ignores-snapshots.md)
 - [A drain silently lowered the copy count](bug-drain-lowers-copy-count.md)
+- [A drain whose files did not fit waited without a reason](bug-drain-without-space-is-silent.md)
 - [A drained worker had the only copies on a failed disk](bug-drained-with-failed-disk.md)
 - [A drained worker held a running job's only files](bug-drained-with-uncommitted-files.md)
+- [A short CSV record read NULL after DROP DEFAULT](bug-drop-default-reads-null.md)
 - [DROP VIEW dropped a table of a REST catalog](bug-drop-view-drops-table.md)
 - [dry_run => 'True' deleted files](bug-dry-run-deletes.md)
+- [A dynamic overwrite kept a failed writer's readers from being skipped](bug-dynamic-overwrite-hides-failed-writer.md)
 - [A dynamic overwrite without rows deleted rows](bug-empty-dynamic-overwrite.md)
 - [Empty partition values turned into NULL after an upgrade](bug-empty-partition-value-rewritten.md)
 - [A full disk published an empty snapshot that prevented every start](bug-empty-snapshot.md)
@@ -235,11 +254,14 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A repeated fence rolled back commits](bug-fence-rolls-back-commits.md)
 - [A row change's file query blocked other statements, and outlived its job](bug-file-query-outlives-job.md)
 - [Committed files were deleted after a 404](bug-files-deleted-after-404.md)
+- [An aggregate failed on rows that its FILTER excludes](bug-filter-guards-few-arguments.md)
 - [Two first(x, true) calls returned values of different rows](bug-first-ignore-nulls-rows.md)
 - [A first start that was stopped at once left a cluster that never started](bug-first-start-stopped-early.md)
+- [A JSON date key changed under a five-digit pattern](bug-five-digit-date-key.md)
 - [from_csv kept the quotes of a field that white space follows](bug-from-csv-quotes.md)
 - [One JSON date ended every worker](bug-from-json-date-crash.md)
 - [from_json lost values that Spark reads](bug-from-json-values.md)
+- [One full disk kept a worker from starting](bug-full-disk-prevents-worker-start.md)
 - [A full output file system suspended other jobs](bug-full-output-suspends-jobs.md)
 - [A full queue of row changes deadlocked](bug-full-queue-blocks-row-change.md)
 - [GROUP BY ALL with an integer key returned a row for no input](bug-group-by-all-constant.md)
@@ -252,6 +274,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Hive text replaced bytes that are not UTF-8](bug-hive-text-bytes.md)
 - [A host that joined without `--host` could hold both copies](bug-host-added-without-name.md)
 - [A burst of requests left its threads for hours](bug-http-threads-after-burst.md)
+- [A task that reads from or spills to a hung disk waits for it](bug-hung-disk-blocks-readers.md)
 - [One hung data disk kept every node of its host from starting](bug-hung-disk-blocks-start.md)
 - [A hung disk blocked `restart-node` and `cluster down`](bug-hung-disk-blocks-stop.md)
 - [Jobs that were writing to a hung disk never ended](bug-hung-disk-blocks-writers.md)
@@ -259,7 +282,9 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Spark missed Willow's CHAR values in Iceberg tables](bug-iceberg-char-padding.md)
 - [A property of an Iceberg table overrode the script's overwrite mode](bug-iceberg-overwrite-mode-conflict.md)
 - [JDBC ignored a schema and a target type](bug-ignored-client-arguments.md)
+- [Properties and settings of Hive tables were ignored](bug-ignored-hive-properties.md)
 - [Inferred JSON schemas exhausted a coordinator](bug-inferred-schema-heap.md)
+- [CREATE TABLE AS enforced the CHAR length of the first input of a union](bug-inherited-char-length.md)
 - [An INSERT during a replacement made the table unreadable](bug-insert-during-replace.md)
 - [Malformed text gave internal or unclear errors](bug-internal-errors-for-malformed-text.md)
 - [An interrupted first start permitted a second bootstrap](bug-interrupted-first-start.md)
@@ -291,12 +316,15 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Dropping a field of a map's key left equal keys](bug-map-key-field-dropped.md)
 - [A window in MERGE counted the unmatched rows of the affected files](bug-merge-window.md)
 - [A value that a file lacked was NULL instead of its DEFAULT](bug-missing-value-with-default.md)
+- [Jobs failed on a small worker, or waited for a removed large one](bug-mixed-worker-sizes.md)
 - [Mounting a missing disk made empty logs count as intact](bug-mount-hides-lost-log.md)
 - [The branches of a multi-insert had different values of now()](bug-multi-insert-now.md)
+- [A multi-insert read its own output beneath an inferred partition](bug-multi-insert-partition-subdirectory.md)
 - [The branches of a multi-insert numbered tied rows differently](bug-multi-insert-ties.md)
 - [A one-host cluster with `--host` kept one copy](bug-named-host-one-copy.md)
 - [Names that differ only in case became one column](bug-names-differing-in-case.md)
 - [NOT of a flag kept the rows whose IN subquery is unknown](bug-negated-in-flag.md)
+- [Jobs on nested locations ran in another order than listed](bug-nested-location-order.md)
 - [NOT NULL on a field of a struct was ignored](bug-nested-not-null-ignored.md)
 - [Nodes of a deleted directory deleted a new cluster's files](bug-nodes-of-deleted-directory.md)
 - [A file whose name is not UTF-8 was skipped](bug-non-utf8-file-name.md)
@@ -304,11 +332,14 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [An untyped NULL divided by a decimal was a decimal](bug-null-dividend-type.md)
 - [Nodes of the previous release were accepted](bug-old-release-not-refused.md)
 - [A table's location became its only subdirectory](bug-only-subdirectory.md)
+- [An open result set kept a suspended job waiting](bug-open-result-stalls-suspended-job.md)
+- [Results that clients read slowly exhausted the coordinator's heap](bug-open-results-exhaust-heap.md)
 - [An expression in ORDER BY read the input column of an output name](bug-order-by-output-name.md)
 - [Orphan removal deleted other tables](bug-orphan-removal-deletes-other-tables.md)
 - [Eight stalled jobs stopped the planning of all outside tables](bug-outage-blocks-planning.md)
 - [Overlapping log segments made a coordinator delete its log](bug-overlapping-segments.md)
 - [Overlapping starts lost a pid](bug-overlapping-starts.md)
+- [A coordinator that a restore overlooked undid it](bug-overlooked-coordinator-undoes-restore.md)
 - [A dynamic overwrite duplicated the empty partition of version 0.1](bug-overwrite-duplicates-empty-partition.md)
 - [Spark read an overwritten directory with its old columns](bug-overwrite-keeps-parquet-summary.md)
 - [An overwrite kept rows, or failed, because of `name=value` directories](bug-overwrite-misjudges-directories.md)
@@ -324,7 +355,10 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A candidate reopened its log in the middle of an election](bug-pending-vote-taken-for-failed.md)
 - [Commits deleted a pinned metadata file](bug-pinned-metadata-deleted.md)
 - [PIVOT dropped IGNORE NULLS](bug-pivot-ignore-nulls.md)
+- [PIVOT grouped by the columns of WITHIN GROUP](bug-pivot-within-group.md)
 - [QUALIFY filtered rows before its later windows](bug-qualify-conjuncts.md)
+- [CREATE TABLE AS dropped the defaults of the columns that it copies](bug-query-drops-defaults.md)
+- [A query failed beside an overwrite of its directory](bug-query-fails-beside-overwrite.md)
 - [A run's query saw a later DROP or TRUNCATE](bug-query-sees-later-writer.md)
 - [The text of queued jobs exhausted every coordinator](bug-queued-text-exhausts-heap.md)
 - [(SELECT uuid()) had one value for all rows](bug-random-scalar-subquery.md)
@@ -346,20 +380,25 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [An ordinary regular expression ended a worker](bug-regex-state-cache.md)
 - [A lost uncommitted entry blocked every election](bug-rejoin-bound-blocks-election.md)
 - [Relative locations named files in a node's directory](bug-relative-location.md)
+- [Spilling failed without end after a disk was mounted again](bug-remounted-disk-breaks-spill.md)
 - [A rename with both names taken never ended](bug-rename-with-both-names-taken.md)
 - [A renamed CSV header emptied a table](bug-renamed-csv-header.md)
 - [A key of grouping sets was not recognized with reordered operands](bug-reordered-grouping-key.md)
 - [A repeated DROP hid the next table](bug-repeated-drop.md)
+- [Two timestamps shared one partition directory](bug-repeated-hour-partition.md)
 - [A replaced table's files and definition changed separately](bug-replace-definition-not-atomic.md)
 - [CREATE OR REPLACE emptied a directory that was not the table's](bug-replace-deletes-foreign-files.md)
 - [Replacing a version 1 table swapped partition values](bug-replace-swaps-partitions.md)
 - [REPLACE WHERE assigned struct fields by name](bug-replace-where-struct-fields.md)
 - [A replaced coordinator that missed a restore could still undo later commits](bug-replaced-coordinator-misses-restore.md)
 - [A new host inherited the drain of a removed one](bug-replacement-host-stays-drained.md)
+- [Concurrent large requests ended the coordinator](bug-request-bodies-exhaust-heap.md)
 - [The test of the page reserve raced with the spill writer](bug-reserve-test-race.md)
+- [After a move to another disk, a queued `DROP` deleted the input of a failed job](bug-restore-releases-later-writers.md)
 - [A job of a restored backup deleted committed files of a REST catalog](bug-restored-job-deletes-outside-files.md)
 - [Names in finished jobs exhausted every coordinator](bug-retained-names.md)
 - [Parameters of finished runs exhausted every coordinator](bug-retained-parameters.md)
+- [Retiring a disk removed every copy of its files](bug-retired-disk-holds-every-copy.md)
 - [A retry lost rows or passed a failed statement](bug-retry-identity.md)
 - [A retry ordered its jobs as if a committed rename ran again](bug-retry-repeats-definitions.md)
 - [A retry repeated a commit whose outcome was unknown](bug-retry-repeats-unknown-commit.md)
@@ -368,6 +407,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Rows were compared column by column under ANY and ALL](bug-row-any-comparison.md)
 - [UPDATE and DELETE skipped rows](bug-row-change-evaluated-twice.md)
 - [Row changes missed two conflicts](bug-row-change-misses-conflicts.md)
+- [A long script could not fail over](bug-running-script-expires.md)
 - [A gateway's 404 counted as a deletion](bug-s3-gateway-404.md)
 - [A gateway's page counted as an S3 reply](bug-s3-gateway-page.md)
 - [An S3 location with a repeated slash read no rows](bug-s3-repeated-slash.md)
@@ -379,9 +419,11 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [session_window beside ROLLUP did not merge sessions in subtotals](bug-session-window-rollup.md)
 - [Workers on one file system each counted all of its free space](bug-shared-free-space.md)
 - [A cut result looked complete](bug-short-result.md)
+- [A single coordinator exited when its failed disk was unmounted](bug-single-coordinator-exits-on-unmount.md)
 - [skewness and kurtosis of equal values were not NULL](bug-skewness-of-equal-values.md)
 - [uuid() before a sliding window() repeated its values](bug-sliding-window-binding-order.md)
 - [A slow copy on S3 restored a replaced file](bug-slow-copy-restores-file.md)
+- [Coordinators with slow disks elected no leader](bug-slow-sync-prevents-election.md)
 - [Small wrong results and refusals of single functions](bug-small-function-results.md)
 - [A snapshot of a small catalog did not fit the heap](bug-snapshot-exceeds-heap.md)
 - [sort_array put a struct with -0.0 before one with 0.0](bug-sort-array-negative-zero.md)
@@ -399,8 +441,10 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [After an interrupted start, the next one was refused](bug-start-without-pid-file.md)
 - [A started copy of a host's directory lost files](bug-started-copy-loses-files.md)
 - [A stored view with decode changed its rows after the upgrade](bug-stored-decode-view.md)
+- [A strict date bound used the wrong time zone](bug-strict-bound-time-zone.md)
 - [A scan confused the struct field `u.id` with a column of that name](bug-struct-field-or-dotted-column.md)
 - [The supervisor spoiled a restore](bug-supervisor-during-restore.md)
+- [A failed request ended `cluster up --supervise`](bug-supervisor-exits-after-failed-undrain.md)
 - [The supervisor used outdated settings](bug-supervisor-keeps-old-settings.md)
 - [The supervisor leaked a port per restart](bug-supervisor-leaks-ports.md)
 - [The supervisor undid `cluster down` and `stop-node`](bug-supervisor-undoes-stop.md)
@@ -413,10 +457,10 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [The copies of a limit or window broke ties differently](bug-ties-in-copies.md)
 - [The calls of one window used different orders of tied rows](bug-ties-within-window.md)
 - [Time travel failed after a partition column's type was replaced](bug-time-travel-partition-type.md)
-- [A transient read error made intact copies unavailable for good](bug-transient-read-error.md)
 - [A worker could read a truncated `kernels.compile-commands`](bug-truncated-compile-commands.md)
 - [DROPMALFORMED kept the first elements of a truncated array](bug-truncated-json-array.md)
 - [A truncated S3 listing without a token started again](bug-truncated-listing-without-token.md)
+- [Two spellings of one key in grouping sets lost their label](bug-two-spellings-of-a-key.md)
 - [A commit that could not be applied blocked its table forever](bug-unappliable-directory-commit.md)
 - [DROP was unfenced if the catalog refused renames](bug-unfenced-drop.md)
 - [A join after a UNION lost rows](bug-union-distribution.md)
@@ -428,11 +472,14 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Only the first queue got the cores that another left](bug-unused-queue-share.md)
 - [An UPDATE undid a concurrent equality delete](bug-update-undoes-equality-delete.md)
 - [Jobs that an earlier release left unfinished committed other rows after an upgrade](bug-upgrade-changes-queued-jobs.md)
+- [An upgrade in place ran classes of the earlier release](bug-upgrade-keeps-old-classes.md)
 - [A name with upper-case letters selected another table](bug-upper-case-name-selects-other-table.md)
 - [USE of a catalog was ignored](bug-use-catalog-ignored.md)
 - [UTF-32 text was read as UTF-16](bug-utf32-text.md)
 - [Values after the sample were changed or dropped](bug-value-after-sample.md)
+- [SET TIME ZONE changed the value of an earlier variable](bug-variable-time-zone.md)
 - [A view of version 0.1 changed its rows again in a second upgrade](bug-view-changes-twice.md)
+- [A view ignored its reader's timeParserPolicy](bug-view-ignores-reader-settings.md)
 - [A view over a join swapped columns after ALTER COLUMN FIRST](bug-view-with-repeated-names.md)
 - [A waiting coordinator wrote its abandoned epoch to the workers' disks](bug-waiting-coordinator-marks-disks.md)
 - [The watchdog missed a task that polled beside working ones](bug-watchdog-misses-polling-task.md)

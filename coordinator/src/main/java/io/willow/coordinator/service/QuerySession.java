@@ -22,9 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A query or export that this coordinator drives. Its snapshot and result last until it closes. */
 final class QuerySession implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(QuerySession.class);
   static final int MAX_READ_ATTEMPTS = 5;
 
   private final ControlAccess access;
@@ -81,14 +84,22 @@ final class QuerySession implements AutoCloseable {
 
   /** Copies the rows in task order. A part that cannot be read completely is recomputed. */
   void copyRows(DataClient dataClient, OutputStream target) throws IOException {
-    copyParts(
-        awaitOutput(),
-        (part, buffer) -> dataClient.readResult(part.worker(), part.attemptId(), buffer),
-        part -> {
-          discardPart(part);
-          return awaitOutput();
-        },
-        target);
+    try {
+      copyParts(
+          awaitOutput(),
+          (part, buffer) -> dataClient.readResult(part.worker(), part.attemptId(), buffer),
+          part -> {
+            discardPart(part);
+            return awaitOutput();
+          },
+          target);
+    } catch (InterruptedIOException closedByClient) {
+      throw closedByClient;
+    } catch (IOException | RuntimeException failure) {
+      // The client sees only a truncated response.
+      LOG.info("The result of job {} is incomplete: {}", jobId, failure.toString());
+      throw failure;
+    }
   }
 
   interface PartReader {

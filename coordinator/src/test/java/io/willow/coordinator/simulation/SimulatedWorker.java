@@ -246,7 +246,8 @@ final class SimulatedWorker extends SimulatedNode {
       }
       case WorkerCommand.ReplicateBlock replicate -> {
         SimulatedWorker target = cluster.getWorker(replicate.target());
-        boolean isPossible = disk.containsKey(replicate.blockId()) && canCall(target);
+        boolean isPossible =
+            !isQuarantined && disk.containsKey(replicate.blockId()) && canCall(target);
         if (isPossible) {
           target.writeBlock(replicate.blockId(), disk.get(replicate.blockId()));
         }
@@ -484,6 +485,7 @@ final class SimulatedWorker extends SimulatedNode {
     return scan.replicas().get(blockId).stream()
         .map(cluster::getWorker)
         .filter(this::canCall)
+        .filter(worker -> !worker.isQuarantined)
         .map(worker -> worker.disk.get(blockId))
         .filter(Objects::nonNull)
         .findFirst()

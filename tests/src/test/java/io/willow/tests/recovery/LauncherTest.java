@@ -335,7 +335,7 @@ class LauncherTest {
           CompletableFuture.supplyAsync(
               () -> cluster.runCommand("cluster", "restart-node", "worker-1"));
       try {
-        assertThat(restart).succeedsWithin(Duration.ofMinutes(3));
+        assertThat(restart).succeedsWithin(Duration.ofSeconds(30));
       } finally {
         try (var _ = new RandomAccessFile(ownerFile.toFile(), "rw")) {
           Files.delete(ownerFile);

@@ -112,3 +112,18 @@ P1 to P4 held, but nothing spilled at this scale. Memory, descriptors and thread
 
 At the end a coordinator had two snapshots of 5 MB, a history of 10 MB and a log of 2 MB. Those with a quarantined log had one or two more snapshots.
 The snapshots probably grow with the profiles and failed jobs, which are still below their limits; their sizes were not sampled.
+
+## Without corrupt snapshots
+
+The same seed, workload and limits ran for two hours on 350d192f with [one fix](bug-corrupt-snapshots-retained.md): 527 faults and 21,243 writes. **It passes.**
+The load average was 35 to 150 on 32 cores, so it completed a third fewer writes than the failed run. That explains part of the lower growth, and the
+coordinator that never restarted, which the fix does not affect, grew less too.
+
+| Quarters | MiB |
+|---|---|
+| Heap of the coordinator that never restarted | 69, 64, 66, 67 |
+| Its resident size | 406, 399, 409, 406 |
+| Its disk | 16.8, 19.8, 19.8, 20.8 |
+| Mean disk of all coordinators | 16.7, 21.1, 21.0, 22.3 |
+| Resident size of a worker that never restarted | 214, 214, 219, 220 |
+| Mean disk of the workers that never restarted | 36.1, 38.5, 40.1, 40.8 |

@@ -16,6 +16,8 @@ import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.Select;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,6 +41,11 @@ final class NameResolver {
   private final Map<String, ExpressionNode> aliases = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final List<ColumnName> correlatedNames = new ArrayList<>();
   private final List<ExpressionNode> groupingArguments = new ArrayList<>();
+
+  /** The names that were resolved as the alias of an expression other than a column. */
+  private final Set<ExpressionNode> computedNames =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
   private List<NamedColumn> outputs = List.of();
   private boolean prefersAliases;
   private boolean isInHaving;
@@ -90,6 +97,11 @@ final class NameResolver {
 
   boolean isAlias(ColumnName name) {
     return aliases.containsKey(name.parts().getFirst());
+  }
+
+  /** Returns whether the bound {@code node} names a column, directly or through aliases. */
+  boolean isPlainColumn(ExpressionNode node) {
+    return node instanceof ColumnName && !computedNames.contains(node);
   }
 
   void enterOrderBy(Select select, List<NamedColumn> selectOutputs) {
@@ -147,7 +159,7 @@ final class NameResolver {
         aliases.get(names.getFirst()) instanceof ExpressionNode definition
             && definition.span().end() <= identifier.span().start();
     return (followsAlias && !isTableQualified(names) && (prefersAliases || !hasUsableColumn(names))
-            ? bindAlias(names)
+            ? bindAlias(identifier)
             : findOutput(names).or(() -> binder.scope.findColumn(names)))
         .or(() -> findOuterColumn(identifier))
         .or(
@@ -155,7 +167,7 @@ final class NameResolver {
                 mayBeString
                     ? Optional.of(
                         createString(binder.environment.source().readAsString(identifier)))
-                    : bindAlias(names))
+                    : bindAlias(identifier))
         .or(
             () ->
                 Optional.ofNullable(binder.environment.getSettings().findVariable(names))
@@ -294,8 +306,9 @@ final class NameResolver {
             .isPresent();
   }
 
-  /** Reads {@code names} as an alias and struct fields. */
-  private Optional<Expression> bindAlias(List<String> names) {
+  /** Reads {@code identifier} as an alias and struct fields. */
+  private Optional<Expression> bindAlias(ColumnName identifier) {
+    List<String> names = identifier.parts();
     ExpressionNode definition = aliases.remove(names.getFirst());
     if (definition == null) {
       return Optional.empty();
@@ -317,6 +330,9 @@ final class NameResolver {
     aliases.put(names.getFirst(), definition);
     if (names.size() > 1 && !NestedValues.hasField(value.type(), names.get(1))) {
       return binder.scope.findColumn(names);
+    }
+    if (!isPlainColumn(definition)) {
+      computedNames.add(identifier);
     }
     for (String field : names.subList(1, names.size())) {
       value = NestedValues.createFieldAccess(value, field);

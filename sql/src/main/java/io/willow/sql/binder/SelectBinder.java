@@ -168,7 +168,7 @@ final class SelectBinder {
       bound = binder.rememberValue(value, binder.assignColumn(bound));
     }
     NamedColumn column = new NamedColumn("", deriveName(item), bound);
-    if (bound instanceof ColumnReference && !(value instanceof ExpressionNode.ColumnName)) {
+    if (bound instanceof ColumnReference && !binder.names.isPlainColumn(value)) {
       identityExpressions.add(column);
     }
     return List.of(column);

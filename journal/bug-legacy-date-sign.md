@@ -1,9 +1,10 @@
-# A date after the year 9999 has a sign under the legacy parser policy
+# A date after the year 9999 had a sign under the legacy parser policy
 
 Found by a model that did not write the code.
 
-- **Status:** open
-- **Symptom:** With `timeParserPolicy=LEGACY`, the cast to a string gives `+10000-01-01`, and `10000-01-01` in Spark. `date_format` and `to_json` agree with Spark.
-- **Cause:** `Dialect.configureCall` does not pass the policy to casts.
-- **Attempts:** None, for lack of time. Passing it would hide every such cast of a legacy session from the optimizer's rules.
-- **Test:** `SparkCompatibilityTest.legacyDateTextHasNoSignAfterTheYear9999`, expected to fail.
+- **Symptom:** With `timeParserPolicy=LEGACY`, the cast to a string gave `+10000-01-01`, and `10000-01-01` in Spark. Spark 4.1.2 also gives the
+  year of the era (`0045` for the year -44), and 1582-10-15 for the ten days before it. Its casts of timestamps ignore the policy.
+- **Cause:** `Dialect.configureCall` did not pass the policy to casts.
+- **Fix:** It passes the policy to casts from dates to strings, also inside nested values.
+- **Test:** `SparkCompatibilityTest.dateCastToAStringFollowsTheLegacyParserPolicy`.
+- **Cost:** Under that policy, the optimizer's rules do not look into such a cast. Constants are still folded.

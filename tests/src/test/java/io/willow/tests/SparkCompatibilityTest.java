@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -179,13 +180,18 @@ class SparkCompatibilityTest {
         .containsExactly(List.of("A,E"));
   }
 
-  @Test
-  @ExpectedToFail("A cast ignores timeParserPolicy")
-  void legacyDateTextHasNoSignAfterTheYear9999() {
+  @ParameterizedTest
+  @CsvSource({"+10000-01-01, 10000-01-01", "-0044-01-01, 0045-01-01", "0000-01-01, 0001-01-01",
+    "1582-10-10, 1582-10-15", "2026-03-01, 2026-03-01"})
+  void dateCastToAStringFollowsTheLegacyParserPolicy(String date, String expected) {
     assertThat(
             cluster.queryRows(
-                "SET spark.sql.legacy.timeParserPolicy=LEGACY; SELECT string(make_date(10000 + int(id), 1, 1)) FROM range(1)"))
-        .containsExactly(List.of("10000-01-01"));
+                """
+                SET spark.sql.legacy.timeParserPolicy=LEGACY;
+                SELECT string(DATE '%s'), concat(d, ''), string(array(d)), string(timestamp(d))
+                FROM (SELECT DATE '%1$s' + int(id) AS d FROM range(1))
+                """.formatted(date)))
+        .containsExactly(List.of(expected, expected, "[" + expected + "]", date + " 00:00:00"));
   }
 
   @Test

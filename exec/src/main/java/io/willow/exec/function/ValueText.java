@@ -18,15 +18,23 @@ import io.willow.memory.Scratch;
 import io.willow.plan.EvaluationMode;
 import io.willow.plan.TypeCoercion;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.List;
 
 /**
  * Formats values as {@code CAST(value AS VARCHAR)} does.
  *
  * @param usesPlainDecimals if false, a decimal below 0.000001 has an exponent
+ * @param usesLegacyDates whether a DATE is formatted as by {@link java.text.SimpleDateFormat}
  */
-record ValueText(ZoneConverter zone, boolean usesPlainDecimals) {
+record ValueText(ZoneConverter zone, boolean usesPlainDecimals, boolean usesLegacyDates) {
   private static final int MAX_DESCRIPTION_BYTES = 100;
+  private static final int GREGORIAN_START_DAY = (int) LocalDate.of(1582, 10, 15).toEpochDay();
+  private static final int SKIPPED_DAY_COUNT = 10;
+
+  ValueText(ZoneConverter zone, boolean usesPlainDecimals) {
+    this(zone, usesPlainDecimals, false);
+  }
 
   static ValueText createDefault() {
     return new ValueText(new ZoneConverter(EvaluationMode.UTC), true);
@@ -45,7 +53,13 @@ record ValueText(ZoneConverter zone, boolean usesPlainDecimals) {
         writer.writeUtf8(usesPlainDecimals ? value.toPlainString() : value.toString());
       }
       case VARCHAR, BINARY, UNREADABLE -> writer.writeView(address);
-      case DATE -> writeDate(NativeMemory.getInt(address), writer);
+      case DATE -> {
+        if (usesLegacyDates) {
+          writeLegacyDate(NativeMemory.getInt(address), writer);
+        } else {
+          writeDate(NativeMemory.getInt(address), writer);
+        }
+      }
       case TIMESTAMP -> writeTimestamp(zone.toLocal(NativeMemory.getLong(address)), writer);
       case TIMESTAMP_NTZ -> writeTimestamp(NativeMemory.getLong(address), writer);
       case INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME ->
@@ -109,6 +123,18 @@ record ValueText(ZoneConverter zone, boolean usesPlainDecimals) {
     if (year > 9999) {
       writer.writeByte('+');
     }
+    writeDateFields(year, epochDay, writer);
+  }
+
+  /** Writes the year of the era. The days that the Gregorian reform skipped become its first. */
+  private static void writeLegacyDate(int epochDay, ByteWriter writer) {
+    int year = Dates.getYear(epochDay);
+    boolean isSkipped =
+        epochDay < GREGORIAN_START_DAY && epochDay >= GREGORIAN_START_DAY - SKIPPED_DAY_COUNT;
+    writeDateFields(year > 0 ? year : 1 - year, isSkipped ? GREGORIAN_START_DAY : epochDay, writer);
+  }
+
+  private static void writeDateFields(int year, int epochDay, ByteWriter writer) {
     writeInteger(year, 4, writer);
     writeField('-', Dates.getMonth(epochDay), 2, writer);
     writeField('-', Dates.getDayOfMonth(epochDay), 2, writer);

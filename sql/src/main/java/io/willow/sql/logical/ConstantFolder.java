@@ -95,6 +95,12 @@ public final class ConstantFolder {
     if (!call.arguments().stream().allMatch(Literal.class::isInstance)) {
       return null;
     }
+    if (configured.mode().usesLegacyPatterns()
+        && call.arguments().getFirst() instanceof Literal(LocalDate date, _)
+        && (date.getYear() < 1 || date.getYear() == 1582 || date.getYear() > 9999)) {
+      // Only in these years can the legacy text of a date differ from the ISO text.
+      return null;
+    }
     if (configured.mode().timeZone().equals(EvaluationMode.UTC)) {
       return foldCall(call);
     }

@@ -112,12 +112,16 @@ public record Dialect(
         !timeZone.equals(EvaluationMode.UTC)
             && (takesPattern || dependsOnZone(call))
             && !ZoneConverter.parseZone(timeZone).normalized().equals(ZoneOffset.UTC);
+    boolean isCast = function == ScalarFunction.CAST || function == ScalarFunction.TRY_CAST;
     boolean parsesTimestamps =
-        (function == ScalarFunction.CAST
-                || function == ScalarFunction.TRY_CAST
+        (isCast
                 || function == ScalarFunction.FROM_JSON)
             && containsKind(call.arguments().getFirst().type(), TypeKind.VARCHAR)
             && containsKind(call.type(), TypeKind.TIMESTAMP);
+    boolean formatsDates =
+        isCast
+            && containsKind(call.arguments().getFirst().type(), TypeKind.DATE)
+            && containsKind(call.type(), TypeKind.VARCHAR);
     if (function == ScalarFunction.ELEMENT_AT && !isAnsi) {
       return new Call(ScalarFunction.TRY_ELEMENT_AT, call.arguments(), call.type());
     }
@@ -132,6 +136,7 @@ public record Dialect(
             parsesTimestamps ? (int) getLocalStartTime().toLocalDate().toEpochDay() : 0,
             usesLegacyPatterns
                 && (takesPattern
+                    || formatsDates
                     || function == ScalarFunction.FROM_JSON
                     || function == ScalarFunction.TO_JSON))
         .configureCall(call);

@@ -119,7 +119,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 
 ### Open
 
-- [A temporary view returned an added column instead of its own](bug-added-column-shadows-view-column.md)
+- [A cached view sees writes to the table of its subquery](bug-cached-subquery-rows.md)
 - [A counted group captured other text in a long string](bug-counted-empty-group.md)
 - [CSV tables that were read correctly are refused as ambiguous](bug-csv-dialect-refusals.md)
 - [After a failover, a job reads files that have arrived in a directory since its start](bug-failover-lists-directory-again.md)
@@ -128,8 +128,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Iceberg writes ignored CLUSTERED BY and accept-any-schema](bug-iceberg-ignored-write-rules.md)
 - [A late CREATE TABLE request recreates a dropped table](bug-late-create-recreates-table.md)
 - [A late deletion removed a later export's file](bug-late-deletion-hits-export.md)
-- [A lateral alias of a cast inherits a column's default](bug-lateral-alias-inherits-default.md)
-- [A date after the year 9999 has a sign under the legacy parser policy](bug-legacy-date-sign.md)
 - [Pages without ORDER BY repeat and omit rows](bug-limit-keeps-first-arrivals.md)
 - [A reader did not wait for the writer behind a linked partition](bug-linked-partition-unordered.md)
 - [The loss of 1,000 workers stalls a coordinator](bug-mass-worker-loss-stalls.md)
@@ -157,6 +155,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [ADD COLUMNS shifted the fields of a CSV table](bug-add-columns-shifts-csv.md)
 - [ADD PARTITION hid the rows of an existing partition](bug-add-existing-partition.md)
 - [An added column returned the values of another column](bug-added-column-file-name.md)
+- [A temporary view returned an added column instead of its own](bug-added-column-shadows-view-column.md)
 - [An added host made jobs on attached tables fail](bug-added-host-allows-other-paths.md)
 - [aggregate failed for a result of 60 KB](bug-aggregate-string-state.md)
 - [A column was NULL in subtotals if its alias preceded ROLLUP](bug-alias-beside-grouping-sets.md)
@@ -300,9 +299,11 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [The lake checks accepted or omitted too much](bug-lake-checks-too-lenient.md)
 - [Large plans were admitted, and then failed with an internal error](bug-large-plan-internal-error.md)
 - [A late request undid a reported outcome](bug-late-requests.md)
+- [A lateral alias of a cast inherited a column's default](bug-lateral-alias-inherits-default.md)
 - [Exploding a list of a lateral subquery paired all rows](bug-lateral-collection.md)
 - [collect_list above a lateral join made it a cross join](bug-lateral-row-order.md)
 - [collect_list ignored the order of a left join's right input](bug-left-join-row-order.md)
+- [A date after the year 9999 had a sign under the legacy parser policy](bug-legacy-date-sign.md)
 - [The legacy time parser wrote wrong fractions](bug-legacy-fraction.md)
 - [CREATE TABLE LIKE reordered the columns of an Iceberg table](bug-like-reorders-columns.md)
 - [`run` omitted a file that is a link to another of its files](bug-linked-script-omitted.md)

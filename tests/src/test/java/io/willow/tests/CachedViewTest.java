@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The clock and the random values of CACHE TABLE. The expected counts are those of Spark. */
 class CachedViewTest {
@@ -46,6 +47,11 @@ class CachedViewTest {
       CREATE TEMPORARY FUNCTION f() RETURN now(); CACHE TABLE cached_clock AS SELECT f() AS t | SELECT 1 | 1
       CACHE TABLE c AS SELECT now() AS t; CREATE TEMP VIEW cached_clock AS SELECT t, 1 FROM c | CACHE TABLE cached_clock; UNCACHE TABLE c | 1
       CACHE TABLE cached_clock | INSERT INTO cached_source VALUES (2) | 2
+      CACHE TABLE cached_clock AS SELECT now() AS t, (SELECT max(t) FROM cached_times) AS latest | SELECT 1 | 1
+      CACHE TABLE cached_clock AS SELECT now() AS t WHERE EXISTS (TABLE cached_inner) | INSERT INTO cached_source VALUES (2) | 1
+      CREATE OR REPLACE VIEW cached_inner AS SELECT now() AS t WHERE 1 IN (TABLE cached_source); CACHE TABLE cached_clock | INSERT INTO cached_source VALUES (2) | 1
+      CREATE TEMP VIEW s AS TABLE cached_source; CACHE TABLE cached_clock AS SELECT now() AS t FROM s WHERE EXISTS (TABLE s) | INSERT INTO cached_source VALUES (2) | 2
+      CACHE TABLE cached_clock AS WITH s AS (TABLE cached_source) SELECT now() AS t WHERE EXISTS (TABLE s) | INSERT INTO cached_source VALUES (2) | 2
       CACHE TABLE cached_clock | REFRESH TABLE cached_clock | 2
       CACHE TABLE cached_clock | UNCACHE TABLE cached_clock; CACHE TABLE cached_clock | 2
       CACHE TABLE cached_clock | UNCACHE TABLE cached_clock; SET a=b | 3
@@ -68,6 +74,30 @@ class CachedViewTest {
       }
     }
     assertTimeCount(expectedTimeCount);
+  }
+
+  @Test
+  void writeToAnIcebergTableInASubqueryRenewsTheTime() {
+    cluster.queryRows(
+        """
+        CREATE OR REPLACE TABLE cached_iceberg USING iceberg LOCATION '%s' AS SELECT 1 AS id;
+        CACHE TABLE cached_clock AS SELECT now() AS t WHERE EXISTS (TABLE cached_iceberg);
+        %s; INSERT INTO cached_iceberg VALUES (2); %2$s; %2$s
+        """
+            .formatted(cluster.getFilesDirectory().resolve("cached_iceberg"), READ));
+    assertTimeCount("2");
+  }
+
+  @Test
+  @ExpectedToFail("Each job evaluates a cached view on the current tables")
+  void cachedViewKeepsItsRowsAfterAWriteToTheTableOfItsSubquery() {
+    assertThat(
+            cluster.queryRows(
+                """
+        CACHE TABLE batch AS SELECT int(id) FROM range(3) WHERE id > (SELECT max(id) FROM cached_source);
+        INSERT INTO cached_source TABLE batch; TABLE batch
+        """))
+        .containsExactly(List.of("2"));
   }
 
   @Test

@@ -212,16 +212,16 @@ class ScriptTest {
   }
 
   @Test
-  @ExpectedToFail("A lateral alias resolves to the column beneath a cast to the same type")
   void lateralAliasOfACastInheritsNoDefault() {
     assertThat(
             queryText(
                 """
         CREATE OR REPLACE TABLE lateral_source (id INT, q INT DEFAULT 5);
-        CREATE OR REPLACE TABLE lateral_copy AS SELECT id, int(q) AS r, r AS s FROM lateral_source;
+        CREATE OR REPLACE TABLE lateral_copy AS
+          SELECT id, int(q) AS r, r AS s, s AS t, q AS u, u AS v FROM lateral_source;
         INSERT INTO lateral_copy (id) VALUES (1); TABLE lateral_copy
         """))
-        .isEqualTo("[[1, null, null]]");
+        .isEqualTo("[[1, null, null, null, 5, 5]]");
   }
 
   @ParameterizedTest
@@ -348,16 +348,17 @@ class ScriptTest {
         .isEqualTo("[[ios, 1]]");
   }
 
-  @Test
-  @ExpectedToFail("Only a view with a star is bound over the former schema")
-  void inlineInATemporaryViewKeepsItsFields() {
+  @ParameterizedTest
+  @CsvSource({"TEMP VIEW, inline", "TEMP VIEW, inline_outer", "VIEW, inline"})
+  void inlineInAViewKeepsItsFields(String kind, String generator) {
     assertThat(
             queryText(
                 """
-        CREATE TABLE gaining_items AS SELECT array(named_struct('a', 1)) AS items;
-        CREATE TEMP VIEW v AS SELECT inline(items) FROM gaining_items;
-        ALTER TABLE gaining_items ADD COLUMN items.element.b INT; TABLE v
-        """))
+        CREATE OR REPLACE TABLE gaining_items AS SELECT array(named_struct('a', 1)) AS items;
+        CREATE OR REPLACE %s inlined_items AS SELECT %s(items) FROM gaining_items;
+        ALTER TABLE gaining_items ADD COLUMN items.element.b INT; TABLE inlined_items
+        """
+                    .formatted(kind, generator)))
         .isEqualTo("[[1]]");
   }
 

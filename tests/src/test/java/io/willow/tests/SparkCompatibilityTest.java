@@ -181,8 +181,13 @@ class SparkCompatibilityTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"+10000-01-01, 10000-01-01", "-0044-01-01, 0045-01-01", "0000-01-01, 0001-01-01",
-    "1582-10-10, 1582-10-15", "2026-03-01, 2026-03-01"})
+  @CsvSource({
+    "+10000-01-01, 10000-01-01",
+    "-0044-01-01, 0045-01-01",
+    "0000-01-01, 0001-01-01",
+    "1582-10-10, 1582-10-15",
+    "2026-03-01, 2026-03-01"
+  })
   void dateCastToAStringFollowsTheLegacyParserPolicy(String date, String expected) {
     assertThat(
             cluster.queryRows(
@@ -190,7 +195,8 @@ class SparkCompatibilityTest {
                 SET spark.sql.legacy.timeParserPolicy=LEGACY;
                 SELECT string(DATE '%s'), concat(d, ''), string(array(d)), string(timestamp(d))
                 FROM (SELECT DATE '%1$s' + int(id) AS d FROM range(1))
-                """.formatted(date)))
+                """
+                    .formatted(date)))
         .containsExactly(List.of(expected, expected, "[" + expected + "]", date + " 00:00:00"));
   }
 

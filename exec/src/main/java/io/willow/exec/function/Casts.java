@@ -133,7 +133,8 @@ public final class Casts {
       };
     }
     if (target.kind() == TypeKind.VARCHAR) {
-      ValueText text = new ValueText(cast.createZone(), !isLegacy, cast.mode().usesLegacyPatterns());
+      ValueText text =
+          new ValueText(cast.createZone(), !isLegacy, cast.mode().usesLegacyPatterns());
       return (input, output, buffer) -> {
         text.write(source, input, buffer.getWriter(), buffer.next());
         buffer.getWriter().finish(output);

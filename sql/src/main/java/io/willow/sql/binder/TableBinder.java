@@ -13,6 +13,7 @@ import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.sql.CatalogEntry;
+import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
@@ -24,12 +25,16 @@ import io.willow.sql.parser.TableScope;
 import io.willow.sql.syntax.QueryNode.CommonTable;
 import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.RelationNode.TableVersion;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -260,13 +265,39 @@ record TableBinder(Environment environment) {
         : expansion.get();
   }
 
+  /**
+   * Returns the names whose change evaluates the cached {@code view} again. Spark looks into
+   * subquery expressions only for Iceberg tables.
+   */
+  private Set<String> listCacheInputs(ParsedQuery view) {
+    PlanningContext context = environment.context();
+    Map<String, Boolean> isViewByName = context.listEntries();
+    Set<String> inputs = new HashSet<>();
+    Deque<String> pending = new ArrayDeque<>(view.listTableNamesOutsideSubqueries());
+    while (pending.poll() instanceof String name) {
+      if (inputs.add(name)
+          && isViewByName.getOrDefault(name, false)
+          && context.findEntry(name).orElse(null) instanceof CatalogEntry.View inner) {
+        pending.addAll(StatementParser.parseView(inner.query()).listTableNamesOutsideSubqueries());
+      }
+    }
+    for (String name : context.expandViews(view.listTableNames())) {
+      if (!inputs.contains(name)
+          && context.findEntry(name).orElse(null) instanceof CatalogEntry.Table
+          && "iceberg".equals(context.getMetadata(name).properties().get("provider"))) {
+        inputs.add(name);
+      }
+    }
+    return inputs;
+  }
+
   private BoundQuery bindView(String name, TableName reference, ParsedQuery query) {
     CacheHistory cacheHistory =
         environment
             .findCachedView()
             .map(Environment.ViewReference::cacheHistory)
             .orElseGet(() -> CacheHistory.parseJob(environment.context().formatCacheHistory()))
-            .findViewHistory(name, () -> environment.context().expandViews(query.listTableNames()));
+            .findViewHistory(name, () -> listCacheInputs(query));
     List<Environment.ViewReference> views =
         Lists.concat(
             environment.enclosingViews(),

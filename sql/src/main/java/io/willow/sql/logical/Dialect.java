@@ -114,8 +114,7 @@ public record Dialect(
             && !ZoneConverter.parseZone(timeZone).normalized().equals(ZoneOffset.UTC);
     boolean isCast = function == ScalarFunction.CAST || function == ScalarFunction.TRY_CAST;
     boolean parsesTimestamps =
-        (isCast
-                || function == ScalarFunction.FROM_JSON)
+        (isCast || function == ScalarFunction.FROM_JSON)
             && containsKind(call.arguments().getFirst().type(), TypeKind.VARCHAR)
             && containsKind(call.type(), TypeKind.TIMESTAMP);
     boolean formatsDates =

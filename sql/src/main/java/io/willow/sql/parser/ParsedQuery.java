@@ -7,6 +7,7 @@ import io.willow.columnar.WillowException;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Star;
+import io.willow.sql.syntax.ExpressionNode.Subquery;
 import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.RelationNode.FileTable;
@@ -253,6 +254,11 @@ public final class ParsedQuery {
     return List.copyOf(collectInputs().tables);
   }
 
+  /** Like {@link #listTableNames}, without the names that only subquery expressions read. */
+  public List<String> listTableNamesOutsideSubqueries() {
+    return List.copyOf(collectInputs(/* includesSubqueries= */ false).tables);
+  }
+
   /** Returns the owner of each name like {@code table.history}, unless the query also names it. */
   public Map<String, String> findImpliedTables() {
     Inputs inputs = collectInputs();
@@ -277,13 +283,21 @@ public final class ParsedQuery {
     return containsNode(root, node -> node instanceof FunctionCall call && call.isRandom());
   }
 
-  /** Returns whether the query's columns can change with those of its tables. */
+  /**
+   * Returns whether the query's columns can change with those of its tables. {@code inline} is the
+   * star of an array's structs.
+   */
   public boolean hasStar() {
     return containsNode(
         root,
         node ->
             node instanceof QueryNode.Select select
-                && select.items().stream().anyMatch(Star.class::isInstance));
+                && select.items().stream().anyMatch(ParsedQuery::isStar));
+  }
+
+  private static boolean isStar(Node item) {
+    return item instanceof Star
+        || (item instanceof FunctionCall call && call.name().matches("inline(_outer)?"));
   }
 
   private static boolean containsNode(Node root, Predicate<Node> predicate) {
@@ -299,17 +313,28 @@ public final class ParsedQuery {
       Set<String> tables,
       Set<ParsedQuery> temporaryViews,
       Set<String> namedTables,
-      Map<String, String> owners) {}
+      Map<String, String> owners,
+      boolean includesSubqueries) {}
 
   private Inputs collectInputs() {
+    return collectInputs(/* includesSubqueries= */ true);
+  }
+
+  private Inputs collectInputs(boolean includesSubqueries) {
     Inputs inputs =
-        new Inputs(new LinkedHashSet<>(), new HashSet<>(), new HashSet<>(), new HashMap<>());
+        new Inputs(
+            new LinkedHashSet<>(),
+            new HashSet<>(),
+            new HashSet<>(),
+            new HashMap<>(),
+            includesSubqueries);
     collectInputs(root, Set.of(), inputs);
     return inputs;
   }
 
   private void collectInputs(Node node, Set<String> localNames, Inputs inputs) {
     switch (node) {
+      case Subquery _ when !inputs.includesSubqueries -> {}
       case TableName table when localNames.contains(TableScope.joinName(table.parts())) -> {}
       case TableName table -> {
         if (!(scope.temporaryViews().get(TableScope.joinName(table.parts()))

@@ -7,4 +7,4 @@ Found by a model that did not write the code (alake-4, alake-8).
 - **Fix:** That record no longer counts. Without a header, a tie is decided by decimal commas, by intact quotes, or by an earlier file of the table. Otherwise it is refused.
 - **Failed attempt:** Counting the fields with quotes favored a delimiter that merges them (csql-1; `delimiterThatMergesValuesWithQuotesIsNotPreferred`). Now the quotes are counted.
 - **Test:** In `TextFilesTest`: `findsTheDelimiterWithoutAHeader`, `fileWithTwoPossibleDelimitersHasThatOfAnEarlierFile`, `truncatedLastRecordOfTheSampleDoesNotDecideTheDelimiter`.
-- **Cost:** A semicolon-separated file without a header and with a comma in each row's text needs option `delimiter`, as does a tie that only a later file would decide (csql-3).
+- **Cost:** A semicolon-separated file without a header and with a comma in each row's text needs option `delimiter`. [Later files and old tables](bug-csv-dialect-refusals.md) were refused too.

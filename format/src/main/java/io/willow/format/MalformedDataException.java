@@ -5,7 +5,7 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.DataFile;
 
 /** A decoder met bytes that violate their format. The caller adds the file's name. */
-public final class MalformedDataException extends RuntimeException {
+public class MalformedDataException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public MalformedDataException(String message) {

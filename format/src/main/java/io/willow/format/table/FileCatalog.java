@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Expiry;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
 import io.willow.filesystem.BufferedInputFile;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileOpener;
@@ -18,6 +19,7 @@ import io.willow.format.MalformedDataException;
 import io.willow.format.TypeMerger;
 import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.FooterReader;
+import io.willow.format.text.CsvTableDialect;
 import io.willow.format.text.TextSampler;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.DataFile;
@@ -69,6 +71,7 @@ public final class FileCatalog {
   }
 
   private final FileOpener opener;
+  private final CsvTableDialect csvDialect;
   private final Cache<FooterKey, Footer> footers =
       Caffeine.newBuilder()
           .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
@@ -100,6 +103,7 @@ public final class FileCatalog {
   /** Creates a catalog that reads footers through {@code opener} and caches them by version. */
   public FileCatalog(FileOpener opener) {
     this.opener = opener;
+    csvDialect = new CsvTableDialect(opener);
   }
 
   /**
@@ -111,10 +115,7 @@ public final class FileCatalog {
     FileOptions options = given.withFormatOf(files);
     SchemaMerger merger = new SchemaMerger();
     if (!options.isParquet()) {
-      InferredSchema sample =
-          sampleText(
-              new SampleKey(
-                  files, hasAllFiles, options, TextSampler.getDefaultSampleChars(options)));
+      InferredSchema sample = sampleTable(files, hasAllFiles, options);
       merger.addSchema(sample.schema());
       return new InferredSchema(
           merger.getSchema(), sample.options(), sample.rowCount(), sample.warnings());
@@ -160,6 +161,26 @@ public final class FileCatalog {
         stringTypes.isEmpty() ? options : options.withDefaults(stringTypes),
         footer.getRowCount(),
         List.of());
+  }
+
+  /** Samples {@code files} in order, and again if a later one decides an earlier one's dialect. */
+  private InferredSchema sampleTable(
+      List<DataFile> files, boolean hasAllFiles, FileOptions options) {
+    long sampleChars = TextSampler.getDefaultSampleChars(options);
+    try {
+      return sampleText(new SampleKey(files, hasAllFiles, options, sampleChars));
+    } catch (WillowException e) {
+      if (!CsvTableDialect.isAmbiguity(e)) {
+        throw e;
+      }
+      return sampleText(
+          new SampleKey(files, hasAllFiles, addCsvDialect(files, options), sampleChars));
+    }
+  }
+
+  /** Returns {@code options} with the dialect that the attached CSV {@code files} prove. */
+  public FileOptions addCsvDialect(List<DataFile> files, FileOptions options) {
+    return csvDialect.addProvenOptions(files, options);
   }
 
   private InferredSchema sampleText(SampleKey key) {

@@ -26,7 +26,7 @@ final class CsvRecordReader implements RecordReader {
   CsvRecordReader(TextFile file, TextInput input, TextScan scan, boolean isFileStart)
       throws IOException {
     try (TextInput start = file.openText()) {
-      CsvSniffer sniffer = new CsvSniffer(start, scan.options());
+      CsvSniffer sniffer = new CsvSniffer(start, file.getFile(), scan.options());
       dialect = sniffer.detectDialect();
       header = sniffer.getHeader();
     }

@@ -42,7 +42,7 @@ final class CsvRecords {
                         && quoting == Quoting.UNKNOWN
                         && line > skippedLines
                         && mayHaveEscapes(field)) {
-                      throw new MalformedDataException(
+                      throw new AmbiguousDialectException(
                           "the doubled backslashes in line %d may be escapes, as Spark writes them; set option quoting=backslash or quoting=doubled"
                               .formatted(line));
                     }

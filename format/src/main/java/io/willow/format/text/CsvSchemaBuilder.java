@@ -47,7 +47,7 @@ final class CsvSchemaBuilder implements TextSchemaBuilder {
     CsvDialect dialect;
     CsvHeader header;
     try (TextInput text = content.openText()) {
-      CsvSniffer sniffer = new CsvSniffer(text, options.withDefaults(detectedOptions));
+      CsvSniffer sniffer = new CsvSniffer(text, file, options.withDefaults(detectedOptions));
       dialect = sniffer.detectDialect();
       header = sniffer.getHeader();
     }

@@ -9,12 +9,14 @@ import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.format.MalformedDataException;
 import io.willow.format.text.CsvDialect.Quoting;
+import io.willow.plan.DataFile;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,8 +31,11 @@ final class CsvSniffer {
   /** An option with the quoting of files whose start has no escaped quote. */
   static final String DEFAULT_QUOTING = "default-quoting";
 
-  /** An option with the delimiter of files without a header in which two are equally regular. */
+  /** An option with the delimiters for files without a header in which two are equally regular. */
   static final String DEFAULT_DELIMITER = "default-delimiter";
+
+  /** An option of a table that an earlier release attached, with its number of fields. */
+  static final String EARLIER_FIELD_COUNT = "earlier-field-count";
 
   /** An option with names from the table's first header, on a line each. */
   static final String HEADER_NAMES = "header-names";
@@ -51,6 +56,8 @@ final class CsvSniffer {
   private static final String DELIMITERS = HIVE_DELIMITER + "\t;,|";
 
   private static final Pattern NON_DECIMAL_COMMA = Pattern.compile("(?<!\\d),|,(?!\\d)");
+  private static final Pattern NUMBER = Pattern.compile("-?\\d[\\d.,]*");
+  private static final Pattern SPARK_FILE_NAME = Pattern.compile("/part-\\d{5,}[^/]*$");
 
   /** The start of a file under one dialect; {@code width} is its most frequent field count. */
   private record Candidate(
@@ -80,6 +87,10 @@ final class CsvSniffer {
           .count();
     }
 
+    long countNumbers() {
+      return streamFields().filter(NUMBER.asMatchPredicate()).count();
+    }
+
     long countRegularRecords() {
       return width == 1 ? 0 : records.stream().filter(r -> r.getFieldCount() == width).count();
     }
@@ -89,12 +100,13 @@ final class CsvSniffer {
   private final Candidate best;
   private final boolean isHive;
   private final boolean hasQuotedLoneBackslash;
+  private final boolean followsDoubledQuoting;
   private final boolean hasHeader;
 
   /** The records from the header on. */
   private final List<CsvRecord> table;
 
-  CsvSniffer(Reader input, FileOptions options) throws IOException {
+  CsvSniffer(Reader input, DataFile file, FileOptions options) throws IOException {
     this.options = options;
     StringWriter start = new StringWriter();
     IOUtils.copyLarge(input, start, 0, SAMPLE_CHARS);
@@ -116,8 +128,13 @@ final class CsvSniffer {
                 Comparator.comparingLong(Candidate::countRegularRecords)
                     .thenComparing(candidate -> candidate.width == 1 && candidate.delimiter == ','))
             .orElseThrow();
-    best = options.getFlag("header", true) ? preferred : resolveTie(preferred, candidates);
+    best = options.getFlag("header", true) ? preferred : resolveTie(sample, preferred, candidates);
     hasQuotedLoneBackslash = hasQuotedLoneBackslash(sample);
+    // Spark escapes with backslashes, and ends its lines with LF rather than RFC 4180's CRLF.
+    followsDoubledQuoting =
+        !SPARK_FILE_NAME.matcher(file.location()).find()
+            && (options.get(DEFAULT_QUOTING).orElse("").equals("doubled")
+                || (options.has(EARLIER_FIELD_COUNT) && endsFirstLineWithCrlf(sample)));
     isHive = best.delimiter == HIVE_DELIMITER && !options.has("delimiter");
     hasHeader = options.getFlag("header", !isHive);
     int titleCount = hasHeader && !options.has("skip-lines") ? best.findTableStart() : 0;
@@ -127,7 +144,7 @@ final class CsvSniffer {
   /**
    * Without a header, a character that each row has once in a value is as regular as the delimiter.
    */
-  private Candidate resolveTie(Candidate preferred, List<Candidate> candidates) {
+  private Candidate resolveTie(String sample, Candidate preferred, List<Candidate> candidates) {
     if (preferred.width == 1 || Character.isISOControl(preferred.delimiter)) {
       return preferred;
     }
@@ -142,15 +159,59 @@ final class CsvSniffer {
             .collect(groupingBy(Candidate::countQuotes, TreeMap::new, toList()))
             .firstEntry()
             .getValue();
-    String tableDelimiter = options.get(DEFAULT_DELIMITER).orElse("");
-    return tied.stream()
-        .filter(candidate -> tied.size() == 1 || tableDelimiter.indexOf(candidate.delimiter) >= 0)
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new MalformedDataException(
-                    "the fields may be separated by '%c' or by '%c'; set option delimiter"
-                        .formatted(tied.getFirst().delimiter, tied.getLast().delimiter)));
+    String tableDelimiters = options.get(DEFAULT_DELIMITER).orElse("");
+    List<Candidate> proven =
+        tied.stream()
+            .filter(other -> tied.size() == 1 || tableDelimiters.indexOf(other.delimiter) >= 0)
+            .toList();
+    if (proven.size() == 1) {
+      return proven.getFirst();
+    }
+    // Earlier releases took the preferred delimiter, and their tables keep it if it fits best.
+    if (options.get(EARLIER_FIELD_COUNT).orElse("").equals(Integer.toString(preferred.width))
+        && tied.stream()
+            .allMatch(
+                other ->
+                    other.delimiter == preferred.delimiter
+                        || fitsBetter(sample, preferred, other))) {
+      return preferred;
+    }
+    throw new AmbiguousDialectException(
+        "the fields may be separated by '%c' or by '%c'; set option delimiter"
+            .formatted(tied.getFirst().delimiter, tied.getLast().delimiter));
+  }
+
+  /** Punctuation is followed by a space, and a wrong delimiter joins numbers to other values. */
+  private static boolean fitsBetter(String sample, Candidate first, Candidate second) {
+    boolean isSecondPunctuation = isPunctuation(sample, second.delimiter);
+    return isPunctuation(sample, first.delimiter) == isSecondPunctuation
+        ? first.width >= second.width && first.countNumbers() > second.countNumbers()
+        : isSecondPunctuation;
+  }
+
+  private static boolean isPunctuation(String sample, char character) {
+    return IntStream.range(1, sample.length())
+        .noneMatch(index -> sample.charAt(index - 1) == character && sample.charAt(index) != ' ');
+  }
+
+  private static boolean endsFirstLineWithCrlf(String sample) {
+    return sample.startsWith("\r\n", sample.indexOf('\n') - 1);
+  }
+
+  /** Returns what this file proves about the dialect of its table. */
+  Map<String, String> getProvenOptions() {
+    Map<String, String> proven = new HashMap<>();
+    if (!hasHeader && best.width > 1) {
+      proven.put(DEFAULT_DELIMITER, String.valueOf(best.delimiter));
+    }
+    if (best.quoting == Quoting.BACKSLASH) {
+      proven.put(DEFAULT_QUOTING, "backslash");
+    } else if (best.quoting == Quoting.ASSUMED_DOUBLED
+        && !best.isMalformed
+        && (best.countQuotes() > 0 || hasQuotedLoneBackslash)) {
+      proven.put(DEFAULT_QUOTING, "doubled");
+    }
+    return proven;
   }
 
   private int getDeclaredSkippedLines() {
@@ -177,9 +238,9 @@ final class CsvSniffer {
     } else if (quoting == Quoting.ASSUMED_DOUBLED
         // A quote in a value shows that this file doubles its quotes.
         && best.countQuotes() == 0) {
-      if (options.has(DEFAULT_QUOTING)) {
+      if (options.get(DEFAULT_QUOTING).orElse("").equals("backslash")) {
         quoting = Quoting.BACKSLASH;
-      } else if (!hasQuotedLoneBackslash) {
+      } else if (!hasQuotedLoneBackslash && !followsDoubledQuoting) {
         quoting = Quoting.UNKNOWN;
       }
     }

@@ -14,6 +14,7 @@ import java.util.HexFormat;
 
 /** An open text file, whose compression and character set are known. */
 final class TextFile {
+  private final DataFile file;
   private final InputFile input;
   private final long length;
   private final FileOptions options;
@@ -23,6 +24,7 @@ final class TextFile {
   private final boolean keepsBytes;
 
   TextFile(DataFile file, InputFile input, FileOptions options) {
+    this.file = file;
     this.input = input;
     this.options = options;
     length = file.length();
@@ -61,6 +63,10 @@ final class TextFile {
     return keepsBytes && source.getCharset().equals(StandardCharsets.ISO_8859_1)
         ? line.getBytes(StandardCharsets.ISO_8859_1)
         : line;
+  }
+
+  DataFile getFile() {
+    return file;
   }
 
   TextInput openText() {

@@ -27,7 +27,7 @@ public final class TextSampler {
   private static final long MIN_FILE_SAMPLE_CHARS = 48 << 10;
 
   /** Covers the parsers' buffers and the detection of a dialect. */
-  private static final int EXTRA_PREFETCH_BYTES = 192 << 10;
+  static final int EXTRA_PREFETCH_BYTES = 192 << 10;
 
   private TextSampler() {}
 

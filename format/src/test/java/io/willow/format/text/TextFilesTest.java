@@ -40,7 +40,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextFilesTest {
   private static final String CSV =
@@ -156,12 +155,33 @@ class TextFilesTest {
   }
 
   @Test
-  @ExpectedToFail("Only an earlier file of the same inference passes its delimiter on")
   void fileWithTwoPossibleDelimitersHasThatOfALaterFile() throws IOException {
     writeFile("a.csv", "1,Toy Story,Comedy|Family\n");
     writeFile("b.csv", "2,Heat,Action\n");
     assertThat(openTable(directory, Map.of("header", "false")).readRows())
         .hasToString("[[1, Toy Story, Comedy|Family], [2, Heat, Action]]");
+  }
+
+  @Test
+  void filesThatProveBothDelimitersDoNotDecideATie() throws IOException {
+    writeFile("a.csv", "eve,late; damaged\n");
+    writeFile("b.csv", "bob;ok\n");
+    writeFile("c.csv", "cid,ok\n");
+    assertThatThrownBy(() -> openTable(directory, Map.of("header", "false")))
+        .hasMessageContainingAll("a.csv", "option delimiter");
+  }
+
+  @Test
+  void fileWithDoubledBackslashesHasTheQuotingOnWhichOtherFilesAgree() throws IOException {
+    writeFile("a.csv", "id,s\n1,\"a\\\\b\"\n");
+    Path escaped = writeFile("b.csv", "id,s\n2,\"5\\\"\"\n");
+    assertThat(openTable(directory).readRows()).hasToString("[[1, a\\b], [2, 5\"]]");
+    writeFile("c.csv", "id,s\n3,\"6\"\"\"\n");
+    assertThatThrownBy(() -> openTable(directory)).hasMessageContainingAll("a.csv", "quoting=");
+    Files.delete(escaped);
+    assertThat(openTable(directory).readRows()).hasToString("[[1, a\\\\b], [3, 6\"]]");
+    Files.move(directory.resolve("a.csv"), directory.resolve("part-00000-id-c000.csv"));
+    assertThatThrownBy(() -> openTable(directory)).hasMessageContainingAll("part-0", "quoting=");
   }
 
   @Test

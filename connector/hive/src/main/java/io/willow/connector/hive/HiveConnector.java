@@ -9,6 +9,7 @@ import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
 import io.willow.format.table.FileCatalog;
+import io.willow.format.text.CsvTableDialect;
 import io.willow.format.text.TextSplitter;
 import io.willow.spi.CommitLog;
 import io.willow.spi.Connector;
@@ -138,8 +139,18 @@ public final class HiveConnector implements Connector {
     Map<String, String> options = new HashMap<>(record.properties());
     String location = requireNonNull(options.remove(TableRecord.LOCATION));
     boolean isDeclared = options.remove(OLD_DECLARED_SCHEMA) != null;
+    HiveDefinition given = toAttachedDefinition(location, options);
+    Schema dataColumns =
+        new Schema(
+            record.schema().fields().stream()
+                .filter(field -> !record.partitionColumns().contains(field.name()))
+                .toList());
     TableInference.Result inferred =
-        inferTable(toAttachedDefinition(location, options), TableSample.Budget.QUERY, snapshot);
+        inferTable(
+            given.withDefaultOptions(
+                CsvTableDialect.markEarlierRelease(given.options(), dataColumns).values()),
+            TableSample.Budget.QUERY,
+            snapshot);
     HiveDefinition table = inferred.definition();
     HiveDefinition fixed =
         new HiveDefinition(

@@ -12,6 +12,7 @@ import io.willow.format.InferredSchema;
 import io.willow.format.table.FileCatalog;
 import io.willow.format.table.SplitPlanner;
 import io.willow.format.table.TableFile;
+import io.willow.format.text.CsvTableDialect;
 import io.willow.format.text.TextSplitter;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.FieldMapping;
@@ -55,6 +56,10 @@ final class HiveTable implements TableSnapshot {
   private final JobContext job;
   private final ZoneId zone;
   private final HiveDefinition definition;
+
+  /** The definition's options, with the dialect that an earlier release did not record. */
+  private final FileOptions readOptions;
+
   private final TableDirectory directory;
   private final long sizeBytes;
   private final long fileCount;
@@ -84,6 +89,12 @@ final class HiveTable implements TableSnapshot {
             Stream.concat(directory.getRoots().stream(), selector.streamAddedPartitions()).toList(),
             selector::isTableData,
             TableSample.Budget.REFRESH);
+    readOptions =
+        CsvTableDialect.isFromEarlierRelease(fixed.options())
+            ? catalog.addCsvDialect(
+                sample.getDataFiles(),
+                CsvTableDialect.markEarlierRelease(fixed.options(), fixed.getDataColumns()))
+            : fixed.options();
     inspectFiles(fixed, sample);
     definition =
         fixed.hasFixedColumns()
@@ -131,7 +142,7 @@ final class HiveTable implements TableSnapshot {
         .gather(
             Gatherers.mapConcurrent(
                 isParquet ? TableSample.Budget.REFRESH.fileCount() : CONCURRENT_TEXT_FILE_COUNT,
-                file -> Map.entry(file, tryInspectFile(catalog, file, table.options()))))
+                file -> Map.entry(file, tryInspectFile(catalog, file, readOptions))))
         .forEachOrdered(
             entry ->
                 entry
@@ -254,8 +265,7 @@ final class HiveTable implements TableSnapshot {
           request.targetSplitBytes());
     }
     FileOptions options =
-        definition
-            .options()
+        readOptions
             .without(HiveDefinition.WARNINGS)
             .without(HiveDefinition.ID)
             .without(HiveDefinition.INFERRED_UNTIL);

@@ -2,11 +2,18 @@ package io.willow.connector.hive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.willow.columnar.Schema;
+import io.willow.columnar.testing.TestBatches;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
+import io.willow.format.ScanFilter;
+import io.willow.format.scan.SplitScanner;
 import io.willow.format.table.FileCatalog;
+import io.willow.memory.testing.TaskHarness;
+import io.willow.plan.ReadSettings;
+import io.willow.plan.ScanSplit;
 import io.willow.spi.JobContext;
 import io.willow.spi.RecordSwap;
 import io.willow.spi.ScanRequest;
@@ -21,18 +28,24 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Which files, partitions and columns a directory gives. The files are JSON. */
+/** Which files, partitions and columns a directory gives. Most files are JSON. */
 class HiveConnectorTest {
   private static final JobContext JOB = new JobContext("job", Instant.EPOCH);
 
@@ -233,6 +246,75 @@ class HiveConnectorTest {
   void refusesAnInsertOnlyHiveTable() throws IOException {
     writeFiles("delta_0000001_0000001_0000/a.json", "base_0000002/a.json");
     assertThatThrownBy(() -> attach("", Map.of())).hasMessageContaining("Hive ACID");
+  }
+
+  static Stream<Arguments> listAmbiguousCsvTables() {
+    return Stream.of(
+        arguments(",", List.of("1,Up,Comedy|Family\n"), "[[1, Up, Comedy|Family]]"),
+        arguments(";", List.of("ann;Smith, J, Jr\n"), "[[ann, Smith, J, Jr]]"),
+        arguments(",", List.of("a,b|c\n", "d,e\n"), "[[a, b|c], [d, e]]"),
+        arguments(",", List.of("1,\"a\\\\b\"\r\n"), "[[1, a\\\\b]]"),
+        arguments(",", List.of("1,\"a\\\\b\"\n", "2,\"5\"\"\"\n"), "[[1, a\\\\b], [2, 5\"]]"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAmbiguousCsvTables")
+  void readsAmbiguousCsvThatAnEarlierReleaseAttached(
+      String delimiter, List<String> contents, String expectedRows) throws IOException {
+    assertThat(readRows(attachAsEarlierRelease(delimiter, contents))).hasToString(expectedRows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {";#eve,late; damaged,70", ";#eve,a;b;c", ",#ann|12,50", ",#1|Smith, J|3"})
+  void refusesADelimiterThatAnEarlierReleaseMayHaveMisread(String delimiter, String line)
+      throws IOException {
+    TableRecord record = attachAsEarlierRelease(delimiter, List.of(line + "\n"));
+    assertThatThrownBy(() -> readRows(record)).hasMessageContaining("option delimiter");
+  }
+
+  @Test
+  @ExpectedToFail("Spark writes the same bytes for a value with one backslash")
+  void readsDoubledBackslashesWithoutEvidenceAsAnEarlierReleaseDid() throws IOException {
+    assertThat(readRows(attachAsEarlierRelease(",", List.of("1,\"a\\\\b, c\"\n"))))
+        .hasToString("[[1, a\\\\b, c]]");
+  }
+
+  /** Such a release inferred the columns with {@code delimiter}, and recorded no dialect. */
+  private TableRecord attachAsEarlierRelease(String delimiter, List<String> contents)
+      throws IOException {
+    for (int index = 0; index < contents.size(); index++) {
+      writeFile(index + ".csv", contents.get(index));
+    }
+    TableRecord record =
+        attach("", Map.of("header", "false", "delimiter", delimiter, "quoting", "doubled"));
+    Map<String, String> properties = new HashMap<>(record.properties());
+    properties.keySet().removeIf(key -> key.matches(".*(delimiter|quoting|padded-columns)"));
+    return new TableRecord(record.connector(), record.schema(), List.of(), properties, 1, 1, 1);
+  }
+
+  private List<List<Object>> readRows(TableRecord record) {
+    Schema columns = record.schema();
+    List<ScanSplit> splits =
+        load(record)
+            .openSplits(
+                new ScanRequest(columns, List.of(), _ -> true, ScanRequest.ALL_FILES, 1 << 20))
+            .sorted(Comparator.comparing(split -> split.file().location()))
+            .toList();
+    List<List<Object>> rows = new ArrayList<>();
+    TaskHarness.withBudget(16 << 20, 16 << 20)
+        .run(
+            task ->
+                SplitScanner.scanSplits(
+                    task,
+                    ExternalStorage.ofDirectory(root),
+                    splits,
+                    columns,
+                    ReadSettings.DEFAULT,
+                    ScanFilter.ALL_ROWS,
+                    batch -> rows.addAll(TestBatches.toRows(batch))));
+    return rows;
   }
 
   private TableRecord attach(String path, Map<String, String> options) {

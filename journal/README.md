@@ -321,6 +321,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Mounting a missing disk made empty logs count as intact](bug-mount-hides-lost-log.md)
 - [The branches of a multi-insert had different values of now()](bug-multi-insert-now.md)
 - [A multi-insert read its own output beneath an inferred partition](bug-multi-insert-partition-subdirectory.md)
+- [A multi-insert into subdirectories of its source path committed only in part](bug-multi-insert-plain-subdirectory.md)
 - [The branches of a multi-insert numbered tied rows differently](bug-multi-insert-ties.md)
 - [A one-host cluster with `--host` kept one copy](bug-named-host-one-copy.md)
 - [Names that differ only in case became one column](bug-names-differing-in-case.md)

@@ -121,6 +121,26 @@ class MultiInsertTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      FROM parquet.`#` | #/r
+      CREATE TEMP VIEW v USING parquet OPTIONS (path '#'); FROM v | #/out/r
+      CREATE TEMP VIEW v USING parquet OPTIONS (path '#/p=0', basePath '#'); FROM v | #/p=0/r
+      DROP TABLE multi_t; CREATE TABLE multi_t USING parquet OPTIONS (path '#/p=0', basePath '#'); FROM multi_t | #/p=0/r
+      """)
+  void partitionedPathMustNotContainThePlainOutputOfAnEarlierBranch(String prefix, String output) {
+    String statement =
+        "%s INSERT OVERWRITE DIRECTORY '%2$s1' USING parquet SELECT id INSERT OVERWRITE DIRECTORY '%2$s2' USING parquet SELECT id"
+            .formatted(prefix, output);
+    assertThatThrownBy(() -> cluster.queryRows(statement.replace("#", location)))
+        .hasMessageContaining("Store the source in a table first");
+    assertThat(Path.of(output.replace("#", location) + 1)).doesNotExist();
+  }
+
+  @ParameterizedTest
   @CsvSource({"multi_t, p=, true", "parquet.`#`, p=, p = 0", "parquet.`#/p=0`, p=0/r, true"})
   void branchesMayWriteSubdirectoriesThatTheirSourceSkips(
       String source, String prefix, String condition) {

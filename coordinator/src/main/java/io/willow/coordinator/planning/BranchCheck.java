@@ -128,10 +128,10 @@ record BranchCheck(SnapshotContext context, List<LocationLock> locks) {
         table.isAttached()
             || "textfile".equals(table.directoryFormat())
             || context.readsHiveSubdirectories()
-            || (segments.stream().anyMatch(segment -> segment.contains("="))
+            || ((segments.stream().anyMatch(segment -> segment.contains("="))
+                    || listsPlainSubdirectories(scan.table(), table))
                 && context.mayReadPartitionSubdirectories(scan.table()))
-            || table.properties().keySet().stream()
-                .anyMatch("recursiveFileLookup"::equalsIgnoreCase);
+            || hasProperty(table, "recursiveFileLookup");
     if (writer.isDirectoryWrite()
         && !mayBeRecursive
         && segments.stream().anyMatch(segment -> !segment.contains("="))
@@ -139,6 +139,19 @@ record BranchCheck(SnapshotContext context, List<LocationLock> locks) {
       return false;
     }
     return PartitionPruner.createFilter(scan).test(parsePartition(scan.table(), segments));
+  }
+
+  /**
+   * Each job infers the partitions of a path, and fails if a plain subdirectory is beside them.
+   * With {@code basePath}, the location itself may be a partition.
+   */
+  private static boolean listsPlainSubdirectories(String name, TableSnapshot.Metadata table) {
+    return !table.partitionFields().isEmpty()
+        && (name.contains("/") || hasProperty(table, "basePath"));
+  }
+
+  private static boolean hasProperty(TableSnapshot.Metadata table, String key) {
+    return table.properties().keySet().stream().anyMatch(key::equalsIgnoreCase);
   }
 
   private boolean writesSubdirectory(Branch writer, List<String> segments) {

@@ -178,14 +178,7 @@ class DirectoryWriteTest {
   void directoryStaysUsableIfAStagedFileIsDeletedAfterItsRecord() throws IOException {
     FileStore store = ExternalStorage.ofDirectory(root);
     runJob(store, root, "old", false, OLD, new Driver());
-    FileStore deletingStore =
-        interceptCalls(
-            store,
-            () -> {
-              if (Files.exists(root.resolve(".willow/log/9999999997.commit"))) {
-                store.deleteDirectory(root + "/.willow/staged");
-              }
-            });
+    FileStore deletingStore = deleteStagedFilesAfter(store, ".willow/log/9999999997.commit");
     assertThatThrownBy(() -> runJob(deletingStore, root, "new", false, FIRST, new Driver()))
         .hasMessageContaining("was deleted before its publication");
     runJob(store, root, "next", false, SECOND, new Driver());
@@ -303,18 +296,22 @@ class DirectoryWriteTest {
   void overwriteCompletesIfItsStagingDirectoryIsDeletedAfterThePublication() throws IOException {
     FileStore store = ExternalStorage.ofDirectory(root);
     runJob(store, root, "old", false, OLD, new Driver());
-    FileStore deletingStore =
-        interceptCalls(
-            store,
-            () -> {
-              if (Files.exists(root.resolve("part-00000-job.parquet"))) {
-                store.deleteDirectory(root + "/.willow/staged");
-              }
-            });
+    FileStore deletingStore = deleteStagedFilesAfter(store, "part-00000-job.parquet");
 
     runJob(deletingStore, root, "job", false, List.of("a"), new Driver());
 
     assertThat(readFiles(root)).containsExactly("a");
+  }
+
+  /** Returns a store that deletes the staging directory once {@code triggerPath} exists. */
+  private FileStore deleteStagedFilesAfter(FileStore store, String triggerPath) {
+    return interceptCalls(
+        store,
+        () -> {
+          if (Files.exists(root.resolve(triggerPath))) {
+            store.deleteDirectory(root + "/.willow/staged");
+          }
+        });
   }
 
   /** Each seed is one interleaving of the storage calls of two clusters' exports. */

@@ -2,11 +2,13 @@
 
 Found by a model that did not write the code (alake-6, alake-7).
 
-**Status:** open for `CLUSTERED BY`
+**Status:** open for `CLUSTERED BY`. Earlier releases stored no trace of the clause, so no fix is possible for their tables. On new ones the overwrite is refused, although Spark runs it.
 
 - **Symptom:** A dynamic overwrite replaced all buckets of a table with `CLUSTERED BY`. With `write.spark.accept-any-schema`, `SELECT 19 AS tax, 100 AS net` was stored swapped.
 - **Cause:** Spark makes the clause a partition field, and matches columns by name under that property.
 - **Fix:** Under the property, a positional insert is refused if a query column has the name of another column,
   or any other name while `spark.sql.iceberg.merge-schema` is set.
-- **Test:** In `IcebergTest`: `dynamicOverwriteKeepsTheOtherBucketsOfClusteredBy` (expected to fail), `refusesAnInsertThatSparkWouldMatchByName`.
+  `CLUSTERED BY` is recorded as the property `willow.clustered-by`, under which a dynamic overwrite of a table with rows is refused with the remedy. The partitioning is unchanged, so no other statement is affected.
+- **Test:** In `IcebergTest`: `dynamicOverwriteKeepsTheOtherBucketsOfClusteredBy` (expected to fail), `refusesADynamicOverwriteThatWouldReplaceTheOtherBucketsOfClusteredBy`, `refusesAnInsertThatSparkWouldMatchByName`.
 - **Failed attempt:** Adding the `bucket` field broke statements that had worked on such tables (csql-6), and was undone.
+- **Cost:** A dynamic overwrite is refused even if it would write every bucket.

@@ -26,6 +26,9 @@ public record TableSpec(
   /** The rule with a column's value in files that lack it, if that differs from its default. */
   public static final String INITIAL_DEFAULT = "initial-default";
 
+  /** The property of an Iceberg table with the column of a CLUSTERED BY, which adds no field. */
+  public static final String CLUSTERED_BY = "willow.clustered-by";
+
   /** Returns the name of the table property that holds the rule {@code key} of a column. */
   public static String formatColumnProperty(String column, String key) {
     return (COLUMN_PROPERTY_PREFIX + column + "." + key).toLowerCase(Locale.ROOT);

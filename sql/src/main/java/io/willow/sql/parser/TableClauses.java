@@ -83,6 +83,7 @@ final class TableClauses {
   private String format = "";
   private boolean isHiveTable;
   private @Nullable String location;
+  private List<String> bucketColumns = List.of();
 
   private TableClauses(ParseContext context) {
     this.context = context;
@@ -108,6 +109,12 @@ final class TableClauses {
     if (clauses.format.equals("iceberg")
         && clauses.properties.remove(TABLE_COMMENT) instanceof String comment) {
       clauses.properties.put("comment", comment);
+    }
+    // Spark refuses more columns in Iceberg.
+    if (clauses.bucketColumns.size() == 1
+        && (clauses.format.equals("iceberg") || TableScope.hasCatalog(target))
+        && !context.settings.hasEarlierReleaseRules()) {
+      clauses.properties.put(TableSpec.CLUSTERED_BY, clauses.bucketColumns.getFirst());
     }
     if (clauses.location != null && !hasQuery && clauses.columns.isEmpty()) {
       clauses.properties.putAll(context.settings.listFileOptions());
@@ -207,9 +214,11 @@ final class TableClauses {
       case CommentSpecContext comment ->
           properties.put(TABLE_COMMENT, constants.readString(comment.stringLit()));
       case PropertyContext _, ExpressionPropertyContext _ -> readProperty(tree);
+      case BucketSpecContext buckets ->
+          bucketColumns = context.readNames(buckets.identifierList().identifierSeq().ident);
       case StorageHandlerContext _ -> throw context.createUnsupported(tree, "STORED BY");
       case CollationSpecContext _ -> throw context.createUnsupported(tree, "A collation");
-      // Willow chooses the layout of the files, so buckets, skew and clustering have no effect.
+      // Willow chooses the layout of the files, so skew and clustering have no effect.
       default -> {}
     }
   }

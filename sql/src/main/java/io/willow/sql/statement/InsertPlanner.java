@@ -14,6 +14,7 @@ import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.binder.BoundQuery;
@@ -82,11 +83,30 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
                 || !insert.overwrite()
                 || findOverwriteMode(table).filter("dynamic"::equalsIgnoreCase).isEmpty()
             : insert.overwrite() && overwritesStatically(insert.target(), table);
+    if (insert.overwrite() && !isStatic) {
+      checkDynamicOverwrite(insert.target(), table);
+    }
     return new PlannedStatement.Insert(
         planner.planWrite(query, row, table),
         insert.overwrite(),
         isStatic ? constants : null,
         constants);
+  }
+
+  /** Spark makes CLUSTERED BY a partition field, so it keeps the buckets that receive no rows. */
+  private static void checkDynamicOverwrite(String name, TableSnapshot.Metadata table) {
+    if (isIceberg(table)
+        && hasData(table)
+        && table.properties().get(TableSpec.CLUSTERED_BY) instanceof String column) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "A dynamic overwrite of %s is not supported, because it would replace the buckets of CLUSTERED BY (%s) that Spark keeps. Create the table with PARTITIONED BY (bucket(n, %2$s)), or replace all buckets: use static mode, or ALTER TABLE %1$s UNSET TBLPROPERTIES ('%3$s')"
+              .formatted(name, column, TableSpec.CLUSTERED_BY));
+    }
+  }
+
+  private static boolean hasData(TableSnapshot.Metadata table) {
+    return table.rowCount() > 0 || table.sizeBytes() > 0;
   }
 
   /** Refuses a query whose columns Spark would store elsewhere, because it matches them by name. */
@@ -154,7 +174,7 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
   /** Either default would silently delete or keep rows that some users expect the reverse of. */
   private boolean overwritesStatically(String name, TableSnapshot.Metadata table) {
     Optional<String> mode = findOverwriteMode(table);
-    if (mode.isEmpty() && (table.rowCount() > 0 || table.sizeBytes() > 0)) {
+    if (mode.isEmpty() && hasData(table)) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY,
           """

@@ -1061,7 +1061,38 @@ class IcebergTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail("CLUSTERED BY adds no partition field")
+  void refusesADynamicOverwriteThatWouldReplaceTheOtherBucketsOfClusteredBy() {
+    String dynamicMode = "SET spark.sql.sources.partitionOverwriteMode = dynamic; ";
+    for (String table : List.of("lake.db.unbucketed", "unbucketed")) {
+      String create =
+          "CREATE OR REPLACE TABLE %s (id INT, p INT) %s "
+              .formatted(
+                  table,
+                  table.contains(".")
+                      ? ""
+                      : "USING iceberg LOCATION '"
+                          + cluster.getFilesDirectory().resolve(table)
+                          + "'");
+      String overwrite = "INSERT OVERWRITE " + table + " VALUES (1, 0), (2, 0)";
+      execute(create + "CLUSTERED BY (ID) INTO 4 BUCKETS");
+      execute(dynamicMode + overwrite);
+      assertFails(dynamicMode + overwrite, "CLUSTERED BY");
+      execute("SET spark.sql.sources.partitionOverwriteMode = static; " + overwrite);
+      execute(dynamicMode + "INSERT INTO " + table + " VALUES (3, 0)");
+      assertRows("SELECT count(*) FROM " + table, "3");
+
+      execute(create + "PARTITIONED BY (p) CLUSTERED BY (id) INTO 4 BUCKETS; " + overwrite);
+      assertFails(
+          dynamicMode + "INSERT OVERWRITE " + table + " PARTITION (p = 0) VALUES (1)",
+          "CLUSTERED BY");
+
+      execute(create + "; " + overwrite);
+      execute(dynamicMode + overwrite);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("CLUSTERED BY adds no partition field, so the overwrite is refused")
   void dynamicOverwriteKeepsTheOtherBucketsOfClusteredBy() {
     execute(
         """

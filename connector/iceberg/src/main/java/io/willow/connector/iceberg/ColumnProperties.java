@@ -42,7 +42,12 @@ final class ColumnProperties {
   /** Gives a created or replaced table only the column properties that {@code spec} declares. */
   static void declareColumns(Transaction transaction, TableSpec spec) {
     Map<String, String> properties = new TreeMap<>(transaction.table().properties());
-    properties.keySet().removeIf(key -> isColumnKey(key) && !spec.properties().containsKey(key));
+    properties
+        .keySet()
+        .removeIf(
+            key ->
+                (isColumnKey(key) || key.equals(TableSpec.CLUSTERED_BY))
+                    && !spec.properties().containsKey(key));
     storeProperties(transaction, removePadding(properties));
   }
 

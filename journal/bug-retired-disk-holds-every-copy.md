@@ -2,9 +2,11 @@
 
 Found by a model that did not write the code (aops-5).
 
-- **Symptom:** Tables were unreadable until the disk was named again. It took one worker, or all hosts at once, or a second `data-dir` line.
-- **Cause:** The procedure relies on repair from other workers, and did not say so. The last line of a key replaced the earlier ones.
-- **Fix:** The procedure now takes one host at a time and needs a second worker. The `data-dir` lines add up.
-  Nothing refuses the removal of a disk from the file, which is also how an operator gives up a failed one.
-- **Test:** `LauncherTest.secondSettingsLineAddsADiskAndALinkAddsNone`. The procedure's text has no test.
-- **Cost:** None.
+- **Symptom:** Tables were unreadable until the disk was named again, and lost if it was erased. It took one worker, or all hosts at once, or a second `data-dir` line.
+- **Cause:** The procedure relied on repair from other workers, and nothing checked that they had a copy. The last line of a key replaced the earlier ones.
+- **Fix:** The launcher compares a worker's directories with those of its last start. It refuses the start if a removed one has a file that no remaining
+  directory of the host has. The procedure drains the worker, which the coordinators check, and then renames the directory. An unreadable directory can be removed as before.
+  The `data-dir` lines add up.
+- **Considered:** The launcher could copy the files. It cannot tell whose catalog epoch covers them, and a foreign disk would get the healthy one refused.
+- **Test:** `LauncherTest.diskIsRetiredOnlyOnceItsFilesHaveOtherCopies`, `copiesOnTheRetiredDiskDoNotCountAndARenameGivesThemUp`, `secondSettingsLineAddsADiskAndALinkAddsNone`
+- **Cost:** The rename is needed even if other hosts have every file. A disk that is detached before the restart counts as failed.

@@ -80,6 +80,7 @@ final class ClusterCommand {
     }
     List<String> startedIds;
     try (var _ = cluster.getDirectory().lockNodes()) {
+      launcher.checkKeepsTableFiles(id);
       launcher.stopNode(id);
       startedIds = launcher.startNodes(List.of(id));
     }

@@ -1,6 +1,7 @@
 package io.willow.cli.launcher;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -197,9 +198,52 @@ record DataDirectories(
     for (Path disk : disks) {
       if (!newDisks.contains(disk) && hasTableFiles(disk)) {
         throw new IllegalArgumentException(
-            "--data-dir replaces the saved list, but omits %s, which holds table files. Name it too; or, to stop using it, remove it from %s"
-                .formatted(disk, cluster.getSettingsFile()));
+            "--data-dir replaces the saved list, but omits %s, which holds table files. Name it too; or, to stop using it, follow \"Retire a disk\" in docs/operations.md"
+                .formatted(disk));
       }
+    }
+  }
+
+  /**
+   * Throws if {@code former}, a directory of the worker's last start, is no longer on one of {@code
+   * disks} and has a table file that none of {@code hostWorkerIds} keeps. Copies on other hosts do
+   * not count, since those may be retiring their disks too. A disk that fails can be removed.
+   */
+  void checkKeepsTableFiles(Path former, String workerId, List<String> hostWorkerIds)
+      throws IOException, InterruptedException {
+    if (disks.contains(former.getParent())
+        || former.equals(cluster.getDataDirectory(workerId))
+        || !probeDirectory(former)) {
+      return;
+    }
+    List<Path> remaining = new ArrayList<>();
+    for (String id : hostWorkerIds) {
+      for (Path disk : disks) {
+        var _ = probeDirectory(disk.resolve(id));
+      }
+      listDirectories(id).stream().filter(kept -> !isHung(kept)).forEach(remaining::add);
+    }
+    if (hasFileWithoutCopy(former, remaining)) {
+      throw new IllegalArgumentException(
+          ("%1$s has table files that no remaining disk of this host has. To retire it, run %2$s with"
+                  + " that disk and the remaining ones, and 'cluster drain %2$s'; a single worker"
+                  + " first needs a second. Then stop %2$s, rename %1$s, remove the disk from %3$s,"
+                  + " and start and undrain %2$s. Without the drain, those files can be lost")
+              .formatted(former, workerId, cluster.getSettingsFile()));
+    }
+  }
+
+  /** Returns false if {@code directory} is unreadable or belongs to another cluster. */
+  private boolean hasFileWithoutCopy(Path directory, List<Path> others) {
+    try (Stream<Path> files = Files.list(directory.resolve("blocks"))) {
+      return Files.isSameFile(
+              Path.of(Files.readString(directory.resolve(OWNER_FILE))), cluster.path())
+          && files
+              .map(directory::relativize)
+              .anyMatch(
+                  file -> others.stream().noneMatch(other -> Files.exists(other.resolve(file))));
+    } catch (IOException | UncheckedIOException _) {
+      return false;
     }
   }
 

@@ -173,8 +173,18 @@ public final class HostLauncher {
         if (hasRemoteCoordinator()) {
           checks.checkIsNoCopy(getProcess(id));
         }
+        checkKeepsTableFiles(id);
         dataDirectories.claimDirectories(id);
       }
+    }
+  }
+
+  /** Throws if the settings take a disk from node {@code id} that may have a file's last copy. */
+  public void checkKeepsTableFiles(String id) throws IOException, InterruptedException {
+    List<String> workerIds =
+        listNodeIds().stream().filter(other -> findCoordinator(other).isEmpty()).toList();
+    for (Path former : getProcess(id).listLastDataDirectories()) {
+      dataDirectories.checkKeepsTableFiles(former, id, workerIds);
     }
   }
 

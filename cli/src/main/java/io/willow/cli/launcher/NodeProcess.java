@@ -247,6 +247,12 @@ public record NodeProcess(Path directory) {
         .map(ClusterDirectory::new);
   }
 
+  /** Returns the data directories with which a worker was last started. */
+  List<Path> listLastDataDirectories() throws IOException {
+    return HostSettings.parseDirectories(
+        HostSettings.readProperties(getConfigurationFile()).getProperty("worker.data-dirs", ""));
+  }
+
   private Path getConfigurationFile() {
     return directory.resolve("node.properties");
   }

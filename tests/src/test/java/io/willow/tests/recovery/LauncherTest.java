@@ -4,12 +4,14 @@ import static io.willow.tests.recovery.SmallClusters.CREATE_TABLE;
 import static io.willow.tests.recovery.SmallClusters.EXPECTED_SUM;
 import static io.willow.tests.recovery.SmallClusters.SUM_QUERY;
 import static io.willow.tests.recovery.SmallClusters.assertRefused;
+import static io.willow.tests.recovery.SmallClusters.listFiles;
 import static io.willow.tests.recovery.SmallClusters.listNodeProcesses;
 import static io.willow.tests.recovery.SmallClusters.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.willow.api.NodeStatus;
+import io.willow.cli.launcher.ClusterDirectory;
 import io.willow.client.WillowClient;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
@@ -36,6 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts, stops and supervises nodes after faults and after an operator's mistakes. */
 class LauncherTest {
+  private static final String RETIREMENT_REFUSAL = "that no remaining disk of this host has";
+
   @TempDir Path directory;
 
   private Process startCommand(TestCluster cluster, String... arguments) throws IOException {
@@ -244,6 +248,55 @@ class LauncherTest {
       cluster.runCommand("cluster", "up");
       assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
     }
+  }
+
+  @Test
+  void diskIsRetiredOnlyOnceItsFilesHaveOtherCopies() throws IOException {
+    Path retired = directory.resolve("a");
+    Path remaining = directory.resolve("b");
+    try (TestCluster cluster = startCluster("--workers=1", "--data-dir=" + retired)) {
+      cluster.queryRows(CREATE_TABLE);
+      saveDataDirectory(cluster, remaining);
+
+      assertRefused(cluster.tryCommand("cluster", "restart-node", "worker-1"), RETIREMENT_REFUSAL);
+      assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+      cluster.runCommand("cluster", "down");
+      assertRefused(cluster.tryCommand("cluster", "up"), RETIREMENT_REFUSAL);
+
+      cluster.runCommand(
+          "cluster", "up", "--workers=2", "--data-dir", retired, "--data-dir", remaining);
+      TestCluster.waitUntil(
+          "the remaining disk has every file",
+          () -> listFiles(remaining, "blocks").containsAll(listFiles(retired, "blocks")));
+      cluster.runCommand("cluster", "down");
+      saveDataDirectory(cluster, remaining);
+      cluster.runCommand("cluster", "up");
+      ClusterDirectory.deleteTree(retired);
+      assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  void copiesOnTheRetiredDiskDoNotCountAndARenameGivesThemUp() throws IOException {
+    Path retired = directory.resolve("a");
+    try (TestCluster cluster = startCluster("--workers=2", "--data-dir=" + retired)) {
+      cluster.queryRows(CREATE_TABLE);
+      saveDataDirectory(cluster, directory.resolve("b"));
+      assertRefused(cluster.tryCommand("cluster", "restart-node", "worker-1"), RETIREMENT_REFUSAL);
+
+      cluster.runCommand("cluster", "stop-node", "worker-1");
+      Files.move(retired.resolve("worker-1"), retired.resolve("former"));
+      cluster.runCommand("cluster", "up");
+
+      assertThat(cluster.queryRows(SUM_QUERY)).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  private static void saveDataDirectory(TestCluster cluster, Path disk) throws IOException {
+    Path file = cluster.getDirectory().resolve("willow.properties");
+    Files.writeString(
+        file,
+        Files.readString(file).replaceAll("(?m)^data-dir=.*$", "") + "data-dir=" + disk + "\n");
   }
 
   @Test

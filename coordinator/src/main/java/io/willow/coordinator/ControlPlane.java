@@ -1,6 +1,7 @@
 package io.willow.coordinator;
 
 import io.willow.api.JobState;
+import io.willow.connector.iceberg.IcebergConnector;
 import io.willow.coordinator.driver.DriverFactory;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobPreparer;
@@ -30,8 +31,8 @@ import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
-import io.willow.coordinator.state.Segment;
 import io.willow.coordinator.state.StateListener;
+import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WorkerCommand;
@@ -40,6 +41,7 @@ import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.PushMergePolicy;
 import io.willow.scheduler.SizingOptions;
+import io.willow.spi.TableRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -349,22 +351,32 @@ public final class ControlPlane {
         new Command.FailRestoredJobs(writerIds.reversed(), otherIds.reversed()), onApplied);
   }
 
-  /**
-   * Returns whether a stored input of the running job has been dropped or changed, except by
-   * appends.
-   */
+  /** Returns whether the running job's snapshot may have values that its tables no longer have. */
   private boolean hasLastCopyOfInput(Job job) {
     Catalog catalog = state.getCatalog();
     return job.execution() instanceof Job.Execution execution
         && execution.snapshot().entrySet().stream()
             .anyMatch(
-                input -> {
-                  List<Segment> pinned = catalog.getVersion(input.getValue()).segments();
-                  return catalog.findTable(input.getKey()) instanceof TableVersion current
-                      ? current.id() != input.getValue()
-                          && !Set.copyOf(current.segments()).containsAll(pinned)
-                      : !pinned.isEmpty();
-                });
+                input ->
+                    mayHaveLostValues(
+                        catalog.getVersion(input.getValue()), catalog.findTable(input.getKey())));
+  }
+
+  private static boolean mayHaveLostValues(TableVersion pinned, @Nullable TableVersion current) {
+    if (current != null && current.id() == pinned.id()) {
+      return false;
+    }
+    if (pinned.definition().findRecord() instanceof TableRecord record) {
+      // A directory keeps its files. An Iceberg record does not tell an append from an overwrite.
+      return record.connector().equals(IcebergConnector.NAME);
+    }
+    return !pinned.segments().isEmpty()
+        && !(current != null
+            && current.definition() instanceof TableDefinition.Managed after
+            && pinned.definition() instanceof TableDefinition.Managed before
+            && after.schema().equals(before.schema())
+            && after.fields().equals(before.fields())
+            && Set.copyOf(current.segments()).containsAll(pinned.segments()));
   }
 
   private void broadcastHistory() {

@@ -69,16 +69,17 @@ record IcebergTransaction(
     }
   }
 
+  /** A restored record hides the later versions of a stored table, which other engines may read. */
   private boolean mayHaveCommittedFiles() {
-    return handle instanceof RestTableHandle rest
-        && handle.getJob().mayBeRestored()
-        && !IcebergErrors.call(
-            handle.getName(),
-            () ->
-                FencedOperations.isUncommitted(
-                    rest.findMetadata(),
-                    handle.getJob(),
-                    requireNonNull(getTarget.directory()).location()));
+    return handle.getJob().mayBeRestored()
+        && !(handle instanceof RestTableHandle rest
+            && IcebergErrors.call(
+                handle.getName(),
+                () ->
+                    FencedOperations.isUncommitted(
+                        rest.findMetadata(),
+                        handle.getJob(),
+                        requireNonNull(getTarget.directory()).location())));
   }
 
   private List<String> listFilesExcept(List<WrittenFile> committed) throws IOException {
@@ -103,7 +104,8 @@ record IcebergTransaction(
   public void deleteWrittenFiles() {
     String directory = requireNonNull(getTarget.directory()).location();
     if (handle instanceof RestTableHandle rest
-        && !FencedOperations.isUncommitted(rest.findMetadata(), handle.getJob(), directory)) {
+        ? !FencedOperations.isUncommitted(rest.findMetadata(), handle.getJob(), directory)
+        : mayHaveCommittedFiles()) {
       return;
     }
     try {

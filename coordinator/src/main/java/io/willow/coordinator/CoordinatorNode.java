@@ -7,6 +7,7 @@ import io.willow.coordinator.history.HistoryWriter;
 import io.willow.coordinator.history.JobHistory;
 import io.willow.coordinator.http.HttpEndpoint;
 import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.peer.PeerCatalogs;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.peer.PeerReply;
 import io.willow.coordinator.peer.PeerRequest;
@@ -63,6 +64,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +111,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final S3CredentialSource credentials;
   private final FileCatalog files;
   private final Connectors connectors;
+  private final PeerCatalogs peerCatalogs;
   private final SqlJobPreparer preparer;
   private final BatchingSender commandSender = new BatchingSender();
   private final Deque<AutoCloseable> servers = new ArrayDeque<>();
@@ -143,7 +146,8 @@ public final class CoordinatorNode implements AutoCloseable {
                     new PeerRequest.StoreJobs(jobs), PeerReply.StoredJobs.class));
     telemetry = new WorkerTelemetry(loop, historyWriter::addSamples);
     files = new FileCatalog(this::openFile);
-    connectors = new Connectors(storage, files, config.properties());
+    connectors = new Connectors(storage, files, config.properties(), this::findCatalogCoordinator);
+    peerCatalogs = new PeerCatalogs(peers, config.nodeId(), connectors.listOutsideCatalogs());
     preparer =
         new SqlJobPreparer(
             connectors,
@@ -251,6 +255,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         "coordinators does not list node.id " + config.nodeId()));
     CompletableFuture<Void> warmUp = preparer.warmUp();
     servers.push(peers.listen(config.host(), self.raftPort(), this::handlePeerRequest));
+    Thread.startVirtualThread(peerCatalogs::exchangeNames);
     raft.start();
     loop.execute(controlPlane::start);
     servers.push(transport.listen(config.host(), config.rpcPort(), this::serveWorker));
@@ -344,6 +349,10 @@ public final class CoordinatorNode implements AutoCloseable {
     return new PeerReply.Readiness(config.nodeId(), waitReason);
   }
 
+  private Optional<String> findCatalogCoordinator(String catalog) {
+    return peerCatalogs.findCoordinator(catalog);
+  }
+
   private PeerReply handlePeerRequest(PeerRequest request) throws IOException {
     return switch (request) {
       case PeerRequest.Raft call -> new PeerReply.Raft(raft.handleRequest(call.request()));
@@ -355,6 +364,7 @@ public final class CoordinatorNode implements AutoCloseable {
         historyWriter.addJobsOfPeer(store.jobs());
         yield new PeerReply.StoredJobs(List.of());
       }
+      case PeerRequest.ExchangeCatalogs exchange -> peerCatalogs.handleExchange(exchange);
       case PeerRequest.CheckReady _ -> getReadiness();
       case PeerRequest.ListProgress _ ->
           new PeerReply.Progress(loop.call(() -> controlPlane.getDrivers().listProgress()));

@@ -9,6 +9,7 @@ import io.willow.connector.hive.HiveConnector;
 import io.willow.connector.iceberg.IcebergConnector;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.filesystem.ExternalStorage;
@@ -23,9 +24,12 @@ import io.willow.spi.Transaction;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The connectors of a coordinator, and which one a table belongs to. */
@@ -35,8 +39,19 @@ public final class Connectors {
   private final HiveConnector hive;
 
   private final IcebergConnector iceberg;
+  private final Function<String, Optional<String>> coordinatorFinder;
 
   public Connectors(ExternalStorage storage, FileCatalog files, Map<String, String> settings) {
+    this(storage, files, settings, _ -> Optional.empty());
+  }
+
+  /** {@code coordinatorFinder} returns the id of another coordinator that has the given catalog. */
+  public Connectors(
+      ExternalStorage storage,
+      FileCatalog files,
+      Map<String, String> settings,
+      Function<String, Optional<String>> coordinatorFinder) {
+    this.coordinatorFinder = coordinatorFinder;
     this.storage = storage;
     splitPlanner = new SplitPlanner(files);
     iceberg = new IcebergConnector(storage, splitPlanner, settings);
@@ -78,6 +93,27 @@ public final class Connectors {
     return iceberg.isOutsideName(table);
   }
 
+  public List<String> listOutsideCatalogs() {
+    return iceberg.listCatalogs();
+  }
+
+  /**
+   * Throws if only other coordinators have the catalog of {@code database}. This one would take its
+   * tables for managed ones.
+   */
+  void checkCatalogIsConfigured(String database) {
+    if (!database.contains(".") || iceberg.isOutsideName(database)) {
+      return;
+    }
+    String catalog = database.substring(0, database.indexOf('.'));
+    if (coordinatorFinder.apply(catalog).orElse(null) instanceof String coordinatorId) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "Catalog %1$s is configured on %2$s, but not on the coordinator of this job. Start every coordinator with the same catalog.%1$s.* settings"
+              .formatted(catalog, coordinatorId));
+    }
+  }
+
   Connector getConnector(String name) {
     return switch (name) {
       case HiveConnector.NAME -> hive;
@@ -88,11 +124,21 @@ public final class Connectors {
 
   /** A job of a restored backup may have been committed by the cluster that it was copied from. */
   void deleteOutput(Job job, String directory) throws IOException {
-    if (!(job.spec().target() instanceof String target
-        && iceberg.isOutsideName(target)
-        && !iceberg.isUncommitted(target, createContext(job), directory))) {
+    if (!mayHaveCommittedFiles(job, directory)) {
       storage.deleteDirectory(directory);
     }
+  }
+
+  private boolean mayHaveCommittedFiles(Job job, String directory) {
+    if (!(job.spec().target() instanceof String target)) {
+      return false;
+    }
+    if (iceberg.isOutsideName(target)) {
+      return !iceberg.isUncommitted(target, createContext(job), directory);
+    }
+    // The writer of a locked location only stages its files; Iceberg commits them in place.
+    return createContext(job).mayBeRestored()
+        && job.spec().locks().locations().stream().noneMatch(LocationLock::isWrite);
   }
 
   /**

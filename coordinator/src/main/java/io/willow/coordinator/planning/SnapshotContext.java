@@ -355,6 +355,7 @@ final class SnapshotContext implements PlanningContext {
 
   @Override
   public List<String> listOutsideTables(String database) {
+    connectors.checkCatalogIsConfigured(database);
     return connectors.getIceberg().isOutsideName(database)
         ? connectors.getIceberg().listTables(database)
         : List.of();

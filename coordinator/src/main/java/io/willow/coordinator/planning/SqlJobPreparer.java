@@ -14,6 +14,7 @@ import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.plan.CancellableThread;
 import io.willow.sql.parser.CacheHistory;
+import io.willow.sql.parser.TableScope;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +108,10 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   }
 
   private PreparedJob planJob(Request request) {
+    request.job().spec().listTargets().stream()
+        .filter(target -> !target.contains("/") && !request.tables().containsKey(target))
+        .map(TableScope::getDatabase)
+        .forEach(connectors::checkCatalogIsConfigured);
     ExternalUse use =
         request.job().execution() instanceof Job.Execution execution
             ? execution.externalUse()

@@ -77,6 +77,10 @@ public final class IcebergConnector implements Connector {
     return findCatalog(name) != null;
   }
 
+  public List<String> listCatalogs() {
+    return List.copyOf(catalogs.keySet());
+  }
+
   public boolean hasCatalog(String name) {
     return catalogs.containsKey(name);
   }

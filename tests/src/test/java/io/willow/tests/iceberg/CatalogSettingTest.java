@@ -1,0 +1,50 @@
+package io.willow.tests.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import io.willow.tests.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Runs coordinators that disagree about the REST catalogs. */
+class CatalogSettingTest {
+  @Test
+  void coordinatorWithoutTheSettingOfACatalogRefusesItsNames() throws Exception {
+    try (RestCatalogServer catalog = new RestCatalogServer();
+        TestCluster cluster =
+            TestCluster.start("--workers=1", "--worker-memory=256m", "--aot-cache=off")) {
+      catalog.setWarehouse(cluster.getFilesDirectory().resolve("warehouse").toString());
+      cluster.queryRows("CREATE TABLE t AS SELECT 1 AS id");
+      Files.writeString(
+          cluster.getDirectory().resolve("willow.properties"),
+          "set.catalog.lake.uri=" + catalog.getUri() + "\n",
+          StandardOpenOption.APPEND);
+      String configuredId = isLeader(cluster, "coordinator-3") ? "coordinator-2" : "coordinator-3";
+      cluster.runCommand("cluster", "restart-node", configuredId);
+
+      for (String statement :
+          List.of(
+              "CREATE TABLE lake.db.t AS TABLE t",
+              "DROP TABLE IF EXISTS lake.db.t",
+              "ALTER TABLE t RENAME TO lake.db.t",
+              "SHOW TABLES IN lake.db")) {
+        Throwable failure = catchThrowable(() -> cluster.queryRows(statement));
+        assumeFalse(
+            isLeader(cluster, configuredId), "The leader plans the jobs of an idle cluster");
+        assertThat(failure).hasMessageContaining("Catalog lake is configured on " + configuredId);
+      }
+
+      cluster.queryRows("CREATE TABLE other.db.t AS TABLE t");
+      assertThat(cluster.queryRows("TABLE other.db.t")).containsExactly(List.of("1"));
+    }
+  }
+
+  private static boolean isLeader(TestCluster cluster, String id) {
+    return cluster.getClient().getClusterStatus().nodes().stream()
+        .anyMatch(node -> node.leader() && node.id().equals(id));
+  }
+}

@@ -120,8 +120,10 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 ### Open
 
 - [A cached view sees writes to the table of its subquery](bug-cached-subquery-rows.md)
+- [A worker whose restored disk was full never joined](bug-copied-full-disk-blocks-worker.md)
 - [A counted group captured other text in a long string](bug-counted-empty-group.md)
 - [CSV tables that were read correctly are refused as ambiguous](bug-csv-dialect-refusals.md)
+- [A drained worker had the only copies on a failed disk](bug-drained-with-failed-disk.md)
 - [After a failover, a job reads files that have arrived in a directory since its start](bug-failover-lists-directory-again.md)
 - [One hung block device silences a worker](bug-hung-device-stalls-reclaim.md)
 - [Iceberg writes fail after a fast clock is corrected](bug-iceberg-fast-clock.md)
@@ -131,7 +133,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Pages without ORDER BY repeat and omit rows](bug-limit-keeps-first-arrivals.md)
 - [A reader did not wait for the writer behind a linked partition](bug-linked-partition-unordered.md)
 - [The loss of 1,000 workers stalls a coordinator](bug-mass-worker-loss-stalls.md)
-- [A coordinator without a catalog's setting creates managed tables in its name](bug-missing-catalog-setting.md)
 - [A branch of a multi-insert read what an earlier branch had written](bug-multi-insert-reads-own-rows.md)
 - [An overwrite keeps the subdirectories of its partitions](bug-overwrite-keeps-subdirectory.md)
 - [Queue shares are inexact on small clusters](bug-queue-share-rounding.md)
@@ -189,7 +190,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A grouping key replaced equal literals and parts of expanded functions](bug-constant-grouping-key.md)
 - [A coordinator's heap grew for hours](bug-coordinator-heap-growth.md)
 - [A coordinator that missed a restore could undo later commits](bug-coordinator-misses-restore.md)
-- [A worker whose restored disk was full never joined](bug-copied-full-disk-blocks-worker.md)
 - [Both copies of a file could be on one disk](bug-copies-on-one-disk.md)
 - [A recovered coordinator kept its corrupt snapshots](bug-corrupt-snapshots-retained.md)
 - [The loss of a third copy left the other two on one disk](bug-corrupt-third-copy.md)
@@ -219,7 +219,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A drain ignored the files that only a running job's snapshot retained](bug-drain-ignores-snapshots.md)
 - [A drain silently lowered the copy count](bug-drain-lowers-copy-count.md)
 - [A drain whose files did not fit waited without a reason](bug-drain-without-space-is-silent.md)
-- [A drained worker had the only copies on a failed disk](bug-drained-with-failed-disk.md)
 - [A drained worker held a running job's only files](bug-drained-with-uncommitted-files.md)
 - [A short CSV record read NULL after DROP DEFAULT](bug-drop-default-reads-null.md)
 - [DROP VIEW dropped a table of a REST catalog](bug-drop-view-drops-table.md)
@@ -316,6 +315,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [retain_last counted an automatic merge of manifests](bug-manifest-merge-counts-as-version.md)
 - [Dropping a field of a map's key left equal keys](bug-map-key-field-dropped.md)
 - [A window in MERGE counted the unmatched rows of the affected files](bug-merge-window.md)
+- [A coordinator without a catalog's setting created managed tables in its name](bug-missing-catalog-setting.md)
 - [A value that a file lacked was NULL instead of its DEFAULT](bug-missing-value-with-default.md)
 - [Jobs failed on a small worker, or waited for a removed large one](bug-mixed-worker-sizes.md)
 - [Mounting a missing disk made empty logs count as intact](bug-mount-hides-lost-log.md)

@@ -6,5 +6,6 @@ Found by a model that did not write the code (vops-6).
 - **Cause:** They counted as uncommitted unless the table of that name still showed the commit, which a rename or an expiry defeats.
 - **Fix:** For a table of an outside catalog, a coordinator deletes no file of a job that was submitted before its own process.
   The exception is a job whose table is older than it and has evicted no commit mark since.
-- **Test:** `RestoreTest.restoredJobKeepsTheFilesThatItHasCommittedOutside`
+  The same loss hit Iceberg tables of Willow's catalog, whose later versions the restored record hides. There the rule has no exception.
+- **Test:** `RestoreTest.restoredJobKeepsTheFilesThatItHasCommittedOutside`, `restoredJobKeepsTheFilesThatItHasCommittedToAStoredIcebergTable`
 - **Cost:** A job that outlives its coordinators can leave files for `remove_orphan_files`.

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erases and breaks the data directories of running workers. */
 class DiskFaultTest {
@@ -167,6 +168,34 @@ class DiskFaultTest {
       cluster.getClient().cancelRun(runId);
 
       TestCluster.waitUntil("worker-1 is drained", () -> isAnyWorkerDrained(cluster));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A drain keeps the snapshot of every running job, also of one that stores nothing")
+  void drainOfAFailedDiskDoesNotWaitForAQueryOfADroppedTable() throws IOException {
+    try (TestCluster cluster =
+        SmallClusters.startCluster("--workers=1", "--data-dir=" + disks.resolve("a"))) {
+      cluster.queryRows(SmallClusters.CREATE_TABLE);
+      breakDisk("a");
+      awaitDisks(cluster, false);
+      cluster.runCommand("cluster", "up", "--workers=2");
+      String runId = cluster.submitJobs(List.of(SmallClusters.SUM_QUERY));
+      TestCluster.waitUntil(
+          "the query runs",
+          () -> cluster.getClient().getRun(runId, 0).jobs().getFirst().state() == JobState.RUNNING);
+      cluster.queryRows("DROP TABLE t");
+
+      cluster.getClient().forceDrain("worker-1");
+
+      TestCluster.waitUntil(
+          "worker-1 is drained",
+          () -> {
+            assertThat(cluster.runCommand("cluster", "status"))
+                .doesNotContain("cancel the jobs that read them");
+            return isAnyWorkerDrained(cluster);
+          });
     }
   }
 

@@ -285,6 +285,123 @@ class RestoreTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false, ALTER TABLE source DROP COLUMN amount",
+    "true, TRUNCATE TABLE source",
+    "true, DROP TABLE source"
+  })
+  void movedClusterResumesAJobWhoseInputLostValues(boolean isIceberg, String removal)
+      throws IOException {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      Path files = cluster.getFilesDirectory();
+      cluster.queryRows(
+          "CREATE TABLE source %s AS SELECT id, id AS amount FROM range(4000)"
+              .formatted(isIceberg ? "USING iceberg LOCATION '" + files + "/source'" : ""));
+      cluster.queryRows(
+          "CREATE TABLE archive (id BIGINT) USING parquet LOCATION '%s/archive'".formatted(files));
+      String runId = submitWithoutWorker(cluster, "INSERT INTO archive SELECT amount FROM source");
+      cluster.queryRows(removal);
+      cluster.runCommand("cluster", "down");
+
+      restoreBackup(
+          cluster, copyDirectory(cluster, cluster.getDirectory(), directory.resolve("copy")));
+      cluster.runCommand("cluster", "up");
+
+      assertThat(awaitJobStates(cluster, runId)).containsExactly(JobState.COMMITTED);
+      assertThat(cluster.queryRows("SELECT sum(id) FROM archive")).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A job with the last copy of its input resumes, and a rename has hidden its commit")
+  void restoredJobWhoseInputWasDroppedDoesNotRecreateARenamedOutsideTable() throws Exception {
+    try (RestCatalogServer catalog = new RestCatalogServer();
+        TestCluster cluster =
+            startCluster("--workers=1", "--set=catalog.lake.uri=" + catalog.getUri())) {
+      catalog.setWarehouse(cluster.getFilesDirectory().resolve("warehouse").toString());
+      cluster.queryRows(CREATE_TABLE);
+      String runId = submitWithoutWorker(cluster, "CREATE TABLE lake.db.staging AS TABLE t");
+      cluster.queryRows("DROP TABLE t");
+      Path backup = createBackup(cluster, cluster.getDirectory(), "backup");
+      cluster.awaitRun(runId);
+      cluster.queryRows("ALTER TABLE lake.db.staging RENAME TO lake.db.published");
+
+      restoreBackup(cluster, backup);
+      cluster.runCommand("cluster", "up");
+      awaitJobStates(cluster, runId);
+
+      assertThat(cluster.queryRows("SHOW TABLES IN lake.db")).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredJobKeepsTheFilesThatItHasCommittedToAStoredIcebergTable(boolean isCancelled)
+      throws IOException {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      Path location = cluster.getFilesDirectory().resolve("events");
+      cluster.queryRows(
+          CREATE_TABLE
+              + "; CREATE TABLE events (id BIGINT) USING iceberg LOCATION '%s'"
+                  .formatted(location));
+      String runId = submitWithoutWorker(cluster, "INSERT INTO events SELECT id FROM range(4000)");
+      cluster.runCommand("cluster", "up", "--workers=0");
+      Path backup = createBackup(cluster, cluster.getDirectory(), "backup");
+      cluster.runCommand("cluster", "up", "--workers=1");
+      cluster.awaitRun(runId);
+      String metadataLocation =
+          cluster.queryRows("SHOW TBLPROPERTIES events").stream()
+              .filter(row -> row.getFirst().equals("metadata_location"))
+              .findFirst()
+              .orElseThrow()
+              .getLast();
+
+      restoreBackup(cluster, backup);
+      cluster.runCommand("cluster", "up");
+      if (isCancelled) {
+        cluster.getClient().cancelRun(runId);
+        String timerRunId = cluster.submitJobs(List.of(SUM_QUERY));
+        TestCluster.waitUntil(
+            "the deletion of abandoned output, after 10 s, is overdue",
+            () -> cluster.getClient().getRun(timerRunId, 200).seconds() > 12);
+      }
+      cluster.runCommand("cluster", "up", "--workers=1");
+      awaitJobStates(cluster, runId);
+
+      cluster.queryRows(
+          "CREATE TABLE original USING iceberg LOCATION '%s'".formatted(metadataLocation));
+      assertThat(cluster.queryRows("SELECT sum(id) FROM original")).isEqualTo(EXPECTED_SUM);
+      assertThat(cluster.queryRows("SELECT count(*) FROM events"))
+          .containsExactly(List.of(isCancelled ? "0" : "4000"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A disk whose unknown files cannot be moved aside is not adopted")
+  void diskThatIsFullDuringAConfirmedRestoreServesItsKnownFiles() throws IOException {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      cluster.queryRows(CREATE_TABLE);
+      Path old = createBackup(cluster, getCatalogDirectory(cluster), "old");
+      cluster.queryRows("CREATE TABLE later AS SELECT 7 AS id");
+      replaceCatalog(cluster, old);
+      // This file fails the creation of the directory, as a full disk does.
+      Files.createFile(cluster.getDirectory().resolve("data/worker-1/blocks-unknown"));
+
+      cluster.runCommand("cluster", "up", "--restored");
+
+      String runId = cluster.submitJobs(List.of(SUM_QUERY));
+      TestCluster.waitUntil(
+          "the query ends",
+          () -> {
+            assertThat(cluster.runCommand("cluster", "status")).doesNotContain(REFUSAL);
+            return cluster.getClient().getRun(runId, 200).finished();
+          });
+      assertThat(awaitJobStates(cluster, runId)).containsExactly(JobState.COMMITTED);
+    }
+  }
+
   @Test
   void catalogThatWasNotRestoredDeletesNoRestoredFile() throws IOException {
     Path disk = directory.resolve("disk");

@@ -354,6 +354,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A declared column was NULL although its directory named the value](bug-partitions-after-creation.md)
 - [A path pattern read part of a commit](bug-pattern-reads-part-of-commit.md)
 - [A pattern over partitions read part of a commit](bug-pattern-spans-commit.md)
+- [A paused worker delayed planning by 20 s](bug-paused-worker-delays-planning.md)
 - [A candidate reopened its log in the middle of an election](bug-pending-vote-taken-for-failed.md)
 - [Commits deleted a pinned metadata file](bug-pinned-metadata-deleted.md)
 - [PIVOT dropped IGNORE NULLS](bug-pivot-ignore-nulls.md)

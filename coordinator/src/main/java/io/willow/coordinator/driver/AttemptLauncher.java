@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses a worker for each attempt of one job, and sends it the assignment. */
 final class AttemptLauncher {
-  /** Outlasts the restart of a worker's process. */
-  private static final long LARGER_WORKER_TIMEOUT_MILLIS = 15_000;
-
   private static final int REPLICA_CANDIDATE_COUNT = 3;
   private static final long BLOCKED_RETRY_MILLIS = 250;
   private static final long MIN_STRAGGLER_MILLIS = 3_000;
@@ -319,7 +316,7 @@ final class AttemptLauncher {
     if (memoryBytes == null || workers.hasLargerWorker(memoryBytes)) {
       stage.largerWorkerLossMillis.remove(task.index);
     } else if (nowMillis - stage.largerWorkerLossMillis.computeIfAbsent(task.index, _ -> nowMillis)
-        >= LARGER_WORKER_TIMEOUT_MILLIS) {
+        >= WorkerRegistry.RESTART_TIMEOUT_MILLIS) {
       stage.insufficientMemoryBytes.remove(task.index);
     }
   }

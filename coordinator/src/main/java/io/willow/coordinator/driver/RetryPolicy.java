@@ -67,7 +67,9 @@ final class RetryPolicy {
     switch (event.failure()) {
       case TaskFailure.UserError error -> {
         long memoryBytes = worker.getInfo().memoryBytes();
-        if (!MEMORY_LIMIT_CODES.contains(error.code()) || !workers.hasLargerWorker(memoryBytes)) {
+        if (!MEMORY_LIMIT_CODES.contains(error.code())
+            || !(workers.hasLargerWorker(memoryBytes)
+                || workers.hasRecentlyLostLargerWorker(memoryBytes))) {
           throw new WillowException(error.code(), error.message());
         }
         stage.insufficientMemoryBytes.merge(task.index, memoryBytes, Math::max);

@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 public final class WorkerRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerRegistry.class);
 
+  /** Outlasts the restart of a worker's process. */
+  public static final long RESTART_TIMEOUT_MILLIS = 15_000;
+
   /** A longer gap between two checks means that this process was paused, not the workers. */
   private static final long LOCAL_PAUSE_MILLIS = 1_500;
 
@@ -65,6 +68,8 @@ public final class WorkerRegistry {
   private final Map<String, WorkerSession> sessions = new LinkedHashMap<>();
   private final Map<String, OverloadPeriod> overloadsByHost = new HashMap<>();
   private final Map<WorkerChannel, Refusal> refusals = new LinkedHashMap<>();
+  private final Map<String, Long> lossMillisByWorkerId = new HashMap<>();
+  private final long startMillis;
   private long lastCheckMillis;
   private long lastAbortMillis;
   private long lastChangeMillis;
@@ -79,7 +84,8 @@ public final class WorkerRegistry {
     this.members = members;
     this.listener = listener;
     placement = new TaskPlacement(random);
-    lastCheckMillis = loop.getElapsedMillis();
+    startMillis = loop.getElapsedMillis();
+    lastCheckMillis = startMillis;
     lastAbortMillis = lastCheckMillis;
   }
 
@@ -105,6 +111,18 @@ public final class WorkerRegistry {
                     && hasDiskSpace(worker)
                     && !worker.haveAllDisksFailed()
                     && !members.isDraining(worker.getId()));
+  }
+
+  /** Returns whether a member with over {@code memoryBytes} may be restarting. */
+  public boolean hasRecentlyLostLargerWorker(long memoryBytes) {
+    return listUnremovedWorkers().stream()
+        .anyMatch(
+            worker ->
+                worker.memoryBytes() > memoryBytes
+                    && !isAvailable(worker.id())
+                    && loop.getElapsedMillis()
+                            - lossMillisByWorkerId.getOrDefault(worker.id(), startMillis)
+                        < RESTART_TIMEOUT_MILLIS);
   }
 
   /** Returns the members, without those that have been drained and then stopped. */
@@ -420,7 +438,9 @@ public final class WorkerRegistry {
     return lateCount >= Math.max(MIN_OVERLOADED_WORKERS, available.size() / 10);
   }
 
-  /** Unblocks tasks that wait for a transfer with a connected but unresponsive worker. */
+  /**
+   * Unblocks tasks and planners that wait for a transfer with a connected but unresponsive worker.
+   */
   private void abortTransfers() {
     List<String> workerIds =
         sessions.values().stream()
@@ -431,7 +451,9 @@ public final class WorkerRegistry {
       return;
     }
     for (WorkerSession worker : sessions.values()) {
-      if (worker.isAvailable && worker.getSlots().getTaskCount() > 0) {
+      if (!worker.isAvailable) {
+        worker.getReadCancellations().forEach(Runnable::run);
+      } else if (worker.getSlots().getTaskCount() > 0) {
         worker.send(new WorkerCommand.AbortTransfers(workerIds));
       }
     }
@@ -448,6 +470,7 @@ public final class WorkerRegistry {
     if (isAvailable) {
       listener.onWorkerAvailable(worker);
     } else {
+      lossMillisByWorkerId.put(worker.getId(), lastChangeMillis);
       listener.onWorkerUnavailable(worker);
     }
   }

@@ -8,6 +8,7 @@ import io.willow.scheduler.WorkerSlots;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ public final class WorkerSession {
    * The jobs with blocks on the worker that had not ended, on this replica, at its last heartbeat.
    */
   private final Set<Long> storedJobIds = new HashSet<>();
+
+  private final Set<Runnable> readCancellations = ConcurrentHashMap.newKeySet();
 
   boolean isClosed;
   boolean isAvailable;
@@ -89,6 +92,14 @@ public final class WorkerSession {
 
   boolean haveAllDisksFailed() {
     return !getDisks().isEmpty() && getDisks().stream().noneMatch(DiskReport::isUsable);
+  }
+
+  /**
+   * One entry for each read of this coordinator from the worker, which the reading thread adds and
+   * removes. The entries run on the loop, repeatedly, while the worker is suspected.
+   */
+  public Set<Runnable> getReadCancellations() {
+    return readCancellations;
   }
 
   public WorkerSlots getSlots() {

@@ -2,14 +2,15 @@ package io.willow.coordinator.service;
 
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.membership.BlockLocator;
+import io.willow.coordinator.membership.WorkerSession;
 import io.willow.filesystem.InputFile;
 import io.willow.rpc.BlockId;
-import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.data.DataClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Reads a stored file from any worker that has a copy. */
@@ -57,20 +58,31 @@ public final class BlockFile implements InputFile {
 
   /** Copies what {@code target} still lacks of the {@code length} bytes at {@code position}. */
   private void copyRange(long position, long length, CountingStream target) {
-    List<WorkerAddress> replicas =
+    List<WorkerSession> replicas =
         access.callOnLoop(
             () -> {
               locator.checkBlockExists(blockId);
-              return locator.locateBlock(blockId);
+              return locator.findReplicas(blockId);
             });
     IOException lastFailure = null;
-    for (WorkerAddress replica : replicas) {
+    for (WorkerSession replica : replicas) {
+      List<Runnable> cancellations = new ArrayList<>();
       try {
         dataClient.readBlock(
-            replica, blockId, position + target.writtenBytes, length - target.writtenBytes, target);
+            replica.getInfo().address(),
+            blockId,
+            position + target.writtenBytes,
+            length - target.writtenBytes,
+            target,
+            connection -> {
+              cancellations.add(connection::close);
+              replica.getReadCancellations().addAll(cancellations);
+            });
         return;
       } catch (IOException e) {
         lastFailure = e;
+      } finally {
+        cancellations.forEach(replica.getReadCancellations()::remove);
       }
     }
     throw new JobPreparer.InputUnavailableException(

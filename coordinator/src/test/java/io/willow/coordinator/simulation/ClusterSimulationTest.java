@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.willow.api.JobState;
 import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.StoredBlocks;
@@ -13,6 +14,7 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.scheduler.PushMergePolicy;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -149,6 +151,39 @@ class ClusterSimulationTest {
     cluster.waitForJobs();
     assertThat(cluster.checker.state.getJobs().getJobs())
         .anyMatch(job -> job.getState() == expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8000, COMMITTED", "100000000, FAILED"})
+  void taskWaitsBrieflyForALargerWorkerThatWasLostBeforeItsError(
+      long downtimeMillis, JobState expected) {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    cluster.checker.allowsFailedJobs = true;
+    for (SimulatedWorker worker : cluster.workers.subList(0, 4)) {
+      worker.isSmall = true;
+      worker.crash(1);
+    }
+    cluster.time.runFor(30_000);
+    cluster.workers.getLast().crash(downtimeMillis);
+    cluster.submitRun(createIndependentJobs(3));
+    cluster.waitForJobs();
+    assertThat(cluster.checker.state.getJobs().getJobs())
+        .hasSize(3)
+        .allMatch(job -> job.getState() == expected);
+  }
+
+  @Test
+  void coordinatorAbortsItsReadsOnlyFromASuspectedWorker() {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    cluster.time.runFor(10_000);
+    List<WorkerSession> sessions =
+        cluster.consensus.leader.controlPlane.getWorkers().listAvailable();
+    Set<WorkerSession> abortedSessions = new HashSet<>();
+    sessions.forEach(
+        session -> session.getReadCancellations().add(() -> abortedSessions.add(session)));
+    cluster.workers.getFirst().process.freeze(60_000);
+    cluster.time.runFor(5_000);
+    assertThat(abortedSessions).singleElement().matches(session -> !session.isAvailable());
   }
 
   @ParameterizedTest

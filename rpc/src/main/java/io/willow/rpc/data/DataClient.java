@@ -8,6 +8,7 @@ import io.willow.rpc.transport.Transport;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
 /** Reads blocks and query results from workers through heap buffers. Blocking and thread-safe. */
 public final class DataClient {
@@ -24,18 +25,35 @@ public final class DataClient {
   public void readBlock(
       WorkerAddress worker, BlockId blockId, long offset, long length, OutputStream target)
       throws IOException {
-    copyResponse(worker, new DataRequest.ReadBlock("coordinator", blockId, offset, length), target);
+    readBlock(worker, blockId, offset, length, target, _ -> {});
+  }
+
+  /** As above. {@code observer} gets the connection before it blocks, and may close it to abort. */
+  public void readBlock(
+      WorkerAddress worker,
+      BlockId blockId,
+      long offset,
+      long length,
+      OutputStream target,
+      Consumer<Connection> observer)
+      throws IOException {
+    copyResponse(
+        worker,
+        new DataRequest.ReadBlock("coordinator", blockId, offset, length),
+        target,
+        observer);
   }
 
   /** Copies a task's query result to {@code target}: one line with a JSON array for each row. */
   public void readResult(WorkerAddress worker, TaskAttemptId attemptId, OutputStream target)
       throws IOException {
-    copyResponse(worker, new DataRequest.ReadResult(attemptId), target);
+    copyResponse(worker, new DataRequest.ReadResult(attemptId), target, _ -> {});
   }
 
-  private void copyResponse(WorkerAddress worker, DataRequest request, OutputStream target)
+  private void copyResponse(
+      WorkerAddress worker, DataRequest request, OutputStream target, Consumer<Connection> observer)
       throws IOException {
-    try (Connection connection = transport.connect(worker.host(), worker.port())) {
+    try (Connection connection = transport.connect(worker.host(), worker.port(), observer)) {
       connection.writeMessage(DataRequest.CODEC, request);
       byte[] buffer = new byte[BUFFER_BYTES];
       for (int remaining; (remaining = ChunkStream.readChunkLength(connection)) > 0; ) {

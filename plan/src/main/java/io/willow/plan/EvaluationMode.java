@@ -15,13 +15,19 @@ import java.util.List;
  * @param currentDay the epoch day of a timestamp string that has only a time
  * @param usesLegacyPatterns whether datetime patterns are those of {@link
  *     java.text.SimpleDateFormat}
+ * @param usesFormerRules whether the call is in a view or job from before format version 7
  */
 public record EvaluationMode(
-    ErrorMode errorMode, String timeZone, int currentDay, boolean usesLegacyPatterns) {
+    ErrorMode errorMode,
+    String timeZone,
+    int currentDay,
+    boolean usesLegacyPatterns,
+    boolean usesFormerRules) {
   public static final String UTC = "UTC";
-  public static final EvaluationMode DEFAULT = new EvaluationMode(ErrorMode.ANSI, UTC, 0, false);
+  public static final EvaluationMode DEFAULT =
+      new EvaluationMode(ErrorMode.ANSI, UTC, 0, false, false);
 
-  private static final int ENCODED_ARGUMENT_COUNT = 5;
+  private static final int ENCODED_ARGUMENT_COUNT = 6;
 
   /** What an overflow, a division by zero or a malformed value gives. */
   public enum ErrorMode {
@@ -37,7 +43,7 @@ public record EvaluationMode(
   public record ConfiguredCall(Call call, EvaluationMode mode) {}
 
   public EvaluationMode withErrorMode(ErrorMode newMode) {
-    return new EvaluationMode(newMode, timeZone, currentDay, usesLegacyPatterns);
+    return new EvaluationMode(newMode, timeZone, currentDay, usesLegacyPatterns, usesFormerRules);
   }
 
   /** The arguments of {@code call} must have the types that its kernel takes. */
@@ -48,7 +54,12 @@ public record EvaluationMode(
     List<Expression> arguments = new ArrayList<>(call.arguments());
     for (Object value :
         List.of(
-            call.function().name(), errorMode.name(), timeZone, currentDay, usesLegacyPatterns)) {
+            call.function().name(),
+            errorMode.name(),
+            timeZone,
+            currentDay,
+            usesLegacyPatterns,
+            usesFormerRules)) {
       arguments.add(new Literal(value.toString(), DataType.VARCHAR));
     }
     return new Call(ScalarFunction.CONFIGURED, arguments, call.type());
@@ -74,6 +85,7 @@ public record EvaluationMode(
             ErrorMode.valueOf(texts.get(1)),
             texts.get(2),
             Integer.parseInt(texts.get(3)),
-            Boolean.parseBoolean(texts.get(4))));
+            Boolean.parseBoolean(texts.get(4)),
+            Boolean.parseBoolean(texts.get(5))));
   }
 }

@@ -99,9 +99,15 @@ class FormerRulesTest {
 
   /** Stores {@code query} as a job of that release does, and returns the view's rows as JSON. */
   private static String readAsFormerView(String query) throws IOException {
+    return readAsEarlierView("SET willow.firstReleaseView=true; " + query);
+  }
+
+  /** {@code script} is a query after SET statements. */
+  private static String readAsEarlierView(String script) throws IOException {
     cluster.queryRows(
-        "SET willow.firstReleaseView=true; SET willow.earlierRelease=true; CREATE OR REPLACE VIEW former AS "
-            + query);
+        script.replaceFirst(
+            "(SET [^;]*; )*",
+            "$0SET willow.earlierRelease=true; CREATE OR REPLACE VIEW former AS "));
     try (QueryResult result = cluster.getClient().executeQuery("TABLE former")) {
       return new String(result.rows().readAllBytes(), UTF_8).lines().sorted().collect(joining(" "));
     }
@@ -119,6 +125,33 @@ class FormerRulesTest {
     } else {
       assertThat(readAsFormerView(query)).as(query).isEqualTo(expectedRows);
     }
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(
+      resources = "/former-rules/1bff178b-queries.txt",
+      delimiterString = " => ",
+      quoteCharacter = '\0')
+  void viewOfTheLastReleaseKeepsItsRows(String script, String expectedRows) throws IOException {
+    assertThat(readAsEarlierView(script)).as(script).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void viewOfTheLastReleaseWithEqualConstantKeysIsRefused() {
+    assertThatThrownBy(
+            () ->
+                readAsEarlierView(
+                    "SELECT 'all' AS a, 'all' AS b FROM range(1) GROUP BY ROLLUP (a, b)"))
+        .hasMessageContaining("has changed");
+  }
+
+  /** That release rounded the decimal to the scale of a type that also holds the integer. */
+  @Test
+  @ExpectedToFail("Corrections of wrong results apply to the views of earlier releases")
+  void viewOfTheLastReleaseKeepsAResultThatWasCorrected() throws IOException {
+    assertThat(
+            readAsEarlierView("SELECT v > 0 FROM VALUES (CAST('7e-30' AS DECIMAL(38, 30))) t(v)"))
+        .isEqualTo("[false]");
   }
 
   @Test

@@ -39,8 +39,9 @@ final class Normalizer {
       EvaluationMode.ConfiguredCall configured = EvaluationMode.decodeCall(call);
       Call inner = configured.call();
       List<Expression> operands = inner.arguments().stream().map(this::normalize).toList();
-      return fold(
-          configured.mode().configureCall(new Call(inner.function(), operands, inner.type())));
+      Expression value =
+          fold(configured.mode().configureCall(new Call(inner.function(), operands, inner.type())));
+      return inner.function() == ScalarFunction.GET_JSON_OBJECT ? repairText(value) : value;
     }
     List<Expression> arguments = new ArrayList<>();
     for (Expression argument : call.arguments()) {

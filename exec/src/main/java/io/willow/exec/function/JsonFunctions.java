@@ -54,7 +54,10 @@ final class JsonFunctions {
     return switch (bound.function()) {
       case GET_JSON_OBJECT -> {
         ParsedArgument<JsonPath> path = new ParsedArgument<>(1, JsonPath::new);
-        RowFunction parsed = readDocument((call, parser) -> path.get(call).extract(parser, call));
+        boolean mayEscapeSurrogates = !bound.mode().usesFormerRules();
+        RowFunction parsed =
+            readDocument(
+                (call, parser) -> path.get(call).extract(parser, call, mayEscapeSurrogates));
         yield call -> {
           if (!path.get(call).tryExtractInPlace(call)) {
             parsed.compute(call);

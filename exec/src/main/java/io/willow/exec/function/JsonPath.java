@@ -80,9 +80,9 @@ final class JsonPath {
   }
 
   /** Sets the result to the only match, to a JSON array of several matches, or to NULL. */
-  void extract(JsonParser parser, Invocation call) throws IOException {
+  void extract(JsonParser parser, Invocation call, boolean mayEscapeSurrogates) throws IOException {
     ByteWriter writer = call.getWriter();
-    escapesSurrogates = true;
+    escapesSurrogates = mayEscapeSurrogates;
     if (isWellFormed && writeMatches(parser, 0, Style.RAW, writer)) {
       NativeMemory.copy(writer.address() + 1, writer.address(), writer.length() - 1);
       writer.truncate(writer.length() - 1);

@@ -31,6 +31,7 @@ final class JsonReader {
       Pattern.compile("(\\d{4})-(\\d{1,2})-(\\d{1,2})(?!\\d)");
 
   private final boolean usesLegacyPatterns;
+  private final boolean usesFormerRules;
   private final TextScanner scanner;
   private final JsonPatterns patterns;
 
@@ -42,6 +43,7 @@ final class JsonReader {
     scanner = new TextScanner(bound.mode(), TextScanner.Syntax.JSON);
     patterns = new JsonPatterns(bound);
     usesLegacyPatterns = bound.mode().usesLegacyPatterns();
+    usesFormerRules = bound.mode().usesFormerRules();
   }
 
   void readDocument(Invocation call, JsonParser parser) throws IOException {
@@ -120,11 +122,14 @@ final class JsonReader {
           return false;
         }
       }
-      case DECIMAL -> buffer.getWriter().writeUtf8(parser.getText().replace(",", ""));
+      case DECIMAL ->
+          buffer
+              .getWriter()
+              .writeUtf8(usesFormerRules ? parser.getText() : parser.getText().replace(",", ""));
       default -> {
         if (parser.currentToken().isStructStart()
             || (type.kind() == TypeKind.VARCHAR && parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT))) {
-          JsonPath.copyValue(parser, buffer.getWriter(), /* escapesSurrogates= */ true);
+          JsonPath.copyValue(parser, buffer.getWriter(), /* escapesSurrogates= */ !usesFormerRules);
         } else {
           JsonStrings.readText(parser, buffer.getWriter()::writeUtf8);
         }
@@ -174,12 +179,13 @@ final class JsonReader {
           type, address, type.kind() == TypeKind.DATE ? Dates.toEpochDay(micros) : micros);
     } catch (DateTimeException mismatch) {
       return usesLegacyPatterns
+          && !usesFormerRules
           && type.kind() != TypeKind.TIMESTAMP_NTZ
           && scanner.tryParse(address, type, address);
     }
   }
 
-  private static boolean accepts(DataType type, JsonParser parser) throws IOException {
+  private boolean accepts(DataType type, JsonParser parser) throws IOException {
     JsonToken token = parser.currentToken();
     return switch (type.kind()) {
       case VARCHAR -> token != JsonToken.VALUE_NULL;
@@ -188,7 +194,10 @@ final class JsonReader {
       case BOOLEAN -> token.isBoolean();
       case TINYINT, SMALLINT, INTEGER, BIGINT -> token == JsonToken.VALUE_NUMBER_INT;
       case FLOAT, DOUBLE ->
-          token.isNumeric() || parser.getText().matches("NaN|[-+]?Infinity|[-+]INF");
+          token.isNumeric()
+              || parser
+                  .getText()
+                  .matches(usesFormerRules ? "NaN|-?Infinity" : "NaN|[-+]?Infinity|[-+]INF");
       case DECIMAL -> token.isNumeric() || token == JsonToken.VALUE_STRING;
       case TIMESTAMP -> token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT;
       case BINARY, DATE, TIMESTAMP_NTZ, INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME ->
@@ -227,7 +236,7 @@ final class JsonReader {
       if (field < starts.length) {
         int start = unordered.length();
         // A repeated key with a mismatching value leaves the earlier value.
-        if (appendElement(parser, type.childType(field), buffer.next())) {
+        if (appendElement(parser, type.childType(field), buffer.next()) || usesFormerRules) {
           starts[field] = start;
           lengths[field] = unordered.length() - start;
         }

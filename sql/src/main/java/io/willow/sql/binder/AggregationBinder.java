@@ -83,6 +83,10 @@ record AggregationBinder(ExpressionBinder binder) {
       keys.replaceAll((key, _) -> assignKeyOfSets(key, allSets, rowSetIndex));
     }
     if (!isPlain) {
+      FormerRules.refuseIf(
+          hasEarlierReleaseRules()
+              && keys.keySet().stream().map(GroupingKey::value).distinct().count() < keys.size(),
+          "grouping sets with two keys of the same value");
       Set<ColumnReference> usedColumns = new HashSet<>();
       keys.replaceAll((_, column) -> usedColumns.add(column) ? column : binder.copyColumn(column));
     }
@@ -135,16 +139,26 @@ record AggregationBinder(ExpressionBinder binder) {
   }
 
   /** Replaces each key of {@code sets} by the first equivalent one. */
-  private static List<List<GroupingKey>> unifySpellings(
+  private List<List<GroupingKey>> unifySpellings(
       Set<GroupingKey> declaredKeys, List<List<GroupingKey>> sets) {
     Map<GroupingKey, GroupingKey> keysByForm = new HashMap<>();
     Map<GroupingKey, GroupingKey> replacements = new HashMap<>();
     Stream.concat(declaredKeys.stream(), sets.stream().flatMap(List::stream))
         .distinct()
         .forEachOrdered(
-            key ->
-                replacements.put(key, keysByForm.computeIfAbsent(key.toCanonicalForm(), _ -> key)));
+            key -> replacements.put(key, keysByForm.computeIfAbsent(getIdentity(key), _ -> key)));
     return Lists.map(sets, set -> Lists.map(set, key -> requireNonNull(replacements.get(key))));
+  }
+
+  /** Earlier releases identified a key over columns by its value alone. */
+  private GroupingKey getIdentity(GroupingKey key) {
+    return hasEarlierReleaseRules() && !Expressions.findColumns(key.value()).isEmpty()
+        ? GroupingKey.createForColumn(new NamedColumn("", "", key.value()))
+        : key.toCanonicalForm();
+  }
+
+  private boolean hasEarlierReleaseRules() {
+    return binder.environment.getSettings().hasEarlierReleaseRules();
   }
 
   /**
@@ -211,6 +225,7 @@ record AggregationBinder(ExpressionBinder binder) {
     return select.items().stream()
         .filter(item -> findAggregateCalls(item).findAny().isEmpty())
         .map(ExpressionNode::stripAlias)
+        .filter(item -> !hasEarlierReleaseRules() || OrderByBinder.findPosition(item) == null)
         // The cast keeps an integer from being read as a position.
         .map(
             item ->

@@ -42,7 +42,11 @@ final class CsvCalls {
       throw Errors.createInvalid("The CSV separator is empty");
     }
     try {
-      separator = createString(text.replace("\\u0000", "\0").translateEscapes());
+      separator =
+          createString(
+              Dialect.getCurrent().usesFormerRules()
+                  ? text.replace("\\t", "\t")
+                  : text.replace("\\u0000", "\0").translateEscapes());
     } catch (IllegalArgumentException e) {
       throw Errors.createInvalid("The CSV separator " + text + " has an invalid escape sequence");
     }
@@ -87,6 +91,10 @@ final class CsvCalls {
     Expression text =
         createCall(
             ScalarFunction.NULLIF, field, createString(options.getOrDefault("nullValue", "")));
+    boolean usesFormerRules = Dialect.getCurrent().usesFormerRules();
+    if (usesFormerRules) {
+      text = createCall(ScalarFunction.NULLIF, text, createString(""));
+    }
     if (type.isInteger() || type.equals(DataType.BOOLEAN)) {
       text =
           createCall(
@@ -100,7 +108,7 @@ final class CsvCalls {
               createCall(ScalarFunction.REPLACE, text, createString(",")),
               createString("^\\S+\\z"));
     } else if (findPattern(type) instanceof String pattern) {
-      if (Dialect.getCurrent().usesLegacyPatterns()) {
+      if (Dialect.getCurrent().usesLegacyPatterns() && !usesFormerRules) {
         return createCall(
             ScalarFunction.COALESCE,
             Expressions.returnNullOnError(

@@ -220,6 +220,16 @@ record FormerRules(ExpressionBinder binder) {
         && first.type().isDatetime()) {
       return DatetimeCalls.findCall(name, List.of(first));
     }
+    if (name.matches("bit_get|getbit")
+        && first.type().isInteger()
+        && FunctionMacros.findMacro(name, arguments.size()) instanceof FunctionMacros.Macro macro) {
+      return binder.expandMacro(
+          macro, List.of(createCast(first, DataType.BIGINT), arguments.getLast()));
+    }
+    if (name.matches("format_string|printf")) {
+      return FunctionCalls.createFunctionCall(
+          name, Lists.map(arguments, this::restoreFormatArgument), binder.environment);
+    }
     return isFirstRelease() ? findFirstReleaseCall(name, arguments) : null;
   }
 
@@ -255,10 +265,6 @@ record FormerRules(ExpressionBinder binder) {
           DatetimeCalls.findCall(name.replace("_ntz", ""), arguments);
       case "unix_timestamp", "to_unix_timestamp" ->
           arguments.size() == 1 ? DatetimeCalls.findCall("unix_seconds", arguments) : null;
-      case "format_string", "printf" ->
-          createCall(
-              ScalarFunction.FORMAT_STRING,
-              Lists.map(arguments, FormerRules::restoreFormatArgument));
       case "locate", "position" ->
           arguments.size() == 3
               ? createCall(
@@ -271,14 +277,17 @@ record FormerRules(ExpressionBinder binder) {
     };
   }
 
-  private static Expression restoreFormatArgument(Expression value) {
+  private Expression restoreFormatArgument(Expression value) {
     DataType type = value.type();
-    refuseIf(
-        type.isTimestamp() || Intervals.isInterval(value),
-        "format_string of a timestamp or an interval");
     if (type.equals(DataType.TINYINT) || type.equals(DataType.SMALLINT)) {
       return createCast(value, DataType.INTEGER);
     }
+    if (!isFirstRelease()) {
+      return value;
+    }
+    refuseIf(
+        type.isTimestamp() || Intervals.isInterval(value),
+        "format_string of a timestamp or an interval");
     return type.equals(DataType.DATE) ? createCast(value, DataType.VARCHAR) : value;
   }
 }

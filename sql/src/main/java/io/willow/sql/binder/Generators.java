@@ -14,6 +14,7 @@ import io.willow.plan.JoinType;
 import io.willow.plan.RangeTable;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.CatalogEntry;
+import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
@@ -133,7 +134,9 @@ final class Generators {
     List<Expression> values =
         NestedValues.listFields(
             binder.assignColumn(
-                new Expression.Call(ScalarFunction.FROM_JSON, List.of(document), type)));
+                Dialect.getCurrent()
+                    .configureCall(
+                        new Expression.Call(ScalarFunction.FROM_JSON, List.of(document), type))));
     return nameValues(
         Lists.map(fields, field -> values.get(type.children().indexOf(field))),
         index -> "c" + index);

@@ -6,6 +6,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
@@ -105,7 +106,8 @@ final class NameResolver {
   }
 
   void enterOrderBy(Select select, List<NamedColumn> selectOutputs) {
-    outputs = selectOutputs;
+    // Earlier releases knew only the aliases inside an expression.
+    outputs = hasEarlierReleaseRules() ? List.of() : selectOutputs;
     groupingArguments.clear();
     prefersAliases = true;
     // A generator is bound only once, so its alias is found among the outputs.
@@ -208,8 +210,11 @@ final class NameResolver {
           return grouping.outputs().get(key);
         }
       }
-      // Each binding of a subquery has its own columns, so it equals no key.
-      boolean mayBeKey = node.streamOwnNodes().noneMatch(Subquery.class::isInstance);
+      // Each binding of a subquery has its own columns, so it equals no key. Earlier releases found
+      // keys over columns by their values alone, as applyGrouping does.
+      boolean mayBeKey =
+          node.streamOwnNodes().noneMatch(Subquery.class::isInstance)
+              && !(hasEarlierReleaseRules() && readsColumn(node));
       if (mayBeKey
           && !(prefersAliases && (mentionsAlias || readsOnlyOutputs(node)))
           && bindOverInput(node) instanceof Expression value
@@ -229,6 +234,15 @@ final class NameResolver {
             && grouping.keys().containsKey(value)
         ? value
         : null;
+  }
+
+  private boolean hasEarlierReleaseRules() {
+    return binder.environment.getSettings().hasEarlierReleaseRules();
+  }
+
+  private boolean readsColumn(ExpressionNode node) {
+    return bindOverInput(node) instanceof Expression value
+        && !Expressions.findColumns(value).isEmpty();
   }
 
   /** ORDER BY computes such an expression from the result's columns, even if it is a key. */

@@ -127,6 +127,7 @@ final class SelectBinder {
         .filter(
             node ->
                 binder.grouping == null
+                    && !binder.environment.getSettings().hasEarlierReleaseRules()
                     && node instanceof FunctionCall call
                     && call.name().equals("window"))
         .forEach(binder::bindExpression);

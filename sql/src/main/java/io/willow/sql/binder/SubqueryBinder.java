@@ -169,7 +169,8 @@ record SubqueryBinder(ExpressionBinder binder) {
       throw Errors.createInvalid(
           "A scalar subquery must have one column, got " + subquery.columns().size());
     }
-    if (findRandomItem(query) instanceof ExpressionNode item) {
+    if (!binder.environment.getSettings().hasEarlierReleaseRules()
+        && findRandomItem(query) instanceof ExpressionNode item) {
       // Spark inlines such a subquery, so each outer row has its own value.
       return binder.bindOperand(item);
     }

@@ -24,6 +24,7 @@ import java.util.function.Supplier;
  *
  * @param timestampType the type that the name TIMESTAMP stands for
  * @param allowsPrecisionLoss whether a decimal result of over 38 digits gives up fractional digits
+ * @param usesFormerRules whether the text is a view or job from before format version 7
  * @param startTime the value of {@code now()}
  */
 public record Dialect(
@@ -32,6 +33,7 @@ public record Dialect(
     DataType timestampType,
     boolean usesLegacyPatterns,
     boolean allowsPrecisionLoss,
+    boolean usesFormerRules,
     Instant startTime,
     ReadSettings readSettings) {
   private static final Dialect DEFAULT =
@@ -41,6 +43,7 @@ public record Dialect(
           DataType.TIMESTAMP,
           false,
           true,
+          false,
           Instant.EPOCH,
           ReadSettings.DEFAULT);
   private static final ScopedValue<Dialect> CURRENT = ScopedValue.newInstance();
@@ -61,6 +64,7 @@ public record Dialect(
         timestampType,
         usesLegacyPatterns,
         allowsPrecisionLoss,
+        usesFormerRules,
         startTime,
         readSettings);
   }
@@ -72,6 +76,7 @@ public record Dialect(
         timestampType,
         usesLegacyPatterns,
         allowsPrecisionLoss,
+        usesFormerRules,
         startTime,
         readSettings);
   }
@@ -93,7 +98,7 @@ public record Dialect(
   /** Returns the default dialect, but with the settings of this one's scans. */
   public Dialect retainReadSettings() {
     return new Dialect(
-        true, EvaluationMode.UTC, DataType.TIMESTAMP, false, true, startTime, readSettings);
+        true, EvaluationMode.UTC, DataType.TIMESTAMP, false, true, false, startTime, readSettings);
   }
 
   public LocalDateTime getLocalStartTime() {
@@ -119,6 +124,7 @@ public record Dialect(
             && containsKind(call.type(), TypeKind.TIMESTAMP);
     boolean formatsDates =
         isCast
+            && !usesFormerRules
             && containsKind(call.arguments().getFirst().type(), TypeKind.DATE)
             && containsKind(call.type(), TypeKind.VARCHAR);
     if (function == ScalarFunction.ELEMENT_AT && !isAnsi) {
@@ -137,7 +143,10 @@ public record Dialect(
                 && (takesPattern
                     || formatsDates
                     || function == ScalarFunction.FROM_JSON
-                    || function == ScalarFunction.TO_JSON))
+                    || function == ScalarFunction.TO_JSON),
+            usesFormerRules
+                && (function == ScalarFunction.FROM_JSON
+                    || function == ScalarFunction.GET_JSON_OBJECT))
         .configureCall(call);
   }
 

@@ -291,6 +291,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
         getTimestampType(),
         hasValue(TIME_PARSER_POLICY, "legacy"),
         !hasValue(ALLOW_PRECISION_LOSS, "false"),
+        hasEarlierReleaseRules(),
         startTime.truncatedTo(ChronoUnit.MILLIS),
         new ReadSettings(
             timeZone,

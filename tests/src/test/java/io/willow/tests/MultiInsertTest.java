@@ -82,6 +82,39 @@ class MultiInsertTest {
     assertRowCounts("1", "0");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      p LIKE '0%'              | 1    | true
+      p LIKE '0%'              | /    | true
+      p NOT LIKE '2026-%'      | 2026-01 | true
+      p LIKE '0%'              | 0    | false
+      p LIKE '0%'              | 0z   | false
+      p LIKE '_%'              | 1    | false
+      p LIKE '%0%'             | 10   | false
+      p LIKE 'xx%' ESCAPE 'x'  | x1   | false
+      p NOT LIKE '2026-%'      | 2026 | false
+      p LIKE '0%' OR id = 1    | 1    | false
+      """)
+  void prefixPatternMayExcludeThePartitionOfAnEarlierBranch(
+      String condition, String partition, boolean isExcluded) {
+    String statement =
+        "FROM multi_t"
+            + " INSERT INTO multi_t PARTITION (p = '%s') SELECT id WHERE %s"
+                .formatted(partition, condition)
+                .repeat(2);
+    if (isExcluded) {
+      cluster.queryRows(statement);
+    } else {
+      assertThatThrownBy(() -> cluster.queryRows(statement))
+          .hasMessageContaining("Store the source in a table first");
+    }
+    assertRowCounts(isExcluded ? "3" : "1", "0");
+  }
+
   @Test
   void recursiveSourceMustNotReadTheDirectoryOfAnEarlierBranch() {
     String script =

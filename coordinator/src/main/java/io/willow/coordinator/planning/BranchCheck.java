@@ -91,7 +91,7 @@ record BranchCheck(SnapshotContext context, List<LocationLock> locks) {
                 .equals(
                     SnapshotContext.formatVersionName(
                         target, new SnapshotSelector.Version("main"))))
-        && PartitionPruner.createFilter(scan).test(writer.partitionValues);
+        && PartitionPruner.mayReturnRows(scan, writer.partitionValues);
   }
 
   private boolean scansFiles(PlanNode.Scan scan, Branch writer) {

@@ -6,14 +6,17 @@ import io.willow.format.ColumnStatistics;
 import io.willow.format.HivePartitions;
 import io.willow.format.StatisticsPruner;
 import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.PlanNode;
+import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.ConstantFolder;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -27,13 +30,51 @@ final class PartitionPruner {
   private PartitionPruner() {}
 
   static Predicate<Map<String, String>> createFilter(PlanNode.Scan scan) {
-    if (scan.filters().isEmpty()) {
+    return createFilter(new Schema(scan.columns()), scan.filters());
+  }
+
+  /** Also false for a partition that {@code scan} opens, but whose rows a LIKE then rejects. */
+  static boolean mayReturnRows(PlanNode.Scan scan, Map<String, String> partitionValues) {
+    return createFilter(
+            new Schema(scan.columns()),
+            Lists.map(scan.filters(), PartitionPruner::replacePrefixPatterns))
+        .test(partitionValues);
+  }
+
+  /** Rewrites {@code x LIKE 'ab%'} as the equivalent {@code x >= 'ab' AND x < 'ac'}. */
+  private static Expression replacePrefixPatterns(Expression filter) {
+    if (!(filter instanceof Call call)) {
+      return filter;
+    }
+    if (call.function() == ScalarFunction.LIKE
+        && call.arguments().size() == 2
+        && call.arguments().getLast() instanceof Literal(String pattern, _)
+        && pattern.matches("[\\p{Alnum}./:-]+%")) {
+      Expression text = call.arguments().getFirst();
+      int lastIndex = pattern.length() - 2;
+      String prefix = pattern.substring(0, lastIndex + 1);
+      String end = pattern.substring(0, lastIndex) + (char) (pattern.charAt(lastIndex) + 1);
+      return Expressions.createConjunction(
+          List.of(
+              Expressions.createCall(
+                  ScalarFunction.GREATER_THAN_OR_EQUAL, text, Expressions.createString(prefix)),
+              Expressions.createCall(
+                  ScalarFunction.LESS_THAN, text, Expressions.createString(end))));
+    }
+    return new Call(
+        call.function(),
+        Lists.map(call.arguments(), PartitionPruner::replacePrefixPatterns),
+        call.type());
+  }
+
+  private static Predicate<Map<String, String>> createFilter(
+      Schema columns, List<Expression> filters) {
+    if (filters.isEmpty()) {
       return _ -> true;
     }
-    Schema columns = new Schema(scan.columns());
-    if (scan.filters().stream().allMatch(StatisticsPruner::isAnalyzable)) {
+    if (filters.stream().allMatch(StatisticsPruner::isAnalyzable)) {
       return values ->
-          StatisticsPruner.mayMatch(scan.filters(), HivePartitions.getStatistics(values, columns));
+          StatisticsPruner.mayMatch(filters, HivePartitions.getStatistics(values, columns));
     }
     // The files of a partition are usually adjacent.
     AtomicReference<Map.Entry<Map<String, String>, Boolean>> lastResult =
@@ -44,14 +85,14 @@ final class PartitionPruner {
                 last ->
                     last.getKey().equals(values)
                         ? last
-                        : Map.entry(Map.copyOf(values), mayMatch(scan, values)))
+                        : Map.entry(Map.copyOf(values), mayMatch(columns, filters, values)))
             .getValue();
   }
 
-  private static boolean mayMatch(PlanNode.Scan scan, Map<String, String> partitionValues) {
+  private static boolean mayMatch(Schema columns, List<Expression> filters, Map<String, String> partitionValues) {
     Map<Expression, Expression> constants = new HashMap<>();
-    for (int index = 0; index < scan.columns().size(); index++) {
-      Field column = scan.columns().get(index);
+    for (int index = 0; index < columns.size(); index++) {
+      Field column = columns.field(index);
       if (partitionValues.get(HivePartitions.toKey(column.name())) instanceof String text) {
         constants.put(
             new ColumnReference(index, column.type()),
@@ -60,8 +101,8 @@ final class PartitionPruner {
     }
     return StatisticsPruner.mayMatch(
         Lists.map(
-            scan.filters(),
+            filters,
             filter -> ConstantFolder.foldTree(Expressions.substitute(filter, constants))),
-        Collections.nCopies(scan.columns().size(), ColumnStatistics.UNKNOWN));
+        Collections.nCopies(columns.size(), ColumnStatistics.UNKNOWN));
   }
 }

@@ -135,6 +135,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [The loss of 1,000 workers stalls a coordinator](bug-mass-worker-loss-stalls.md)
 - [A branch of a multi-insert read what an earlier branch had written](bug-multi-insert-reads-own-rows.md)
 - [An overwrite keeps the subdirectories of its partitions](bug-overwrite-keeps-subdirectory.md)
+- [A query fails beside a slow commit, or beside constant appends to two directories](bug-query-fails-beside-commits.md)
 - [Queue shares are inexact on small clusters](bug-queue-share-rounding.md)
 - [A drop or rename in a REST catalog takes two requests](bug-rename-is-not-atomic.md)
 - [A 256 MB worker exceeds its resident limit](bug-resident-size-beside-wide-rows.md)

@@ -89,7 +89,8 @@ final class PartitionPruner {
             .getValue();
   }
 
-  private static boolean mayMatch(Schema columns, List<Expression> filters, Map<String, String> partitionValues) {
+  private static boolean mayMatch(
+      Schema columns, List<Expression> filters, Map<String, String> partitionValues) {
     Map<Expression, Expression> constants = new HashMap<>();
     for (int index = 0; index < columns.size(); index++) {
       Field column = columns.field(index);
@@ -101,8 +102,7 @@ final class PartitionPruner {
     }
     return StatisticsPruner.mayMatch(
         Lists.map(
-            filters,
-            filter -> ConstantFolder.foldTree(Expressions.substitute(filter, constants))),
+            filters, filter -> ConstantFolder.foldTree(Expressions.substitute(filter, constants))),
         Collections.nCopies(columns.size(), ColumnStatistics.UNKNOWN));
   }
 }

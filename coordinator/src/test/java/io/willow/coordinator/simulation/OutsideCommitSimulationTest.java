@@ -3,8 +3,11 @@ package io.willow.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.coordinator.state.JobSpec;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * P2 for commits to a catalog or a directory outside the cluster, under random faults and
@@ -24,6 +27,32 @@ class OutsideCommitSimulationTest {
     int recoveryCount =
         IntStream.range(0, SEED_COUNT).map(seed -> runScenario(seed, ProtocolBug.NONE)).sum();
     assertThat(recoveryCount).isGreaterThan(SEED_COUNT);
+  }
+
+  @Test
+  void queryWaitsForAnOverwriteOfItsDirectory() {
+    assertQueryIsPlannedAfterCommit(20_000);
+  }
+
+  @Test
+  @ExpectedToFail("A query stops waiting for a commit after 30 s")
+  void queryWaitsForASlowOverwriteOfItsDirectory() {
+    assertQueryIsPlannedAfterCommit(60_000);
+  }
+
+  private static void assertQueryIsPlannedAfterCommit(long commitMillis) {
+    SimulatedCluster cluster = new SimulatedCluster(0, ProtocolBug.NONE);
+    cluster.outsideCatalog.exclusiveCommitMillis = commitMillis;
+    cluster.submitRun(List.of(ModelJobs.createSpec(ModelJobs.Operation.PUBLISH, "t", List.of())));
+    cluster.waitUntil(() -> cluster.outsideCatalog.hasExcludedQueries, "no commit began");
+    long endMillis = cluster.time.getMillis() + commitMillis;
+
+    cluster.submitQuery(new JobSpec("query", new JobSpec.Sql("PUBLISH"), null, List.of("t"), 0));
+    cluster.waitUntil(
+        () -> cluster.coordinators.stream().anyMatch(node -> node.hasPlannedQuery),
+        "the query was not planned");
+
+    assertThat(cluster.time.getMillis()).isGreaterThanOrEqualTo(endMillis);
   }
 
   @Test

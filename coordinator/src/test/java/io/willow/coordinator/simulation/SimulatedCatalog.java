@@ -27,6 +27,11 @@ final class SimulatedCatalog {
   private long version;
   int recoveryCount;
 
+  /** If positive, a commit excludes queries as an overwrite does, and then takes this long. */
+  long exclusiveCommitMillis;
+
+  boolean hasExcludedQueries;
+
   SimulatedCatalog(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
@@ -60,11 +65,7 @@ final class SimulatedCatalog {
       public CompletableFuture<?> commitFiles(List<WrittenBlock> files, DriverLog log) {
         return call(process, () -> version)
             .thenCompose(base -> log.beginAttempt(CONNECTOR, Map.of()).thenApply(_ -> base))
-            .thenCompose(
-                base ->
-                    writesDirectory(jobId)
-                        ? log.awaitReaders().thenApply(_ -> base)
-                        : CompletableFuture.completedFuture(base))
+            .thenCompose(base -> awaitReaders(jobId, log).thenApply(_ -> base))
             .thenCompose(base -> call(process, () -> applyCommit(base, jobId, files)))
             .thenCompose(_ -> moveFiles(process, jobId));
       }
@@ -74,6 +75,20 @@ final class SimulatedCatalog {
         InvariantChecker.check(!commits.containsKey(jobId), "committed files were deleted", jobId);
       }
     };
+  }
+
+  private CompletableFuture<Boolean> awaitReaders(long jobId, DriverLog log) {
+    if (exclusiveCommitMillis == 0) {
+      return writesDirectory(jobId) ? log.awaitReaders() : CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+    return log.tryExcludeReaders(2_000)
+        .thenCompose(
+            isExclusive -> {
+              hasExcludedQueries = isExclusive;
+              cluster.time.schedule(exclusiveCommitMillis, () -> delay.complete(true));
+              return delay;
+            });
   }
 
   private long applyCommit(long base, long jobId, List<WrittenBlock> files) {

@@ -143,6 +143,11 @@ final class SimulatedCluster {
 
   /** Starts a query whose result no client reads. */
   void openQuery() {
+    submitQuery(ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "result", List.of()));
+    waitUntil(() -> checker.lastBlockId != null, "the query produced no result");
+  }
+
+  void submitQuery(JobSpec query) {
     waitUntil(
         () -> !checker.state.getMembers().getCoordinators().isEmpty(), "no coordinator joined");
     long ownerId = checker.state.getMembers().getCoordinators().iterator().next().sessionId();
@@ -150,9 +155,8 @@ final class SimulatedCluster {
     propose(
         new Command.SubmitRun(
             new RunSpec("query", 0, 0, 0, Map.of(), ownerId, RunSpec.Scheduling.DEFAULT),
-            List.of(ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "result", List.of()))),
+            List.of(query)),
         () -> {});
-    waitUntil(() -> checker.lastBlockId != null, "the query produced no result");
   }
 
   private void sendRun(String runId, List<JobSpec> jobs, int priority) {

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog, JobPreparer {
   ControlPlane controlPlane;
   int remainingListingErrorCount;
+  boolean hasPlannedQuery;
   private String believedLeaderId;
   private int appliedCount;
 
@@ -71,6 +72,7 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog,
       return CompletableFuture.failedFuture(
           new UncheckedIOException(new IOException("Stale file handle")));
     }
+    hasPlannedQuery |= request.job().spec().target() == null;
     Committer committer = cluster.outsideCatalog.createCommitter(process, request.job().id());
     return CompletableFuture.supplyAsync(
         () -> ModelJobs.prepareJob(request, committer),

@@ -21,6 +21,7 @@ import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -418,6 +419,37 @@ class HiveConnectorTest {
     Files.setLastModifiedTime(record, FileTime.fromMillis(1));
 
     assertThatThrownBy(() -> listSplits(table, _ -> true)).hasMessageContaining("has committed");
+  }
+
+  @Test
+  @ExpectedToFail("Each attempt pins the second log after an append that the first scan omits")
+  void joinIsPlannedBesideConstantAppendsToBothTables() throws IOException {
+    writeFiles("first/a.json", "second/a.json");
+    TableRecord first = attach("first", Map.of());
+    TableRecord second = attach("second", Map.of());
+    // A job fails after this many attempts.
+    for (int attempt = 1; attempt <= 12; attempt++) {
+      DirectorySnapshot snapshot = new DirectorySnapshot();
+      TableSnapshot table = connector.loadTable("first", first, JOB, snapshot);
+      commitAppend("first", attempt);
+      commitAppend("second", attempt);
+      var _ = connector.loadTable("second", second, JOB, snapshot);
+      try {
+        assertThat(listSplits(table, _ -> true)).isNotEmpty();
+        return;
+      } catch (UncheckedIOException conflict) {
+        if (attempt == 12) {
+          throw conflict;
+        }
+      }
+    }
+  }
+
+  private void commitAppend(String table, int version) throws IOException {
+    writeFiles(table + "/" + version + ".json");
+    writeFile(
+        table + "/.willow/log/" + (9_999_999_999L - version) + ".commit",
+        "willow-commit-1 job\nadd staged " + version + ".json\n");
   }
 
   @Test

@@ -10,6 +10,8 @@ import io.willow.api.Json;
 import io.willow.api.RunRequest;
 import io.willow.client.ClusterAddress;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -128,17 +130,7 @@ class CoordinatorLimitsTest {
 
   @Test
   void concurrentLargeRequestsTakeTurns() throws Exception {
-    String script = "SELECT '€" + "x".repeat(24 << 20) + "'";
-    byte[] body = Json.GSON.toJson(Map.of("id", "large-body", "sql", script)).getBytes(UTF_8);
-    Path directory = cluster.getDirectory();
-    String url = Files.readAllLines(directory.resolve(ClusterAddress.URLS_FILE)).getFirst();
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(url + "/api/v1/queries"))
-            .header(
-                "Authorization",
-                "Bearer " + Files.readString(directory.resolve(ClusterAddress.TOKEN_FILE)).strip())
-            .POST(HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))
-            .build();
+    HttpRequest request = createChunkedQuery("large-body", "SELECT '€" + "x".repeat(24 << 20) + "'");
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       assertThat(
@@ -153,6 +145,39 @@ class CoordinatorLimitsTest {
     }
     assertThat(cluster.queryRows("SELECT length('" + "x".repeat(100_000) + "')"))
         .containsExactly(List.of("100000"));
+  }
+
+  @Test
+  void chunkedRequestRunsBesideAnUnfinishedLargeOne() throws Exception {
+    int largeBodyBytes = 28 << 20;
+    HttpRequest request =
+        createChunkedQuery("chunked-body", "SELECT length('" + "x".repeat(100_000) + "')");
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        Socket upload = new Socket(request.uri().getHost(), request.uri().getPort())) {
+      String headers =
+          "POST /api/v1/queries HTTP/1.1\r\nHost: localhost\r\nAuthorization: %s\r\nContent-Length: %d\r\n\r\n"
+              .formatted(request.headers().firstValue("Authorization").orElseThrow(), largeBodyBytes);
+      upload.getOutputStream().write(headers.getBytes(UTF_8));
+      // This exceeds the socket's buffers, so it returns only after the body has been reserved.
+      upload.getOutputStream().write(new byte[largeBodyBytes - 1]);
+
+      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+
+      assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+      assertThat(response.body()).contains("100000");
+    }
+  }
+
+  private static HttpRequest createChunkedQuery(String id, String script) throws IOException {
+    byte[] body = Json.GSON.toJson(Map.of("id", id, "sql", script)).getBytes(UTF_8);
+    Path directory = cluster.getDirectory();
+    String url = Files.readAllLines(directory.resolve(ClusterAddress.URLS_FILE)).getFirst();
+    return HttpRequest.newBuilder(URI.create(url + "/api/v1/queries"))
+        .header(
+            "Authorization",
+            "Bearer " + Files.readString(directory.resolve(ClusterAddress.TOKEN_FILE)).strip())
+        .POST(HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))
+        .build();
   }
 
   @Test

@@ -8,8 +8,10 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
@@ -23,19 +25,19 @@ final class RequestBody implements AutoCloseable {
   private static final int MAX_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 16, 0, 64 << 20);
 
-  /** Smaller bodies never wait. The limit on threads bounds their sum. */
-  private static final int MIN_RESERVED_BYTES = 16 << 10;
+  /** Each request reads one chunk without a reservation. The limit on threads bounds their sum. */
+  private static final int CHUNK_BYTES = 16 << 10;
 
-  private static final int RESERVATION_TIMEOUT_SECONDS = 30;
+  private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(30);
 
   /** A client that stops sending must not keep its reservation. */
   private static final int READ_TIMEOUT_MILLIS = 60_000;
 
-  private static final Semaphore FREE_BYTES =
-      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 12, 0, Integer.MAX_VALUE));
+  private static final BodyBudget BUDGET =
+      new BodyBudget(Runtime.getRuntime().maxMemory() / 12, MAX_BYTES);
 
   private final Request request;
-  private int reservedBytes;
+  private final BodyBudget.Reservation reservation = new BodyBudget.Reservation(RESERVATION_TIMEOUT);
 
   RequestBody(Request request) {
     this.request = request;
@@ -47,44 +49,52 @@ final class RequestBody implements AutoCloseable {
     long idleTimeoutMillis = endPoint.getIdleTimeout();
     endPoint.setIdleTimeout(READ_TIMEOUT_MILLIS);
     try {
-      InputStream source = Content.Source.asInputStream(request);
-      byte[] start = source.readNBytes(MIN_RESERVED_BYTES);
       return new SequenceInputStream(
-          new ByteArrayInputStream(start),
-          new ByteArrayInputStream(
-              start.length < MIN_RESERVED_BYTES ? new byte[0] : readRemainder(source)));
+          Collections.enumeration(readChunks(Content.Source.asInputStream(request))));
     } finally {
       endPoint.setIdleTimeout(idleTimeoutMillis);
     }
   }
 
-  private byte[] readRemainder(InputStream source) throws IOException {
-    long expectedBytes = request.getLength() < 0 ? MAX_BYTES : request.getLength();
-    if (expectedBytes > MAX_BYTES || !tryReserveBytes((int) expectedBytes)) {
-      // Many clients read the response only after they have sent the whole body.
-      source.transferTo(OutputStream.nullOutputStream());
-      throw expectedBytes > MAX_BYTES
-          ? createSizeError()
-          : new ApiException(
-              Kind.UNAVAILABLE,
-              "unfinished requests fill this coordinator's budget for request bodies; repeat the request when some have ended");
-    }
-    byte[] remainder = source.readNBytes(MAX_BYTES - MIN_RESERVED_BYTES + 1);
-    int totalBytes = MIN_RESERVED_BYTES + remainder.length;
-    if (totalBytes > MAX_BYTES) {
+  private List<InputStream> readChunks(InputStream source) throws IOException {
+    long declaredBytes = request.getLength();
+    if (declaredBytes > MAX_BYTES) {
+      discardRemainder(source);
       throw createSizeError();
     }
-    FREE_BYTES.release(reservedBytes - totalBytes);
-    reservedBytes = totalBytes;
-    return remainder;
+    List<InputStream> chunks = new ArrayList<>();
+    long receivedBytes = 0;
+    boolean isComplete = false;
+    while (!isComplete) {
+      byte[] chunk = source.readNBytes(CHUNK_BYTES);
+      receivedBytes += chunk.length;
+      isComplete = chunk.length < CHUNK_BYTES;
+      if (receivedBytes > MAX_BYTES) {
+        throw createSizeError();
+      }
+      if (receivedBytes >= CHUNK_BYTES
+          && !tryReserveBytes(
+              Math.max(declaredBytes, receivedBytes), isComplete || declaredBytes >= 0)) {
+        chunks.clear();
+        BUDGET.releaseBytes(reservation);
+        discardRemainder(source);
+        throw new ApiException(
+            Kind.UNAVAILABLE,
+            "unfinished requests fill this coordinator's budget for request bodies; repeat the request when some have ended");
+      }
+      chunks.add(new ByteArrayInputStream(chunk));
+    }
+    return chunks;
   }
 
-  private boolean tryReserveBytes(int byteCount) throws InterruptedIOException {
+  /** Many clients read the response only after they have sent the whole body. */
+  private static void discardRemainder(InputStream source) throws IOException {
+    source.transferTo(OutputStream.nullOutputStream());
+  }
+
+  private boolean tryReserveBytes(long byteCount, boolean isFinal) throws InterruptedIOException {
     try {
-      if (FREE_BYTES.tryAcquire(byteCount, RESERVATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        reservedBytes = byteCount;
-      }
-      return reservedBytes > 0;
+      return BUDGET.tryReserveBytes(reservation, byteCount, isFinal);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
@@ -98,6 +108,6 @@ final class RequestBody implements AutoCloseable {
 
   @Override
   public void close() {
-    FREE_BYTES.release(reservedBytes);
+    BUDGET.releaseBytes(reservation);
   }
 }

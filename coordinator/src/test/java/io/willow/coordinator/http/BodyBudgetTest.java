@@ -1,0 +1,63 @@
+package io.willow.coordinator.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.coordinator.http.BodyBudget.Reservation;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+
+class BodyBudgetTest {
+  private static final int CAPACITY_BYTES = 40;
+  private static final int MAX_BODY_BYTES = 30;
+
+  private final BodyBudget budget = new BodyBudget(CAPACITY_BYTES, MAX_BODY_BYTES);
+  private final Reservation first = new Reservation(Duration.ZERO);
+  private final Reservation second = new Reservation(Duration.ZERO);
+
+  @Test
+  void growingBodyUsesOnlyTheFreeBytes() throws InterruptedException {
+    assertThat(budget.tryReserveBytes(first, 28, /* isFinal= */ true)).isTrue();
+    assertThat(budget.tryReserveBytes(second, 12, /* isFinal= */ false)).isTrue();
+    assertThat(budget.tryReserveBytes(second, 13, /* isFinal= */ false)).isFalse();
+
+    budget.releaseBytes(first);
+
+    assertThat(budget.tryReserveBytes(second, 13, /* isFinal= */ false)).isTrue();
+  }
+
+  @Test
+  void largestGrowingBodyCanReachTheLimit() throws InterruptedException {
+    assertThat(budget.tryReserveBytes(first, 15, /* isFinal= */ false)).isTrue();
+    assertThat(budget.tryReserveBytes(second, 10, /* isFinal= */ false)).isTrue();
+
+    assertThat(budget.tryReserveBytes(second, 11, /* isFinal= */ false)).isFalse();
+    assertThat(budget.tryReserveBytes(first, MAX_BODY_BYTES, /* isFinal= */ false)).isTrue();
+  }
+
+  @Test
+  void concurrentGrowingBodiesAllComplete() throws InterruptedException {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertThat(executor.invokeAll(Collections.<Callable<Boolean>>nCopies(64, this::tryReadBody)))
+          .allSatisfy(result -> assertThat(result.resultNow()).isTrue());
+    }
+  }
+
+  private boolean tryReadBody() throws InterruptedException {
+    Reservation reservation = new Reservation(Duration.ofMinutes(2));
+    try {
+      for (int byteCount = 1; byteCount <= MAX_BODY_BYTES; byteCount++) {
+        if (!budget.tryReserveBytes(reservation, byteCount, byteCount == MAX_BODY_BYTES)) {
+          return false;
+        }
+        Thread.yield();
+      }
+      return true;
+    } finally {
+      budget.releaseBytes(reservation);
+    }
+  }
+}

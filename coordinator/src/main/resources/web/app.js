@@ -1,7 +1,7 @@
 import { createElement, patchChildren } from "./elements.js";
 import { formatDuration } from "./formats.js";
 import { renderJob, renderJobList } from "./jobs.js";
-import { createCoordinatorLink, listNodes, renderNodes } from "./nodes.js";
+import { createCoordinatorLink, describeState, listNodes, renderNodes } from "./nodes.js";
 import { RUNS_PER_PAGE, renderQueues, renderRun, renderRunList } from "./runs.js";
 import { DEFAULT_MINUTES, renderWorker } from "./timeline.js";
 
@@ -70,12 +70,15 @@ function renderBanner() {
   const isStale = page.error !== null || ageMillis > STALE_MILLIS;
   const coordinators = listNodes(cluster, "coordinator");
   const others = coordinators.filter((node) => new URL(node.url).host !== location.host);
-  const downIds = coordinators.filter((node) => node.state === "down").map((node) => node.id);
+  const listIds = (state) => coordinators.filter((node) => describeState(node) === state).map((node) => node.id);
+  const downIds = listIds("down");
+  const waitingIds = listIds("waiting");
   const hasNoLeader = coordinators.length > 0 && !coordinators.some((node) => node.leader);
   const downWorkerCount = listNodes(cluster, "worker").filter((node) => node.state === "down").length;
   const messages = [
     hasNoLeader && ["The coordinators have no leader, so no job can start or commit."],
     downIds.length > 0 && [`Down: ${downIds.join(", ")}.`],
+    waitingIds.length > 0 && [`Waiting: ${waitingIds.join(", ")}.`],
     downWorkerCount > 0 && [`Workers down: ${downWorkerCount}.`],
     isStale && [`${page.error ?? `The coordinator at ${location.host} has not answered yet`}.`],
     isStale && page.render && [`This data is ${formatDuration(ageMillis / 1000)} old.`],

@@ -4,7 +4,9 @@ import { createPagedTable, createTable } from "./tables.js";
 
 export const listNodes = (cluster, role) => cluster.nodes.filter((node) => node.role === role);
 
-function describeState({ state, leader, load }) {
+export function describeState({ role, state, leader, load, wait_reason }) {
+  // Only a coordinator whose process answers has a wait reason.
+  if (role === "coordinator" && wait_reason) return "waiting";
   if (load?.draining) return load.drained ? "drained" : "draining";
   return leader ? "leader" : state;
 }

@@ -98,7 +98,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
             "paused",
             "kernel limit");
     for (NodeStatus node : status.nodes()) {
-      String state = Json.formatEnum(node.state()) + (node.leader() ? ", leader" : "");
+      boolean isWaiting = node.role() == NodeStatus.Role.COORDINATOR && node.waitReason() != null;
+      String state =
+          isWaiting ? "waiting" : Json.formatEnum(node.state()) + (node.leader() ? ", leader" : "");
       WorkerLoad load = node.load();
       if (load == null) {
         table.addRow(node.id(), state, node.pid(), node.url());

@@ -33,6 +33,9 @@ public final class WorkerTelemetry {
   /** A restart of the coordinator loses at most this much of each timeline. */
   private static final long SAVE_INTERVAL_MILLIS = 60_000;
 
+  /** Bounds the writes that a succession of short runs causes. */
+  private static final long MIN_RUN_END_SAVE_INTERVAL_MILLIS = 10_000;
+
   /** Twice the longest heartbeat interval. */
   private static final long GAP_MILLIS = 8_000;
 
@@ -133,7 +136,9 @@ public final class WorkerTelemetry {
   /** A heartbeat that covers an earlier time may count the work of a run that has ended. */
   private long otherRunEndMillis = Long.MIN_VALUE;
 
-  /** {@code sampleSink} receives each worker's new samples once a minute. */
+  private long nextRunEndSaveMillis = Long.MIN_VALUE;
+
+  /** {@code sampleSink} receives each worker's new samples once a minute and after a night. */
   public WorkerTelemetry(EventLoop loop, BiConsumer<String, List<MemorySample>> sampleSink) {
     this.sampleSink = sampleSink;
     this.loop = loop;
@@ -193,12 +198,18 @@ public final class WorkerTelemetry {
       history.samples.remove();
     }
     if (nowMillis - history.savedAtMillis >= SAVE_INTERVAL_MILLIS) {
-      sampleSink.accept(
-          workerId,
-          history.samples.stream()
-              .filter(sample -> sample.timeMillis() > history.savedAtMillis)
-              .toList());
-      history.savedAtMillis = nowMillis;
+      saveSamples(workerId, history);
+    }
+  }
+
+  private void saveSamples(String workerId, WorkerHistory history) {
+    List<MemorySample> unsaved =
+        history.samples.stream()
+            .filter(sample -> sample.timeMillis() > history.savedAtMillis)
+            .toList();
+    if (!unsaved.isEmpty()) {
+      sampleSink.accept(workerId, unsaved);
+      history.savedAtMillis = unsaved.getLast().timeMillis();
     }
   }
 
@@ -249,6 +260,13 @@ public final class WorkerTelemetry {
       }
     }
     baselines.remove(runId);
+    // A cluster is often stopped right after its last run.
+    if (!run.spec().isInteractive()
+        && baselines.isEmpty()
+        && loop.getElapsedMillis() >= nextRunEndSaveMillis) {
+      workers.forEach(this::saveSamples);
+      nextRunEndSaveMillis = loop.getElapsedMillis() + MIN_RUN_END_SAVE_INTERVAL_MILLIS;
+    }
     exclusiveCounters.remove(runId);
     unfinishedRunIds.remove(runId);
     otherRunEndMillis = loop.getElapsedMillis();

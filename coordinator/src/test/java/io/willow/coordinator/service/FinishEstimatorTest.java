@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each run has 99 short jobs, which ended after 14 s, and some that remain. */
 class FinishEstimatorTest {
@@ -51,6 +52,18 @@ class FinishEstimatorTest {
     assertThat(
             estimateSeconds(new JobInput(createJob(JobState.RUNNING, 0.5, 0), null, 0, List.of())))
         .isNull();
+  }
+
+  @Test
+  @ExpectedToFail("A running task's remainder is its driver's prediction, even after a shorter night")
+  void longTaskEndsAsOnThePreviousNightIfItsDriverPredictsMore() {
+    JobInput longJob =
+        new JobInput(
+            createJob(JobState.RUNNING, 0.15, 0),
+            createJob(JobState.COMMITTED, 1, 22),
+            87,
+            List.of());
+    assertThat(estimateSeconds(longJob)).isCloseTo(8, within(8.0));
   }
 
   private static Double estimateSeconds(JobInput... remainingJobs) {

@@ -3,6 +3,7 @@ package io.willow.coordinator.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.Json;
+import io.willow.api.MemorySample;
 import io.willow.api.RunReport;
 import io.willow.coordinator.StubMessages;
 import io.willow.coordinator.runtime.EventLoop;
@@ -11,12 +12,16 @@ import io.willow.coordinator.state.RunSpec;
 import io.willow.memory.Forecast;
 import io.willow.memory.MemoryStatistics;
 import io.willow.rpc.control.WorkerEvent;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerTelemetryTest {
   private final ManualClock clock = new ManualClock();
-  private final WorkerTelemetry telemetry = new WorkerTelemetry(clock, (_, _) -> {});
+  private final List<List<MemorySample>> savedBatches = new ArrayList<>();
+  private WorkerTelemetry telemetry =
+      new WorkerTelemetry(clock, (_, samples) -> savedBatches.add(samples));
 
   @Test
   void idleCoresCountWhileAnyWorkerHasQueuedTasks() {
@@ -55,6 +60,46 @@ class WorkerTelemetryTest {
     assertThat(telemetry.getUsage("spilling").exclusive().spilledBytes()).isEqualTo(100);
     assertThat(telemetry.getUsage("small").exclusive().spilledBytes()).isOne();
     assertThat(telemetry.getUsage("small").workers().getFirst().spilledBytes()).isEqualTo(251);
+  }
+
+  @Test
+  @ExpectedToFail("Each coordinator counts the spill after a task's end from its own heartbeats")
+  void restartedCoordinatorReportsTheWholeSpillOfARun() {
+    sendSpill(0);
+    telemetry.onRunSubmitted(createRun("night"));
+    sendSpill(100);
+
+    telemetry = new WorkerTelemetry(clock, (_, _) -> {});
+    telemetry.onRunSubmitted(createRun("night"));
+    sendSpill(200);
+    sendSpill(300);
+
+    assertThat(telemetry.getUsage("night").exclusive().spilledBytes()).isEqualTo(300);
+  }
+
+  @Test
+  void timelineIsSavedWhenTheLastRunEnds() {
+    executeRun("night", 45);
+
+    assertThat(savedBatches.stream().flatMap(List::stream))
+        .containsExactlyElementsOf(telemetry.getTimeline("first"));
+  }
+
+  @Test
+  void successiveShortRunsSaveTheTimelineOnceInTenSeconds() {
+    for (int index = 0; index < 30; index++) {
+      executeRun("short-" + index, 1);
+    }
+
+    assertThat(savedBatches).hasSize(3);
+  }
+
+  private void executeRun(String id, int durationSeconds) {
+    telemetry.onRunSubmitted(createRun(id));
+    for (int count = 0; count < durationSeconds * 10; count++) {
+      sendSpill(0);
+    }
+    telemetry.onRunFinished(createRun(id));
   }
 
   private static Run createRun(String id) {

@@ -183,6 +183,15 @@ class OperatorTasksTest {
                     && !List.of(leader.id(), survivor.id()).contains(node.id()))
         .forEach(node -> cluster.sendSignal("KILL", node.pid()));
     browser.waitForText("#banner", "no leader");
+    browser.waitForText("#banner", "Waiting: " + survivor.id());
+    assertThat(browser.getText("#banner")).doesNotContainPattern("Down: [^.]*" + survivor.id());
+    TestCluster.waitUntil(
+        "cluster status lists the survivor as waiting",
+        () ->
+            cluster
+                .tryCommand("cluster", "status")
+                .output()
+                .matches("(?s).*" + survivor.id() + " +waiting.*"));
     browser.waitForText("#banner", "s old");
     assertThat(
             browser.driver.executeScript(

@@ -95,6 +95,7 @@ One entry per decision: the problem, each option with its numbers, and what fail
 - [DELETE, UPDATE and MERGE](row-changes.md)
 - [Directory tables: listing, schemas and text dialects](directory-tables.md)
 - [Committing to a plain directory](directory-commit.md)
+- [What Willow deletes or replaces outside the managed store](outside-deletions.md)
 - [CSV, JSON Lines and S3](text-files-and-s3.md); partly superseded by [directory-tables](directory-tables.md)
 - [S3: round trips, CPU and the night](s3-round-trips.md)
 - [The Parquet reader](parquet-reader.md)
@@ -121,6 +122,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 
 - [A cached view sees writes to the table of its subquery](bug-cached-subquery-rows.md)
 - [A worker whose restored disk was full never joined](bug-copied-full-disk-blocks-worker.md)
+- [A cancellation outlives its run's id](bug-cancellation-outlives-id.md)
 - [A counted group captured other text in a long string](bug-counted-empty-group.md)
 - [CSV tables that were read correctly are refused as ambiguous](bug-csv-dialect-refusals.md)
 - [A drained worker had the only copies on a failed disk](bug-drained-with-failed-disk.md)
@@ -143,6 +145,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A job that was queued in a backup committed again after the restore](bug-restored-job-commits-twice.md)
 - [A restored `DELETE` and `INSERT` lost confirmed rows](bug-restored-reload-loses-rows.md)
 - [A result ended early after every worker had restarted](bug-result-cut-after-worker-restart.md)
+- [A started job fails at the row size limit](bug-row-limit-fails-started-job.md)
 - [A join read partitions that its job had not locked](bug-scan-outside-read-lock.md)
 - [A single coordinator cannot recover a corrupt log entry](bug-single-corrupt-log.md)
 - [A worker's heap limits how much it can spill](bug-spill-limited-by-heap.md)
@@ -178,6 +181,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A cancelled CREATE TABLE AS committed without its files](bug-cancelled-create-commits.md)
 - [A job that was cancelled during a failover left its files](bug-cancelled-job-leaks-files.md)
 - [A catalog's 405 or 406 hung DROP TABLE](bug-catalog-refusal-status.md)
+- [A chunked request waited for room for the largest body](bug-chunked-request-waits.md)
 - [SQL read the cluster's secrets and deleted its data](bug-cluster-files-reachable.md)
 - [Garbage collection obeyed any catalog](bug-collection-obeys-any-catalog.md)
 - [Files on one disk counted as replicated just after their commit](bug-colocated-commit-reported-late.md)
@@ -432,6 +436,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A snapshot of a small catalog did not fit the heap](bug-snapshot-exceeds-heap.md)
 - [sort_array put a struct with -0.0 before one with 0.0](bug-sort-array-negative-zero.md)
 - [A LIMIT in sort_order deleted rows](bug-sort-order-drops-rows.md)
+- [The manual misstated when a slow task is duplicated](bug-speculation-delay-misstated.md)
 - [A worker that started on a full disk could never spill](bug-spill-budget-fixed-at-start.md)
 - [A shuffle never finished while the workers were split in two](bug-split-workers-stall-shuffle.md)
 - [A directory stayed incomplete if a staged file was deleted after its commit record](bug-staged-file-lost-after-record.md)

@@ -4,4 +4,5 @@ Found by a model that did not write the code (history-11, clients-12, 20 to 23, 
 
 - Cause: The log recorded neither a call's outcome nor a script's cancellation.
 - Fix: Changes are conditional on the registers of `FenceTable` (format 7). A failed request costs one more log entry.
-- Test: `RestRequestTest`; none for clients-22, 23, operator-10 and tcore-4.
+- Test: `RestRequestTest`. `JobSubmitterTest.repetitionOfAnExpiredRunHasAnUnknownOutcome` (clients-22) and `scriptThatAnEarlierReleaseCommittedDoesNotRunAgain` (operator-10).
+  `FailoverTransportTest.timeInServiceDoesNotCountAsAnOutage` (clients-23). No test is known for tcore-4, whose report was not kept.

@@ -10,5 +10,6 @@ Found by a model that did not write the code (the rest of xlake-7).
 - **Failed attempt:** A query that was running, but not yet planned, and the writer waited for each other until the timeout (blake-10). The writer now logs the last reader that it waits for, and those go on.
 - **Considered:** Waiting for all queries starves the writer. Excluding without a timeout deadlocks a client that sends a query while it reads another's result.
 - **Test:** In `ConcurrentOverwriteTest`: `overwriteKeepsTheFilesOfQueriesThatStartDuringItsWait`, and `overlappingQueriesAndOverwritesAllSucceed` against starvation.
+  `DriverLogTest.writerExcludesOnlyTheQueriesThatItDoesNotWaitFor` for blake-10.
 - **Cost:** One or two more log entries for each overwrite, and queries can wait. A query goes on 30 s after the exclusion's timeout, so it can still fail beside a commit that takes longer.
   A client that always keeps one result of the table open delays the overwrite for as long.

@@ -7,4 +7,4 @@ Found by a model that did not write the code (memory-16, K28).
 - Fix: None. A smaller guaranteed pool would lower the documented row sizes, and failing the task would make its outcome depend on the worker's past. Neither was built.
 - Failed attempts: Clearing soft references at each full collection gave 272,756 KiB. Dropping the read-only pages of the library and the archive with `madvise`, up to ten times a second, gave 264,420 and 267,272 KiB, because the archive's pages returned at once.
 - **Status:** open.
-- Test: `ResidentSizeFloorTest` is expected to fail; it shows the floor, not the pinned minimum.
+- Test: `ResidentSizeFloorTest.poolAndJvmStayWithinTheLimit` is expected to fail; it shows the floor, not the pinned minimum.

@@ -38,25 +38,25 @@ exception to a promise (GAP). The [README](../README.md#known-issues) has the op
 | K28, K65, GAP-1 | The slack of a 256 MB worker | [Open](bug-resident-size-beside-wide-rows.md) |
 | K29 | Regular expressions on the heap | [Fixed](bug-regex-state-cache.md) |
 | K30 | Task outputs on the heap | [Fixed](bug-task-outputs-heap.md) |
-| K31, GAP-7 | A small worker spills at most 22 GB | Open as a limit. The job now says what it lacks, and resets no other |
+| K31, GAP-7 | A small worker spills at most 22 GB | [Open](bug-spill-limited-by-heap.md). The job now says what it lacks, and resets no other |
 | K32, GAP-2 | A task crashes its JVM several times | No fix possible in one process: only a repeated crash identifies the task. Each known crash is fixed |
 | K33, GAP-29 | A restart needs both peers | [Open](bug-restart-needs-both-peers.md) |
 | K34, GAP-19 | A commit cannot be cancelled | [Fixed](bug-cancellation-during-commit.md), but [open](bug-rename-is-not-atomic.md) for drops and renames |
 | K35, GAP-11 | Jobs wait for a copy or a failure domain | Not a bug: failing would lose work, and going on would break P3 |
-| K36 | The loss of 1,000 workers blocks the event loop | Open |
+| K36 | The loss of 1,000 workers blocks the event loop | [Open](bug-mass-worker-loss-stalls.md) |
 | K37 | Snapshots of ten million files block for seconds | Not a bug: a documented cost |
 | K38 | The watchdog misses a polling task | [Fixed](bug-watchdog-misses-polling-task.md) |
 | K39 | One token | Not a bug: permissions are a missing feature |
 | K40 | Secrets in arguments | Not a bug: `willow.properties` takes them |
 | K41 | Native access without bounds checks | By design, and it hid two bugs: [a crash](bug-from-json-date-crash.md) and [wrong strings](bug-stale-dictionary-copy.md) |
-| K42 to K44, GAP-6, GAP-9, GAP-10 | A started job meets a limit | Open: a computed value's size cannot be known at admission. Only that job fails |
+| K42 to K44, GAP-6, GAP-9, GAP-10 | A started job meets a limit | [Open](bug-row-limit-fails-started-job.md): a computed value's size cannot be known at admission. Only that job fails |
 | K45 | Iceberg decimals | Not reproduced: precisions 9, 18, 20 and 38 have the specified types |
 | K46, GAP-31 | Some tasks are never divided | Not a bug: a crash costs their time, and no rows |
 | K47, GAP-22 | A result fails with its coordinator | Not a bug: the client [gets an error](bug-short-result.md), and can repeat the query |
 | K48, GAP-16 | Outside changes during a job | [Fixed for Iceberg](bug-failover-reads-later-snapshot.md), [open for large directories](bug-failover-lists-directory-again.md) |
 | K49, GAP-18 | A rename takes two requests | [Open](bug-rename-is-not-atomic.md) |
 | K50 | A busy table is never compacted | [Fixed](bug-busy-table-never-compacted.md) |
-| K51, K91 | Queue shares | [Fixed](bug-unused-queue-share.md), but for their [rounding](bug-queue-share-rounding.md) |
+| K51, K91 | Queue shares | [Fixed](bug-unused-queue-share.md), but [open](bug-queue-share-rounding.md) for their rounding |
 | K52 | Shared free space | [Fixed](bug-shared-free-space.md) |
 | GAP-3, 5, 12 to 14, 20, 21, 23, 24, 33, 34, 37, 38 | The scope of a promise: cgroups, time bounds, atomicity per statement, retention, outside storage, clauses without effect | Not bugs: the manual states each |
 | GAP-30 | The backup omits disks | [Fixed](bug-backup-omits-data-dirs.md). A backup still needs a stopped cluster |
@@ -96,4 +96,4 @@ exception to a promise (GAP). The [README](../README.md#known-issues) has the op
 | K86, GAP-39, K87, K89, K95 | Real S3, clock skew, flipped memory, separate machines | Not tested |
 | K90 | Two cores; the demo | Only the demo was run |
 | K92, K94 | Reviews | Models that did not write the code read each area for ways to break it. There is no proof that memory cannot deadlock |
-| K93 | Views of version 0.1 | See [their bug](bug-upgrade-changes-view-rows.md) |
+| K93 | Views of version 0.1 | [Open](bug-upgrade-changes-view-rows.md) for unusual values |

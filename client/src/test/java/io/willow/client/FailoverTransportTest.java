@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -29,6 +31,9 @@ import org.junit.jupiter.api.io.TempDir;
 class FailoverTransportTest {
   private static final int RESPONSE_BYTE = 7;
   private static final int HOUR_MILLIS = 3_600_000;
+
+  /** Two attempts, since the JDK itself repeats a request once if it gets no response. */
+  private static final int INTERRUPTION_COUNT = 4;
 
   private final List<HttpServer> servers = new ArrayList<>();
 
@@ -87,6 +92,26 @@ class FailoverTransportTest {
     assertFailover(directory, startFreezingServer(isFrozen), HOUR_MILLIS, isFrozen::get);
   }
 
+  /** As in a rolling restart, each attempt is served for longer than the retry timeout. */
+  @Test
+  void timeInServiceDoesNotCountAsAnOutage(@TempDir Path directory) throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    String url =
+        startServer(
+            exchange -> {
+              if (!exchange.getRequestMethod().equals("POST")) {
+                sendLiveness(exchange, 0);
+              } else if (requestCount.incrementAndGet() > INTERRUPTION_COUNT) {
+                sendResponse(exchange, new byte[] {RESPONSE_BYTE});
+              } else {
+                CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS).execute(exchange::close);
+              }
+            });
+
+    assertThat(sendRequest(directory, List.of(url), Duration.ofSeconds(2), 0))
+        .isEqualTo(RESPONSE_BYTE);
+  }
+
   private String startFreezingServer(AtomicBoolean isFrozen) throws IOException {
     return startServer(
         exchange -> {
@@ -108,16 +133,19 @@ class FailoverTransportTest {
                 sendResponse(exchange, new byte[] {RESPONSE_BYTE});
               }
             });
-    Files.write(directory.resolve(ClusterAddress.URLS_FILE), List.of(failingUrl, healthyUrl));
+
+    assertThat(
+            sendRequest(directory, List.of(failingUrl, healthyUrl), Duration.ZERO, timeoutMillis))
+        .isEqualTo(RESPONSE_BYTE);
+  }
+
+  private static int sendRequest(
+      Path directory, List<String> urls, Duration retryTimeout, int timeoutMillis)
+      throws IOException {
+    Files.write(directory.resolve(ClusterAddress.URLS_FILE), urls);
     Files.writeString(directory.resolve(ClusterAddress.TOKEN_FILE), "token");
-
-    int response =
-        new FailoverTransport(ClusterAddress.resolve(directory.toString(), null), Duration.ZERO)
-            .send(
-                new FailoverTransport.Request("POST", "/", "body", timeoutMillis),
-                InputStream::read);
-
-    assertThat(response).isEqualTo(RESPONSE_BYTE);
+    return new FailoverTransport(ClusterAddress.resolve(directory.toString(), null), retryTimeout)
+        .send(new FailoverTransport.Request("POST", "/", "body", timeoutMillis), InputStream::read);
   }
 
   private String startServer(HttpHandler handler) throws IOException {

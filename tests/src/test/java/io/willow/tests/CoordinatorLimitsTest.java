@@ -130,7 +130,8 @@ class CoordinatorLimitsTest {
 
   @Test
   void concurrentLargeRequestsTakeTurns() throws Exception {
-    HttpRequest request = createChunkedQuery("large-body", "SELECT '€" + "x".repeat(24 << 20) + "'");
+    HttpRequest request =
+        createChunkedQuery("large-body", "SELECT '€" + "x".repeat(24 << 20) + "'");
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       assertThat(
@@ -156,7 +157,8 @@ class CoordinatorLimitsTest {
         Socket upload = new Socket(request.uri().getHost(), request.uri().getPort())) {
       String headers =
           "POST /api/v1/queries HTTP/1.1\r\nHost: localhost\r\nAuthorization: %s\r\nContent-Length: %d\r\n\r\n"
-              .formatted(request.headers().firstValue("Authorization").orElseThrow(), largeBodyBytes);
+              .formatted(
+                  request.headers().firstValue("Authorization").orElseThrow(), largeBodyBytes);
       upload.getOutputStream().write(headers.getBytes(UTF_8));
       // This exceeds the socket's buffers, so it returns only after the body has been reserved.
       upload.getOutputStream().write(new byte[largeBodyBytes - 1]);

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P4 on one 256 MB worker with a small spill disk: a job commits, or is refused unstarted. */
 class MemoryLimitsTest {
@@ -124,6 +125,19 @@ class MemoryLimitsTest {
   void dataAboveALimitFailsOnlyItsJob(String query, String expectedError) {
     var job = cluster.runJobs("CREATE TABLE failed AS " + query).jobs().getFirst();
     assertThat(job.error()).contains(expectedError, "--worker-memory");
+  }
+
+  @Test
+  @ExpectedToFail("Admission cannot know the size of a computed value")
+  void computedRowAboveTheLimitCommitsOrIsRefusedUnstarted() {
+    var job =
+        cluster
+            .runJobs("CREATE TABLE repeated_values AS SELECT repeat(s, 16) AS r FROM large_values")
+            .jobs()
+            .getFirst();
+    assertThat(job.state() == JobState.COMMITTED || job.startedTaskCount() == 0)
+        .as("%s", job)
+        .isTrue();
   }
 
   @Test

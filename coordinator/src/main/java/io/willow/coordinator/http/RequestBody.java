@@ -37,7 +37,8 @@ final class RequestBody implements AutoCloseable {
       new BodyBudget(Runtime.getRuntime().maxMemory() / 12, MAX_BYTES);
 
   private final Request request;
-  private final BodyBudget.Reservation reservation = new BodyBudget.Reservation(RESERVATION_TIMEOUT);
+  private final BodyBudget.Reservation reservation =
+      new BodyBudget.Reservation(RESERVATION_TIMEOUT);
 
   RequestBody(Request request) {
     this.request = request;

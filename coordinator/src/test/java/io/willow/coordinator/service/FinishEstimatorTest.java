@@ -55,7 +55,8 @@ class FinishEstimatorTest {
   }
 
   @Test
-  @ExpectedToFail("A running task's remainder is its driver's prediction, even after a shorter night")
+  @ExpectedToFail(
+      "A running task's remainder is its driver's prediction, even after a shorter night")
   void longTaskEndsAsOnThePreviousNightIfItsDriverPredictsMore() {
     JobInput longJob =
         new JobInput(

@@ -134,6 +134,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A late deletion removed a later export's file](bug-late-deletion-hits-export.md)
 - [Pages without ORDER BY repeat and omit rows](bug-limit-keeps-first-arrivals.md)
 - [A reader did not wait for the writer behind a linked partition](bug-linked-partition-unordered.md)
+- [A slow task of a small stage is duplicated only after 40 s](bug-lone-straggler-waits.md)
 - [The loss of 1,000 workers stalls a coordinator](bug-mass-worker-loss-stalls.md)
 - [A branch of a multi-insert read what an earlier branch had written](bug-multi-insert-reads-own-rows.md)
 - [An overwrite keeps the subdirectories of its partitions](bug-overwrite-keeps-subdirectory.md)
@@ -436,7 +437,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A snapshot of a small catalog did not fit the heap](bug-snapshot-exceeds-heap.md)
 - [sort_array put a struct with -0.0 before one with 0.0](bug-sort-array-negative-zero.md)
 - [A LIMIT in sort_order deleted rows](bug-sort-order-drops-rows.md)
-- [The manual misstated when a slow task is duplicated](bug-speculation-delay-misstated.md)
 - [A worker that started on a full disk could never spill](bug-spill-budget-fixed-at-start.md)
 - [A shuffle never finished while the workers were split in two](bug-split-workers-stall-shuffle.md)
 - [A directory stayed incomplete if a staged file was deleted after its commit record](bug-staged-file-lost-after-record.md)

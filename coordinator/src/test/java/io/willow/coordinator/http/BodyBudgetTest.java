@@ -53,7 +53,7 @@ class BodyBudgetTest {
         if (!budget.tryReserveBytes(reservation, byteCount, byteCount == MAX_BODY_BYTES)) {
           return false;
         }
-        Thread.yield();
+        Thread.sleep(1);
       }
       return true;
     } finally {

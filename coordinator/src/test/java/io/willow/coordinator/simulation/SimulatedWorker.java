@@ -75,6 +75,7 @@ final class SimulatedWorker extends SimulatedNode {
   private final Map<Long, HeldJob> jobs = new TreeMap<>();
   private final Map<String, SimulatedChannel> channels = new TreeMap<>();
   int slowdownFactor = 1;
+  Predicate<TaskAttemptId> isSlowedDown = _ -> true;
   boolean isHostOverloaded;
   long spillBudgetBytes = 1L << 40;
 
@@ -381,7 +382,7 @@ final class SimulatedWorker extends SimulatedNode {
     Map<Integer, MapLocations> locations = Map.copyOf(job.locations);
     job.running.put(attempt, task.range());
     process.schedule(
-        cluster.drawTaskMillis() * slowdownFactor,
+        cluster.drawTaskMillis() * (isSlowedDown.test(attempt) ? slowdownFactor : 1),
         () -> {
           if (job.running.remove(attempt) != null) {
             try {

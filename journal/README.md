@@ -152,7 +152,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A worker's heap limits how much it can spill](bug-spill-limited-by-heap.md)
 - [A temporary view lost or swapped columns](bug-temporary-view-columns.md)
 - [A transient read error made intact copies unavailable for good](bug-transient-read-error.md)
-- [Unfinished jobs take the cluster's new SQL defaults](bug-unfinished-job-takes-new-defaults.md)
 - [Views of earlier releases returned other rows after an upgrade](bug-upgrade-changes-view-rows.md)
 - [The web UI shows false states and figures](bug-web-ui-figures.md)
 
@@ -472,6 +471,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Two spellings of one key in grouping sets lost their label](bug-two-spellings-of-a-key.md)
 - [A commit that could not be applied blocked its table forever](bug-unappliable-directory-commit.md)
 - [DROP was unfenced if the catalog refused renames](bug-unfenced-drop.md)
+- [Unfinished jobs took the cluster's new SQL defaults](bug-unfinished-job-takes-new-defaults.md)
 - [A join after a UNION lost rows](bug-union-distribution.md)
 - [An unmounted disk was reported as healthy](bug-unmounted-disk-at-start.md)
 - [Two scans of one job saw different files](bug-unpinned-listing.md)

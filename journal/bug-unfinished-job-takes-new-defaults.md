@@ -1,9 +1,12 @@
-# Unfinished jobs take the cluster's new SQL defaults
+# Unfinished jobs took the cluster's new SQL defaults
 
 Found by a model that did not write the code (aops-8).
 
-- **Status:** open
 - **Symptom:** After `cluster up --set spark.sql.session.timeZone=...` during a run, one script used two time zones.
-- **Cause:** `SnapshotContext.getParameters` reads the defaults when a job is planned. The log does not have them.
-- **Attempts:** None. A submission could log them with the run's parameters, which a retry must then not compare.
-- **Test:** `ScriptTest.queuedJobKeepsTheClusterDefaultsOfItsSubmission`, expected to fail.
+- **Cause:** `SnapshotContext.getParameters` read the defaults when a job was planned. The log did not have them.
+- **Fix:** A submission logs them among the run's parameters, so the format is unchanged. They are no part of the request's fingerprint, and a finished run
+  drops them, so a repeated request and a retry are accepted as before.
+- **Limit:** A new submission takes the current defaults: a retry, and each later statement of a script that is sent to `/queries`. So do the jobs of earlier
+  releases, which logged none.
+- **Test:** `ScriptTest.queuedJobKeepsTheClusterDefaultsOfItsSubmission` and `changedClusterDefaultsRefuseNoRepeatedRequestOrRetry`.
+- **Cost:** The defaults, and about 25 bytes, in the log entry of each run that writes.

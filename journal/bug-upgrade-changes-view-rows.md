@@ -16,7 +16,7 @@ Found by a model that did not write the code (operator-11).
 
   | Release | Views | Other rows at first | Other rows now | Fail now |
   |---|---|---|---|---|
-  | 35ed558 | 3,983 | 240 (of 3,854, in an earlier sample) | 93, and 11 with other column types | 276 |
+  | 35ed558 | 3,983 | 240 (of 3,854, in an earlier sample) | 93, and 11 with other column types | 276, of which 26 without the remedy |
   | 1bff178b | 4,544 | 123 | 85, none of them among the 3,415 from the grammar | 14 |
   | 1bff178b, random grouping sets | 1,152 | Not measured | 1 | 14, all with a constant key |
 - **Status:** open for those that still differ. The 85 of release 1bff178b are:

@@ -223,7 +223,8 @@ public final class CoordinatorNode implements AutoCloseable {
             controlPlane.getState(),
             controlPlane.getProposer(),
             new DefinitionLoader(access, controlPlane.getState(), storage),
-            unshardedJobCount);
+            unshardedJobCount,
+            PlannerSettings.readConfig(config).sparkDefaults());
     inspector = new TaskInspector(access, loop, controlPlane.getWorkers());
     recorder =
         new HistoryRecorder(

@@ -363,7 +363,6 @@ class ScriptTest {
   }
 
   @Test
-  @ExpectedToFail("The cluster's defaults are read when a job is planned, and are not logged")
   void queuedJobKeepsTheClusterDefaultsOfItsSubmission() {
     try (TestCluster restarted = TestCluster.start("--workers", "2", "--coordinators", "1")) {
       String blockingRunId =
@@ -376,6 +375,24 @@ class ScriptTest {
       restarted.awaitRun(queuedRunId);
 
       assertThat(restarted.queryRows("TABLE zones")).containsExactly(List.of("UTC"));
+    }
+  }
+
+  @Test
+  void changedClusterDefaultsRefuseNoRepeatedRequestOrRetry() throws IOException {
+    try (TestCluster restarted = TestCluster.start("--workers", "2", "--coordinators", "1")) {
+      Path file = restarted.getFilesDirectory().resolve("zones.sql");
+      Files.writeString(file, "CREATE TABLE zones AS SELECT current_timezone() AS z FROM source");
+      assertThat(restarted.tryCommand("run", file, "--id", "zones").exitCode()).isNotZero();
+      restarted.runCommand("cluster", "down");
+      restarted.runCommand("cluster", "up", "--set", "spark.sql.session.timeZone=Asia/Tokyo");
+      restarted.queryRows("CREATE TABLE source AS SELECT current_timezone() AS source_zone");
+
+      restarted.runCommand("run", file, "--id", "zones", "--retry-failed");
+      restarted.runCommand("run", file, "--id", "zones");
+
+      assertThat(restarted.queryRows("SELECT * FROM zones, source"))
+          .containsExactly(List.of("Asia/Tokyo", "Asia/Tokyo"));
     }
   }
 

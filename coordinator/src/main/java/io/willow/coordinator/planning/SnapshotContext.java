@@ -391,11 +391,11 @@ final class SnapshotContext implements PlanningContext {
         new HashMap<>(
             spec.isFromFirstRelease()
                 ? Map.of(SessionSettings.FIRST_RELEASE_VIEW, "true")
-                : settings.sparkDefaults());
+                : request.run().getClusterDefaults(settings.sparkDefaults()));
     if (spec.isFromEarlierRelease()) {
       parameters.put(SessionSettings.EARLIER_RELEASE, "true");
     }
-    parameters.putAll(request.run().parameters());
+    parameters.putAll(request.run().removeClusterDefaults().parameters());
     return parameters;
   }
 

@@ -62,6 +62,20 @@ public final class JobSubmitter {
   private final int maxIdleJobCount;
   private final DefinitionLoader definitions;
 
+  /** Logged with each run that outlives this process, so that a restart cannot change them. */
+  private final Map<String, String> sparkDefaults;
+
+  /** For a cluster without SQL defaults. */
+  JobSubmitter(
+      ControlAccess access,
+      long ownSessionId,
+      ClusterState state,
+      Proposer proposer,
+      DefinitionLoader definitions,
+      int unshardedJobCount) {
+    this(access, ownSessionId, state, proposer, definitions, unshardedJobCount, Map.of());
+  }
+
   /** See {@link JobDispatcher} for {@code unshardedJobCount}. */
   public JobSubmitter(
       ControlAccess access,
@@ -69,7 +83,9 @@ public final class JobSubmitter {
       ClusterState state,
       Proposer proposer,
       DefinitionLoader definitions,
-      int unshardedJobCount) {
+      int unshardedJobCount,
+      Map<String, String> sparkDefaults) {
+    this.sparkDefaults = sparkDefaults;
     maxIdleJobCount = Math.min(unshardedJobCount, MAX_IDLE_JOB_COUNT);
     this.ownSessionId = ownSessionId;
     this.state = state;
@@ -95,15 +111,16 @@ public final class JobSubmitter {
     request.jobs().forEach(job -> JobTextLimit.checkNameLength(job.name()));
     RunSpec spec =
         new RunSpec(
-            request.id(),
-            computeFingerprint(
-                request.jobs().stream().map(RunRequest.JobSource::sql), request.parameters()),
-            request.maxJobs(),
-            request.priority(),
-            request.parameters(),
-            RunSpec.NO_OWNER,
-            new RunSpec.Scheduling(
-                request.queue(), request.deadlineMillis(), request.jobTimeoutMillis()));
+                request.id(),
+                computeFingerprint(
+                    request.jobs().stream().map(RunRequest.JobSource::sql), request.parameters()),
+                request.maxJobs(),
+                request.priority(),
+                request.parameters(),
+                RunSpec.NO_OWNER,
+                new RunSpec.Scheduling(
+                    request.queue(), request.deadlineMillis(), request.jobTimeoutMillis()))
+            .withClusterDefaults(sparkDefaults);
     RequestFence fence = openFence(spec.id());
     if (request.retryFailed()) {
       submitOrRetryRun(fence, spec, request);
@@ -265,13 +282,14 @@ public final class JobSubmitter {
       Map<String, String> parameters) {
     RunSpec spec =
         new RunSpec(
-            id,
-            computeFingerprint(Stream.of(job.name(), requestText), parameters),
-            0,
-            INTERACTIVE_PRIORITY,
-            parameters,
-            RunSpec.NO_OWNER,
-            RunSpec.Scheduling.DEFAULT);
+                id,
+                computeFingerprint(Stream.of(job.name(), requestText), parameters),
+                0,
+                INTERACTIVE_PRIORITY,
+                parameters,
+                RunSpec.NO_OWNER,
+                RunSpec.Scheduling.DEFAULT)
+            .withClusterDefaults(sparkDefaults);
     return awaitCommit(
         id,
         submitJobs(

@@ -5,6 +5,7 @@ import io.willow.api.RunIds;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The settings shared by the jobs of one submission.
@@ -26,6 +27,12 @@ public record RunSpec(
   public static final long NO_OWNER = 0;
 
   private static final int MAX_FINISHED_PARAMETER_CHARACTERS = 256;
+
+  /**
+   * Prefixes the parameters that hold the cluster's SQL defaults. It is also a parameter itself,
+   * since a run without defaults differs from one that has not recorded them.
+   */
+  private static final String DEFAULT_PREFIX = "willow.clusterDefault.";
 
   /** Shares the common values, because each retained run has its own decoded copy. */
   public RunSpec {
@@ -70,6 +77,43 @@ public record RunSpec(
     return ownerSessionId != NO_OWNER;
   }
 
+  /** Records the cluster's SQL defaults until the run's current attempt has finished. */
+  public RunSpec withClusterDefaults(Map<String, String> defaults) {
+    Map<String, String> values = new TreeMap<>(parameters);
+    values.put(DEFAULT_PREFIX, "");
+    defaults.forEach((name, value) -> values.put(DEFAULT_PREFIX + name, value));
+    return withParameters(values);
+  }
+
+  /** Returns the recorded defaults, or {@code currentDefaults} if the run has recorded none. */
+  public Map<String, String> getClusterDefaults(Map<String, String> currentDefaults) {
+    if (!parameters.containsKey(DEFAULT_PREFIX)) {
+      return currentDefaults;
+    }
+    Map<String, String> defaults = new TreeMap<>();
+    parameters.forEach(
+        (name, value) -> {
+          if (name.startsWith(DEFAULT_PREFIX) && !name.equals(DEFAULT_PREFIX)) {
+            defaults.put(name.substring(DEFAULT_PREFIX.length()), value);
+          }
+        });
+    return defaults;
+  }
+
+  /** Returns the run with only the parameters of its request. */
+  public RunSpec removeClusterDefaults() {
+    if (!parameters.containsKey(DEFAULT_PREFIX)) {
+      return this;
+    }
+    Map<String, String> values = new TreeMap<>(parameters);
+    values.keySet().removeIf(name -> name.startsWith(DEFAULT_PREFIX));
+    return withParameters(values);
+  }
+
+  private RunSpec withParameters(Map<String, String> values) {
+    return new RunSpec(id, fingerprint, maxJobs, priority, values, ownerSessionId, scheduling);
+  }
+
   /** Returns the length of the parameters and of the statements of {@code jobs}. */
   public long countCharacters(List<JobSpec> jobs) {
     return parameters.entrySet().stream()
@@ -83,22 +127,16 @@ public record RunSpec(
     return shrinkParameters().parameters.equals(other.shrinkParameters().parameters);
   }
 
-  /** Replaces long parameters with their hash, which is all that a retry needs. */
+  /** Keeps the request's parameters, or the hash of long ones, which is all that a retry needs. */
   RunSpec shrinkParameters() {
-    if (countCharacters(List.of()) <= MAX_FINISHED_PARAMETER_CHARACTERS) {
-      return this;
+    RunSpec requested = removeClusterDefaults();
+    if (requested.countCharacters(List.of()) <= MAX_FINISHED_PARAMETER_CHARACTERS) {
+      return requested;
     }
     long hash =
-        parameters.entrySet().stream()
+        requested.parameters.entrySet().stream()
             .mapToLong(entry -> TextHash.computeHash(entry.getKey() + '\0' + entry.getValue()))
             .sum();
-    return new RunSpec(
-        id,
-        fingerprint,
-        maxJobs,
-        priority,
-        Map.of("willow.parameters.hash", Long.toHexString(hash)),
-        ownerSessionId,
-        scheduling);
+    return withParameters(Map.of("willow.parameters.hash", Long.toHexString(hash)));
   }
 }

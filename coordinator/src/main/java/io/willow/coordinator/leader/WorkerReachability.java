@@ -5,9 +5,11 @@ import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Finds the coordinators that reach the leader but too few workers to drive jobs or repair files. A
@@ -25,7 +27,11 @@ public final class WorkerReachability {
   /** If the workers are down, every coordinator has reported by then, and no job moves. */
   private static final int MIN_REPORT_COUNT = 3;
 
-  private record Shortfall(int workerCount, int reportCount, long reportedAtMillis) {}
+  /**
+   * The last {@link #MIN_REPORT_COUNT} reports of a session, newest first. Sessions report at
+   * different times, so a single report may differ only because a worker has started or stopped.
+   */
+  private record Shortfall(List<Integer> workerCounts, long reportedAtMillis) {}
 
   private final long ownSessionId;
   private final EventLoop loop;
@@ -71,12 +77,13 @@ public final class WorkerReachability {
 
   public void onReport(Command.ReportReachableWorkers report) {
     Shortfall previous = shortfalls.get(report.sessionId());
-    shortfalls.put(
-        report.sessionId(),
-        new Shortfall(
-            report.workerCount(),
-            previous == null ? 1 : previous.reportCount() + 1,
-            loop.getElapsedMillis()));
+    List<Integer> workerCounts =
+        Stream.concat(
+                Stream.of(report.workerCount()),
+                previous == null ? Stream.empty() : previous.workerCounts().stream())
+            .limit(MIN_REPORT_COUNT)
+            .toList();
+    shortfalls.put(report.sessionId(), new Shortfall(workerCounts, loop.getElapsedMillis()));
   }
 
   /**
@@ -89,7 +96,7 @@ public final class WorkerReachability {
     int bestCount =
         sessionIds.stream()
             .map(shortfalls::get)
-            .mapToInt(shortfall -> shortfall == null ? countMembers() : shortfall.workerCount())
+            .mapToInt(shortfall -> shortfall == null ? countMembers() : Collections.min(shortfall.workerCounts()))
             .max()
             .orElse(0);
     return sessionIds.stream()
@@ -100,9 +107,9 @@ public final class WorkerReachability {
   private boolean isPartitioned(long sessionId, int bestCount) {
     Shortfall shortfall = shortfalls.get(sessionId);
     return shortfall != null
-        && shortfall.reportCount() >= MIN_REPORT_COUNT
+        && shortfall.workerCounts().size() >= MIN_REPORT_COUNT
         && loop.getElapsedMillis() - shortfall.reportedAtMillis() <= CURRENT_MILLIS
-        && 2 * shortfall.workerCount() <= bestCount;
+        && 2 * Collections.max(shortfall.workerCounts()) <= bestCount;
   }
 
   private int countMembers() {

@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerLossTest {
@@ -19,6 +21,25 @@ class WorkerLossTest {
    * A loss takes about 6 ms under load, and a coordinator that is silent for 2 s loses its jobs.
    */
   private static final int MAX_LOSSES_PER_TURN = 300;
+
+  /** Coordinators that started at different times report each change at different times. */
+  @ParameterizedTest
+  @CsvSource({"0, 20000", "20000, 0"})
+  void queryOutlivesAnOutageThatOneWorkerJoinsLateOrLeavesEarly(
+      long crashDelayMillis, long earlyRestartMillis) {
+    for (long seed = 0; seed < 20; seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
+      cluster.coordinators.forEach(node -> node.crash(cluster.random.nextLong(1, 2_000)));
+      cluster.time.runFor(20_000);
+      cluster.openQuery();
+      cluster.workers.stream().skip(1).forEach(worker -> worker.crash(60_000));
+      cluster.time.runFor(crashDelayMillis + cluster.random.nextLong(2_000));
+      cluster.workers.getFirst().crash(60_000 - crashDelayMillis - earlyRestartMillis);
+      cluster.time.runFor(90_000);
+
+      assertThat(cluster.checker.state.getJobs().getJob(1).outcome()).as("seed %d", seed).isNull();
+    }
+  }
 
   @Test
   @ExpectedToFail("One turn of the event loop makes every driver handle every lost worker")

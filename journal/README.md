@@ -145,7 +145,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [With one of three coordinators down, a restart of another stops the cluster](bug-restart-needs-both-peers.md)
 - [A job that was queued in a backup committed again after the restore](bug-restored-job-commits-twice.md)
 - [A restored `DELETE` and `INSERT` lost confirmed rows](bug-restored-reload-loses-rows.md)
-- [A result ended early after every worker had restarted](bug-result-cut-after-worker-restart.md)
 - [A started job fails at the row size limit](bug-row-limit-fails-started-job.md)
 - [A join read partitions that its job had not locked](bug-scan-outside-read-lock.md)
 - [A single coordinator cannot recover a corrupt log entry](bug-single-corrupt-log.md)
@@ -351,6 +350,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Spark read an overwritten directory with its old columns](bug-overwrite-keeps-parquet-summary.md)
 - [An overwrite kept rows, or failed, because of `name=value` directories](bug-overwrite-misjudges-directories.md)
 - [An overwrite of streaming output hid its own rows](bug-overwrite-streaming-output.md)
+- [A test's writer got no core beside an endless query](bug-overwrite-test-starved.md)
 - [An overwrite deleted files behind a symbolic link](bug-overwrite-through-link.md)
 - [PARTITION (column) on an ordinary column replaced the table](bug-partition-clause-unchecked.md)
 - [A PARTITION constant selected the wrong partition](bug-partition-constant-conversion.md)
@@ -404,6 +404,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [The test of the page reserve raced with the spill writer](bug-reserve-test-race.md)
 - [After a move to another disk, a queued `DROP` deleted the input of a failed job](bug-restore-releases-later-writers.md)
 - [A job of a restored backup deleted committed files of a REST catalog](bug-restored-job-deletes-outside-files.md)
+- [A result ended early after every worker had restarted](bug-result-cut-after-worker-restart.md)
 - [Names in finished jobs exhausted every coordinator](bug-retained-names.md)
 - [Parameters of finished runs exhausted every coordinator](bug-retained-parameters.md)
 - [Retiring a disk removed every copy of its files](bug-retired-disk-holds-every-copy.md)

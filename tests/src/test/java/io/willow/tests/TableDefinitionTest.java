@@ -200,7 +200,7 @@ class TableDefinitionTest {
                 "CREATE TABLE appended_reader AS SELECT * FROM appended, ("
                     + TestCluster.ENDLESS_QUERY
                     + ")"));
-    String writerRunId = cluster.submitJobs(List.of("INSERT INTO appended VALUES (2)"));
+    String writerRunId = cluster.submitUrgentJob("INSERT INTO appended VALUES (2)");
     try {
       TestCluster.waitUntil(
           "the append waits or has ended",

@@ -35,9 +35,11 @@ import java.util.stream.Stream;
 public final class TestCluster implements AutoCloseable {
   public static final Path HOME = Path.of(System.getProperty("willow.home"));
 
-  /** Runs for hours in little memory. */
+  /** Runs for hours in little memory, and leaves none of six cores to a job that ranks later. */
   public static final String ENDLESS_QUERY =
       "SELECT max(hash(a.id, b.id)) AS result FROM range(3000000) a CROSS JOIN range(3000000) b";
+
+  private static final int QUERY_PRIORITY = 10;
 
   private static final Duration TIMEOUT =
       Duration.ofSeconds(Long.getLong("willow.test.timeout-seconds", 600));
@@ -231,13 +233,22 @@ public final class TestCluster implements AutoCloseable {
 
   /** Submits the statements as one run and returns its id. */
   public String submitJobs(List<String> statements) {
+    return submitJobs(statements, 0);
+  }
+
+  /** Submits a run that gets cores even while a job or query runs {@link #ENDLESS_QUERY}. */
+  public String submitUrgentJob(String statement) {
+    return submitJobs(List.of(statement), QUERY_PRIORITY + 1);
+  }
+
+  private String submitJobs(List<String> statements, int priority) {
     String runId = UUID.randomUUID().toString();
     List<RunRequest.JobSource> jobs =
         IntStream.range(0, statements.size())
             .mapToObj(
                 index -> new RunRequest.JobSource("statement_" + index, statements.get(index)))
             .toList();
-    client.submitRun(new RunRequest(runId, jobs, 0, 0, Map.of()));
+    client.submitRun(new RunRequest(runId, jobs, 0, priority, Map.of()));
     return runId;
   }
 

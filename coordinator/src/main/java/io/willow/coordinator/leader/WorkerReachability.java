@@ -96,7 +96,9 @@ public final class WorkerReachability {
     int bestCount =
         sessionIds.stream()
             .map(shortfalls::get)
-            .mapToInt(shortfall -> shortfall == null ? countMembers() : Collections.min(shortfall.workerCounts()))
+            .mapToInt(
+                shortfall ->
+                    shortfall == null ? countMembers() : Collections.min(shortfall.workerCounts()))
             .max()
             .orElse(0);
     return sessionIds.stream()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
 import io.willow.api.JobStatus;
+import io.willow.api.QueryRequest;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -56,10 +58,12 @@ class ConcurrentOverwriteTest {
     try {
       startEndlessQuery(source, queryIds);
       // An append waits for no query.
-      cluster.queryRows("INSERT INTO " + table + " VALUES (0, '1')");
+      String appendId = cluster.submitUrgentJob("INSERT INTO " + table + " VALUES (0, '1')");
+      assertThat(cluster.awaitRun(appendId).jobs().getFirst().state())
+          .isEqualTo(JobState.COMMITTED);
       runId =
-          cluster.submitJobs(
-              List.of("INSERT OVERWRITE " + table + " PARTITION (day = '0') VALUES (0)"));
+          cluster.submitUrgentJob(
+              "INSERT OVERWRITE " + table + " PARTITION (day = '0') VALUES (0)");
       waitUntil(
           "the overwrite has written its file",
           () ->
@@ -79,20 +83,20 @@ class ConcurrentOverwriteTest {
 
   /** Adds the job's id to {@code queryIds}, and returns once it has listed the table. */
   private void startEndlessQuery(String source, Deque<String> queryIds) {
-    List<String> earlierIds =
-        cluster.getClient().listJobs(100).stream().map(JobStatus::id).toList();
-    Thread.startVirtualThread(
-        new FutureTask<>(
-            () ->
-                cluster.queryRows(
-                    TestCluster.ENDLESS_QUERY + " UNION ALL SELECT id FROM " + source)));
+    QueryRequest request =
+        new QueryRequest(
+            UUID.randomUUID().toString(),
+            TestCluster.ENDLESS_QUERY + " UNION ALL SELECT id FROM " + source,
+            Map.of());
+    Thread.startVirtualThread(new FutureTask<>(() -> cluster.getClient().executeQuery(request)));
     waitUntil(
         "the query is planned",
         () ->
             queryIds.addAll(
                 cluster.getClient().listJobs(100).stream()
                     .filter(
-                        job -> job.state() == JobState.RUNNING && !earlierIds.contains(job.id()))
+                        job ->
+                            job.state() == JobState.RUNNING && job.runId().startsWith(request.id()))
                     .map(JobStatus::id)
                     .filter(id -> !cluster.getClient().getJob(id).stages().isEmpty())
                     .toList()));

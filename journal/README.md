@@ -121,8 +121,8 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 ### Open
 
 - [A cached view sees writes to the table of its subquery](bug-cached-subquery-rows.md)
-- [A worker whose restored disk was full never joined](bug-copied-full-disk-blocks-worker.md)
 - [A cancellation outlives its run's id](bug-cancellation-outlives-id.md)
+- [A worker whose restored disk was full never joined](bug-copied-full-disk-blocks-worker.md)
 - [A counted group captured other text in a long string](bug-counted-empty-group.md)
 - [CSV tables that were read correctly are refused as ambiguous](bug-csv-dialect-refusals.md)
 - [A drained worker had the only copies on a failed disk](bug-drained-with-failed-disk.md)

@@ -10,4 +10,4 @@ Found by a model that did not write the code (ordering-6, xsql-3, xsql-6, vlake-
 - Failed attempts: Refusing such scripts broke valid ones. Taking the schema from the catalog at submission fails for repeated requests and for tables that the run creates.
 - **Status:** open if another script or connection changes the table. Its job does not know the view, since the cluster keeps no sessions.
 - Regression of the fix: Binding each view twice doubled the work with each view of a chain. `ViewOrigin` now keeps the names (`chainOfTemporaryViewsOverAReplacedOneIsPlannedInTime`).
-- Test: `ScriptTest.addedColumnHidesNoOtherColumnOfATemporaryView`, `temporaryViewKeepsItsColumnsWhenItsInputViewIsReplaced`; `temporaryViewKeepsItsColumnsWhenItsTableIsReplaced` and the `temporaryViewKeepsItsColumnOrder` tests, of which the one with another session is expected to fail.
+- Test: `ScriptTest.addedColumnHidesNoOtherColumnOfATemporaryView`, `temporaryViewKeepsItsColumnsWhenItsInputViewIsReplaced`; `temporaryViewKeepsItsColumnsWhenItsTableIsReplaced`, `temporaryViewKeepsItsColumnOrderInARun` and `temporaryViewKeepsItsColumnOrderAcrossTheRequestsOfASession`. `temporaryViewKeepsItsColumnOrderWhenAnotherSessionReplacesItsTable` is expected to fail.

@@ -187,6 +187,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [An INSERT with a column list swapped struct fields](bug-column-list-struct-fields.md)
 - [Commands exited 0 when their output was lost](bug-command-output-lost.md)
 - [A committed import was reported as failed](bug-committed-import-reported-failed.md)
+- [A compaction left files in an earlier partition spec](bug-compaction-keeps-earlier-spec.md)
 - [array_sort ordered ties opposite to Spark](bug-comparator-ties.md)
 - [Compressed text lost everything after its first stream](bug-compressed-remainder.md)
 - [Concurrent submissions of short scripts exhausted every coordinator](bug-concurrent-submissions-exhaust-heap.md)

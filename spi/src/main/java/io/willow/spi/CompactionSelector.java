@@ -30,6 +30,13 @@ public final class CompactionSelector {
     }
   }
 
+  /** Selects the file at {@code location}, whatever its size and partition. */
+  public void selectFile(String location) {
+    if (locations.size() < MAX_FILE_COUNT) {
+      locations.add(location);
+    }
+  }
+
   public Set<String> getLocations() {
     return locations;
   }

@@ -79,9 +79,9 @@ public interface TableSnapshot {
 
   /**
    * Returns the locations of the files that are worth rewriting and may have rows of {@code
-   * request}.
+   * request}. {@code options} are those of {@code rewrite_data_files}.
    */
-  default Set<String> selectFilesToCompact(ScanRequest request) {
+  default Set<String> selectFilesToCompact(ScanRequest request, Map<String, String> options) {
     throw new WillowException(
         ErrorCode.UNSUPPORTED, "Only managed and Iceberg tables can be compacted");
   }

@@ -66,8 +66,10 @@ public sealed interface PlannedStatement {
   /**
    * @param filter the plan of a query whose scan has the rows to compact, or null for all
    * @param order the text of an ORDER BY list, or empty
+   * @param options the entries of the argument {@code options}
    */
-  record CompactTable(@Nullable JobPlan filter, String order) implements PlannedStatement {}
+  record CompactTable(@Nullable JobPlan filter, String order, Map<String, String> options)
+      implements PlannedStatement {}
 
   record CreateView(String query, Schema schema, IfExists ifExists) implements PlannedStatement {}
 

@@ -216,7 +216,7 @@ final class ManagedTable implements TableSnapshot {
   }
 
   @Override
-  public Set<String> selectFilesToCompact(ScanRequest request) {
+  public Set<String> selectFilesToCompact(ScanRequest request, Map<String, String> options) {
     CompactionSelector selector = new CompactionSelector();
     version.segments().stream()
         .filter(segment -> request.partitionFilter().test(segment.getPartitionValues()))

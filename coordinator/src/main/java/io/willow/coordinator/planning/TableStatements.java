@@ -142,7 +142,12 @@ final class TableStatements {
                 new ScanRequest(Schema.of(), List.of(), _ -> true, ScanRequest.ALL_FILES, 1));
     return compactFiles(
         requests
-            .flatMap(scan -> context.getTable(name).selectFilesToCompact(scan).stream())
+            .flatMap(
+                scan ->
+                    context
+                        .getTable(name)
+                        .selectFilesToCompact(scan, compaction.options())
+                        .stream())
             .collect(Collectors.toSet()),
         compaction.order());
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.plan.Expression;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.JobPlan;
 import io.willow.spi.SnapshotSelector;
@@ -180,7 +181,24 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY, "sort_order must be a list of sort keys, got " + order);
     }
-    return new PlannedStatement.CompactTable(filter, keys);
+    return new PlannedStatement.CompactTable(filter, keys, bindOptions(call));
+  }
+
+  /** Returns the constant entries of the argument {@code options => map(key, value, ...)}. */
+  private Map<String, String> bindOptions(Statement.CallProcedure call) {
+    Map<String, String> options = new TreeMap<>();
+    if (call.arguments().get("options") instanceof ExpressionNode.FunctionCall map
+        && map.name().equalsIgnoreCase("map")) {
+      List<Expression> arguments =
+          Lists.map(map.arguments(), node -> QueryBinder.bindConstant(node, session, context));
+      for (int index = 0; index + 1 < arguments.size(); index += 2) {
+        if (arguments.get(index) instanceof Literal key
+            && arguments.get(index + 1) instanceof Literal value) {
+          options.put(String.valueOf(key.value()), String.valueOf(value.value()));
+        }
+      }
+    }
+    return options;
   }
 
   private PlannedStatement planOrphanRemoval(Statement.CallProcedure call) {

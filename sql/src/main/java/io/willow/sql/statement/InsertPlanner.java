@@ -81,7 +81,7 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
             ? !isIceberg(table)
                 || session.getSettings().hasEarlierReleaseRules()
                 || !insert.overwrite()
-                || findOverwriteMode(table).filter("dynamic"::equalsIgnoreCase).isEmpty()
+                || !isDynamicBySetting(table)
             : insert.overwrite() && overwritesStatically(insert.target(), table);
     if (insert.overwrite() && !isStatic) {
       checkDynamicOverwrite(insert.target(), table);
@@ -186,6 +186,12 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
               .formatted(name, SessionSettings.OVERWRITE_MODE, OVERWRITE_MODE_PROPERTY));
     }
     return mode.filter("static"::equalsIgnoreCase).isPresent();
+  }
+
+  /** Spark ignores an Iceberg table's property, so it alone does not make the mode dynamic. */
+  private boolean isDynamicBySetting(TableSnapshot.Metadata table) {
+    return findOverwriteMode(table).filter("dynamic"::equalsIgnoreCase).isPresent()
+        && session.getSettings().findValue(SessionSettings.OVERWRITE_MODE).isPresent();
   }
 
   private Optional<String> findOverwriteMode(TableSnapshot.Metadata table) {

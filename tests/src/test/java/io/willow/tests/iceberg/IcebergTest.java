@@ -47,6 +47,7 @@ import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -741,6 +742,71 @@ class IcebergTest extends IcebergFixture {
     assertRows("TABLE lake.db.dynamic", "1|a");
     execute(overwrite + "true");
     assertRows("TABLE lake.db.dynamic", "2|a");
+  }
+
+  @Test
+  void overwriteOfAConstantPartitionIsStaticDespiteTheProperty() {
+    execute(
+        "CREATE TABLE lake.db.rejects PARTITIONED BY (p) TBLPROPERTIES (partitionOverwriteMode = 'dynamic') AS SELECT id, id AS p FROM range(3)");
+    String overwrite = "INSERT OVERWRITE lake.db.rejects PARTITION (p = 1) SELECT 9 WHERE false";
+    execute("SET spark.sql.sources.partitionOverwriteMode=dynamic; " + overwrite);
+    assertRows("SELECT id FROM lake.db.rejects", "0", "1", "2");
+    execute(overwrite);
+    assertRows("SELECT id FROM lake.db.rejects", "0", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          dropped  | day, region | DROP PARTITION FIELD region             | dynamic | PARTITION (day = 1) VALUES (9, 1)
+          added    | region      | ADD PARTITION FIELD day                 | dynamic | VALUES (9, 1, 1), (9, 1, 2)
+          replaced | region      | REPLACE PARTITION FIELD region WITH day | static  | PARTITION (day = 1) VALUES (9, 1)
+          """)
+  void overwriteReplacesRowsThatACompactionMovedFromAnEarlierPartitionSpec(
+      String name, String fields, String evolution, String mode, String source) {
+    assertRows(
+        """
+        SET spark.sql.sources.partitionOverwriteMode=%4$s;
+        CREATE TABLE %1$s (id INT, day INT, region INT) USING iceberg PARTITIONED BY (%2$s);
+        INSERT INTO %1$s VALUES (1, 1, 1), (2, 2, 1), (3, 1, 2), (4, NULL, 2);
+        ALTER TABLE %1$s %3$s;
+        CALL system.rewrite_data_files(table => '%1$s', options => map('rewrite-all', 'true'));
+        INSERT OVERWRITE %1$s %5$s;
+        SELECT DISTINCT id FROM %1$s
+        """
+            .formatted("lake.db.field_" + name, fields, evolution, mode, source),
+        "2",
+        "4",
+        "9");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          4 | 'rewrite-all', 'false' | 5
+          5 | 'rewrite-all', 'false' | 5
+          2 | 'min-input-files', '2' | 2
+          1 | 'min-input-files', '1' | 2
+          1 | 'rewrite-all', 'true'  | 1
+          """)
+  void compactionMovesFilesFromAnEarlierPartitionSpecIfThereAreEnough(
+      int fileCount, String options, int expectedRowCount) {
+    assertRows(
+        """
+        SET spark.sql.sources.partitionOverwriteMode=dynamic;
+        CREATE OR REPLACE TABLE lake.db.respecified PARTITIONED BY (id, day) AS SELECT id, id AS day FROM range(%d);
+        ALTER TABLE lake.db.respecified DROP PARTITION FIELD id;
+        CALL system.rewrite_data_files(table => 'lake.db.respecified', options => map(%s));
+        INSERT OVERWRITE lake.db.respecified VALUES (9, 0);
+        SELECT count(*) FROM lake.db.respecified
+        """
+            .formatted(fileCount, options),
+        Integer.toString(expectedRowCount));
   }
 
   @ParameterizedTest

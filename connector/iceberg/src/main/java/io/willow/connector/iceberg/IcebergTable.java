@@ -221,19 +221,24 @@ final class IcebergTable implements TableSnapshot {
   }
 
   @Override
-  public Set<String> selectFilesToCompact(ScanRequest request) {
+  public Set<String> selectFilesToCompact(ScanRequest request, Map<String, String> options) {
     CompactionSelector selector = new CompactionSelector();
+    EarlierSpecSelector earlierSpecs = new EarlierSpecSelector(metadata, options);
     Expression filter = IcebergFilters.convertFilters(files.schema(), request);
     try (Stream<IcebergFiles.Entry> entries =
         IcebergErrors.call(handle.getName(), () -> files.openEntries(filter))) {
       entries.forEach(
-          entry ->
-              selector.addFile(
-                  List.of(entry.file().specId(), entry.file().partition()),
-                  StoreFileIo.toDataFile(entry.file()).location(),
-                  entry.file().fileSizeInBytes(),
-                  !entry.deletes().isEmpty()));
+          entry -> {
+            String location = StoreFileIo.toDataFile(entry.file()).location();
+            earlierSpecs.addFile(entry.file(), location);
+            selector.addFile(
+                List.of(entry.file().specId(), entry.file().partition()),
+                location,
+                entry.file().fileSizeInBytes(),
+                !entry.deletes().isEmpty());
+          });
     }
+    earlierSpecs.addSelectionTo(selector);
     return selector.getLocations();
   }
 

@@ -130,6 +130,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [One hung block device silences a worker](bug-hung-device-stalls-reclaim.md)
 - [Iceberg writes fail after a fast clock is corrected](bug-iceberg-fast-clock.md)
 - [Iceberg writes ignored CLUSTERED BY and accept-any-schema](bug-iceberg-ignored-write-rules.md)
+- [A file without a column read NULL instead of its inherited DEFAULT](bug-inherited-default-reads-null.md)
 - [A late CREATE TABLE request recreates a dropped table](bug-late-create-recreates-table.md)
 - [A late deletion removed a later export's file](bug-late-deletion-hits-export.md)
 - [Pages without ORDER BY repeat and omit rows](bug-limit-keeps-first-arrivals.md)
@@ -138,6 +139,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [The loss of 1,000 workers stalls a coordinator](bug-mass-worker-loss-stalls.md)
 - [A branch of a multi-insert read what an earlier branch had written](bug-multi-insert-reads-own-rows.md)
 - [An overwrite keeps the subdirectories of its partitions](bug-overwrite-keeps-subdirectory.md)
+- [A path read of another partition closes a dependency cycle](bug-path-read-false-cycle.md)
 - [A query fails beside a slow commit, or beside constant appends to two directories](bug-query-fails-beside-commits.md)
 - [Queue shares are inexact on small clusters](bug-queue-share-rounding.md)
 - [A drop or rename in a REST catalog takes two requests](bug-rename-is-not-atomic.md)
@@ -151,6 +153,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A worker's heap limits how much it can spill](bug-spill-limited-by-heap.md)
 - [A temporary view lost or swapped columns](bug-temporary-view-columns.md)
 - [A transient read error made intact copies unavailable for good](bug-transient-read-error.md)
+- [UPDATE and MERGE copy their condition for each assigned column](bug-update-copies-condition.md)
 - [Views of earlier releases returned other rows after an upgrade](bug-upgrade-changes-view-rows.md)
 - [The web UI shows false states and figures](bug-web-ui-figures.md)
 

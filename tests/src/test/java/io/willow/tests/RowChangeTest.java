@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DELETE, UPDATE and MERGE on a cluster. */
 class RowChangeTest {
@@ -167,6 +170,24 @@ class RowChangeTest {
 
     assertThat(queryText("SELECT count(*), count_if(amount IN (1, 2)) FROM tied_rows"))
         .isEqualTo("[[4, 1]]");
+  }
+
+  @Test
+  @ExpectedToFail("Each assigned column has a copy of the condition, so the plan exceeds its limit")
+  void updatesManyColumnsUnderALargeCondition() {
+    queryText(
+        "CREATE TABLE erased_users AS SELECT repeat('0', 1000) AS user_id, "
+            + joinItems(40, "0 AS c%d"));
+
+    queryText(
+        "UPDATE erased_users SET %s WHERE user_id IN (%s)"
+            .formatted(joinItems(40, "c%d = 1"), joinItems(250, "'%01000d'")));
+
+    assertThat(queryText("SELECT c0, c39 FROM erased_users")).isEqualTo("[[1, 1]]");
+  }
+
+  private static String joinItems(int count, String format) {
+    return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(", "));
   }
 
   private String listRows(String table) {

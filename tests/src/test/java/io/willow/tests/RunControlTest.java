@@ -253,6 +253,24 @@ class RunControlTest {
         .isEqualTo(JobState.SKIPPED);
   }
 
+  @Test
+  @ExpectedToFail("The job order does not evaluate date arithmetic, so it finds a cycle")
+  void pathReadOfThePreviousDayClosesNoCycle() throws IOException {
+    Path root = Files.createTempDirectory(cluster.getFilesDirectory(), "previous_day");
+    for (String table : List.of("day_totals", "day_balances")) {
+      cluster.queryRows(
+          "CREATE TABLE %s USING parquet PARTITIONED BY (day) LOCATION '%s' AS SELECT 1 AS id, DATE '2026-03-01' AS day"
+              .formatted(table, root.resolve(table)));
+    }
+    String runId =
+        cluster.submitJobs(
+            List.of(
+                "INSERT OVERWRITE day_totals PARTITION (day = '2026-03-02') SELECT id FROM parquet.`%s` WHERE day = DATE '2026-03-02' - INTERVAL 1 DAY"
+                    .formatted(root.resolve("day_balances")),
+                "INSERT OVERWRITE day_balances PARTITION (day = '2026-03-02') SELECT id FROM day_totals WHERE day = '2026-03-02'"));
+    assertThat(cluster.awaitRun(runId).jobs()).extracting(JobStatus::error).containsOnlyNulls();
+  }
+
   /** Returns the state of a reader of {@code source}, in which %s is the directory of the link. */
   private JobState readLinkAfterFailedWriter(String linkName, String source) throws IOException {
     Path root = Files.createTempDirectory(cluster.getFilesDirectory(), "linked");

@@ -63,7 +63,8 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     }
     InsertPlanner.checkProperties(schema, properties, context, session);
     if (!isIceberg && declared.location() != null) {
-      markNullDefaults(schema, properties, declared.hasQuery());
+      boolean isParquet = declared.format().isEmpty() || declared.format().equals("parquet");
+      markNullDefaults(schema, properties, declared.hasQuery() && !isParquet);
     }
     List<PartitionField> partitionFields =
         schema.size() == 0
@@ -115,14 +116,14 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
   }
 
   /**
-   * A connector cannot evaluate a default such as {@code CAST(NULL AS INT)}. An inherited default
-   * serves only inserts, since the query writes every column.
+   * A connector cannot evaluate a default such as {@code CAST(NULL AS INT)}. The inherited default
+   * of a text format serves only inserts, since the table's own records may omit a NULL.
    */
   private void markNullDefaults(
-      Schema schema, Map<String, String> properties, boolean isInherited) {
+      Schema schema, Map<String, String> properties, boolean servesOnlyInserts) {
     for (Field column : schema.fields()) {
       if (ColumnRules.readProperties(properties, column.name()).defaultValue() != null
-          && (isInherited
+          && (servesOnlyInserts
               || (InsertPlanner.bindDefault(column, properties, context, session)
                       instanceof Literal literal
                   && literal.value() == null))) {

@@ -334,6 +334,40 @@ class DirectoryTableTest {
     assertRefused("SELECT sum(b) FROM $table", "DEFAULT of column b");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"USING parquet", "STORED AS PARQUET", ""})
+  void parquetFileWithoutAColumnThatInheritedADefaultIsRefused(String formatClause) {
+    createCopyWithDefault(formatClause);
+    queryText("INSERT INTO $table (a) VALUES (2)");
+    assertThat(queryText("TABLE $table ORDER BY a")).isEqualTo("[[1, null], [2, 7]]");
+    appendFileWithoutDefaultColumn("parquet");
+    assertRefused("SELECT sum(b) FROM $table", "DEFAULT of column b");
+    assertThat(queryText("SELECT sum(a) FROM $table")).isEqualTo("[[6]]");
+  }
+
+  @Test
+  @ExpectedToFail("An inherited default of a text format serves only inserts")
+  void jsonRecordWithoutAColumnHasItsInheritedDefault() {
+    createCopyWithDefault("USING json");
+    appendFileWithoutDefaultColumn("json");
+    assertThat(queryText("TABLE $table ORDER BY a")).isEqualTo("[[1, null], [3, 7]]");
+  }
+
+  private void createCopyWithDefault(String formatClause) {
+    queryText(
+        """
+        CREATE TABLE $table_source (a INT, b INT DEFAULT 7); INSERT INTO $table_source VALUES (1, NULL);
+        CREATE TABLE $table %s LOCATION '$root' AS TABLE $table_source
+        """
+            .formatted(formatClause));
+  }
+
+  private void appendFileWithoutDefaultColumn(String format) {
+    queryText(
+        "CREATE TABLE $table_narrow (a INT) USING %s LOCATION '$root'; INSERT INTO $table_narrow VALUES (3)"
+            .formatted(format));
+  }
+
   @Test
   void dropMalformedDropsAWholeTruncatedArray() {
     assertThat(

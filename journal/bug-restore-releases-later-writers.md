@@ -1,12 +1,15 @@
 # After a move to another disk, a queued `DROP` deleted the input of a failed job
 
-Found by a model that did not write the code (bops-1, cops-1, dops-1).
+Found by a model that did not write the code (bops-1, cops-1, dops-1, dops-2).
 
 - **Symptom:** An insert into a directory table failed as [unfinished in a backup](bug-restored-job-commits-twice.md), and the later `DROP` of its source committed.
 - **Cause:** A failure skips only the users of the job's target. It also releases the snapshot of a running job.
 - **Fix:** All later unfinished jobs of the backup fail too. A running job whose snapshot has the last copy of stored rows resumes, and looks for its commit id.
   So do the running jobs before it; resumed alone, it overwrote their inputs.
   At first only a managed table's files were compared, which missed `DROP COLUMN` and Iceberg inputs. Any change of columns, or of an Iceberg table in Willow's catalog, now counts.
+  Queries, compactions, a job's target, unread partitions and a history that is still kept do not; they let outside writers resume needlessly.
   The manual says how to move a cluster with its jobs.
-- **Test:** `RestoreTest.onlyARestoreFailsUnfinishedJobsFromTheFirstThatUsesOutsideData`, `movedClusterResumesAJobWhoseInputWasDropped`, `movedClusterResumesAJobWhoseInputLostValues`
+- **Test:** `RestoreTest.onlyARestoreFailsUnfinishedJobsFromTheFirstThatUsesOutsideData`, `movedClusterResumesAJobWhoseInputWasDropped`, `movedClusterResumesAJobWhoseInputLostValues`,
+  `restoreFailsAnOutsideWriterIfNoWriterHasLostAnInputRow`
 - **Cost:** Unrelated later jobs need a retry. After a real restore, a job that resumes takes effect again if the trace of its commit is gone.
+  A compaction of an input, or an append to an Iceberg input, cannot be told from an overwrite, so it lets the job resume too.

@@ -1,7 +1,6 @@
 package io.willow.coordinator;
 
 import io.willow.api.JobState;
-import io.willow.connector.iceberg.IcebergConnector;
 import io.willow.coordinator.driver.DriverFactory;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobPreparer;
@@ -22,7 +21,6 @@ import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.runtime.ReplicatedLog;
-import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
@@ -32,8 +30,6 @@ import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.StateListener;
-import io.willow.coordinator.state.TableDefinition;
-import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
@@ -41,12 +37,10 @@ import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.PushMergePolicy;
 import io.willow.scheduler.SizingOptions;
-import io.willow.spi.TableRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -325,7 +319,7 @@ public final class ControlPlane {
     // earlier running jobs, which include every reader of the rows that it replaces.
     long lastResumedJobId =
         state.getJobs().listRunningJobs().stream()
-            .filter(this::hasLastCopyOfInput)
+            .filter(job -> SnapshotInputs.hasLastCopy(job, state.getCatalog()))
             .mapToLong(Job::id)
             .max()
             .orElse(0);
@@ -349,34 +343,6 @@ public final class ControlPlane {
     // Newest first, so that no writer is merely skipped, which would permit a blind retry.
     proposer.propose(
         new Command.FailRestoredJobs(writerIds.reversed(), otherIds.reversed()), onApplied);
-  }
-
-  /** Returns whether the running job's snapshot may have values that its tables no longer have. */
-  private boolean hasLastCopyOfInput(Job job) {
-    Catalog catalog = state.getCatalog();
-    return job.execution() instanceof Job.Execution execution
-        && execution.snapshot().entrySet().stream()
-            .anyMatch(
-                input ->
-                    mayHaveLostValues(
-                        catalog.getVersion(input.getValue()), catalog.findTable(input.getKey())));
-  }
-
-  private static boolean mayHaveLostValues(TableVersion pinned, @Nullable TableVersion current) {
-    if (current != null && current.id() == pinned.id()) {
-      return false;
-    }
-    if (pinned.definition().findRecord() instanceof TableRecord record) {
-      // A directory keeps its files. An Iceberg record does not tell an append from an overwrite.
-      return record.connector().equals(IcebergConnector.NAME);
-    }
-    return !pinned.segments().isEmpty()
-        && !(current != null
-            && current.definition() instanceof TableDefinition.Managed after
-            && pinned.definition() instanceof TableDefinition.Managed before
-            && after.schema().equals(before.schema())
-            && after.fields().equals(before.fields())
-            && Set.copyOf(current.segments()).containsAll(pinned.segments()));
   }
 
   private void broadcastHistory() {

@@ -285,8 +285,35 @@ class RestoreTest {
     }
   }
 
+  @Test
+  void restoreFailsAnOutsideWriterIfNoWriterHasLostAnInputRow() throws IOException {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      cluster.queryRows(
+          CREATE_TABLE
+              + "; ALTER TABLE t SET TBLPROPERTIES ('willow.history.versions' = '5')"
+              + "; INSERT INTO t VALUES (0, 0)"
+              + "; CREATE TABLE archive (id BIGINT) USING parquet LOCATION '%s/archive'"
+                  .formatted(cluster.getFilesDirectory()));
+      String runId =
+          submitWithoutWorker(
+              cluster, "INSERT OVERWRITE archive SELECT id FROM t WHERE p = 1", SUM_QUERY);
+      TestCluster.waitUntil(
+          "all jobs run",
+          () ->
+              cluster.getClient().getRun(runId, 0).jobs().stream()
+                  .allMatch(job -> job.state() == JobState.RUNNING));
+      cluster.queryRows("ALTER TABLE t DROP PARTITION (p = 0)");
+      cluster.runCommand("cluster", "down");
+
+      cluster.runCommand("cluster", "up", "--restored");
+
+      assertThat(awaitJobStates(cluster, runId)).containsOnly(JobState.FAILED);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
+    "false, ALTER TABLE source DROP PARTITION (p = 1)",
     "false, ALTER TABLE source DROP COLUMN amount",
     "true, TRUNCATE TABLE source",
     "true, DROP TABLE source"
@@ -296,11 +323,12 @@ class RestoreTest {
     try (TestCluster cluster = startCluster("--workers=1")) {
       Path files = cluster.getFilesDirectory();
       cluster.queryRows(
-          "CREATE TABLE source %s AS SELECT id, id AS amount FROM range(4000)"
+          "CREATE TABLE source %s PARTITIONED BY (p) AS SELECT id, id AS amount, 1 AS p FROM range(4000)"
               .formatted(isIceberg ? "USING iceberg LOCATION '" + files + "/source'" : ""));
       cluster.queryRows(
           "CREATE TABLE archive (id BIGINT) USING parquet LOCATION '%s/archive'".formatted(files));
-      String runId = submitWithoutWorker(cluster, "INSERT INTO archive SELECT amount FROM source");
+      String runId =
+          submitWithoutWorker(cluster, "INSERT INTO archive SELECT amount FROM source WHERE p = 1");
       cluster.queryRows(removal);
       cluster.runCommand("cluster", "down");
 

@@ -465,6 +465,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A reader of `sales.history` depended on a table `sales`](bug-table-named-like-metadata.md)
 - [One job's task outputs exhausted a worker's heap](bug-task-outputs-heap.md)
 - [A name resolved to the wrong one of a temporary view and a table](bug-temporary-view-names.md)
+- [Two tests depended on earlier tests and on a probe's timing](bug-tests-depend-on-order.md)
 - [Text records ended a worker](bug-text-record-heap.md)
 - [A fallback plan numbered tied rows differently](bug-ties-depend-on-plan.md)
 - [The copies of a limit or window broke ties differently](bug-ties-in-copies.md)

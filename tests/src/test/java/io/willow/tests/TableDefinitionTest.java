@@ -233,7 +233,7 @@ class TableDefinitionTest {
         .isEqualTo("[[renaming, published, false], [renaming, reader, false], [, v, true]]");
     assertThat(queryText("SHOW TABLES IN renaming LIKE 'x|*e*d'"))
         .isEqualTo("[[renaming, published, false]]");
-    assertThat(queryText("SHOW DATABASES LIKE 'renam*'")).isEqualTo("[[renaming]]");
+    assertThat(queryText("SHOW DATABASES LIKE 'renami*'")).isEqualTo("[[renaming]]");
     assertThat(queryText("SHOW VIEWS IN renaming")).isEqualTo("[]");
     assertRefused("DROP DATABASE renaming CASCADE", "renaming.reader");
   }

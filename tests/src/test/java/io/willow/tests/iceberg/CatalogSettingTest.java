@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.willow.client.ClusterAddress;
+import io.willow.client.WillowClient;
 import io.willow.tests.TestCluster;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +30,8 @@ class CatalogSettingTest {
           StandardOpenOption.APPEND);
       String configuredId = isLeader(cluster, "coordinator-3") ? "coordinator-2" : "coordinator-3";
       cluster.runCommand("cluster", "restart-node", configuredId);
+      // A query is planned by its client's coordinator, which one slow probe would change.
+      WillowClient client = connectToFirstCoordinator(cluster);
 
       for (String statement :
           List.of(
@@ -32,7 +39,7 @@ class CatalogSettingTest {
               "DROP TABLE IF EXISTS lake.db.t",
               "ALTER TABLE t RENAME TO lake.db.t",
               "SHOW TABLES IN lake.db")) {
-        Throwable failure = catchThrowable(() -> cluster.queryRows(statement));
+        Throwable failure = catchThrowable(() -> client.executeQuery(statement).close());
         assumeFalse(
             isLeader(cluster, configuredId), "The leader plans the jobs of an idle cluster");
         assertThat(failure).hasMessageContaining("Catalog lake is configured on " + configuredId);
@@ -41,6 +48,15 @@ class CatalogSettingTest {
       cluster.queryRows("CREATE TABLE other.db.t AS TABLE t");
       assertThat(cluster.queryRows("TABLE other.db.t")).containsExactly(List.of("1"));
     }
+  }
+
+  private static WillowClient connectToFirstCoordinator(TestCluster cluster) throws IOException {
+    Path directory = cluster.getDirectory();
+    return new WillowClient(
+        ClusterAddress.resolve(
+            Files.readAllLines(directory.resolve(ClusterAddress.URLS_FILE)).getFirst(),
+            Files.readString(directory.resolve(ClusterAddress.TOKEN_FILE))),
+        Duration.ofMinutes(2));
   }
 
   private static boolean isLeader(TestCluster cluster, String id) {

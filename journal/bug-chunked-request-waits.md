@@ -5,6 +5,7 @@ Found by a model that did not write the code. It was a regression of [the budget
 - **Symptom:** Beside one unfinished request of 28 MB on a heap of 512 MB, a query of 100 KB without `Content-Length` got status 503 after 30 s.
 - **Cause:** A body of unknown length reserved the size limit, which is three quarters of a small budget.
 - **Fix:** It reserves each 16 KB as it arrives. Growing bodies could fill the budget and wait for each other, so `BodyBudget` keeps room for the largest to reach the limit.
+- **Regression of the fix (ecore-2):** A large chunked body took every free byte and then waited, which delayed small requests by 28 s. It now leaves an eighth of the size limit free.
 - **Considered:** A temporary file gives the length, but then the disk needs a bound too.
 - **Test:** `CoordinatorLimitsTest.chunkedRequestRunsBesideAnUnfinishedLargeOne` and `BodyBudgetTest`. `concurrentLargeRequestsTakeTurns` still checks the heap.
-- **Cost:** None. While chunked bodies are still arriving, all but the largest share a forty-eighth of a small heap.
+- **Cost:** None. While chunked bodies are still arriving, all but the largest share a seventy-seventh of a small heap.

@@ -10,11 +10,15 @@ import java.util.concurrent.TimeUnit;
  * Bounds the total size of request bodies. A body of unknown length reserves bytes as they arrive.
  *
  * <p>Such growing bodies cannot deadlock: all but the largest fit in {@code capacityBytes -
- * maxBodyBytes}, so the largest can reach {@code maxBodyBytes} once the other requests have ended.
+ * headroomBytes - maxBodyBytes}, so the largest can reach {@code maxBodyBytes} once the other
+ * requests have ended.
  */
 final class BodyBudget {
   private final long capacityBytes;
   private final long maxBodyBytes;
+
+  /** A large growing body leaves this much free, so that small requests pass while it waits. */
+  private final long headroomBytes;
 
   @GuardedBy("this")
   private final Set<Reservation> growingReservations = new HashSet<>();
@@ -22,9 +26,10 @@ final class BodyBudget {
   @GuardedBy("this")
   private long reservedBytes;
 
-  BodyBudget(long capacityBytes, long maxBodyBytes) {
+  BodyBudget(long capacityBytes, long maxBodyBytes, long headroomBytes) {
     this.capacityBytes = capacityBytes;
     this.maxBodyBytes = maxBodyBytes;
+    this.headroomBytes = headroomBytes;
   }
 
   /** One body's part of the budget. Its fields are accessed under the budget's lock. */
@@ -45,7 +50,9 @@ final class BodyBudget {
    */
   synchronized boolean tryReserveBytes(Reservation reservation, long byteCount, boolean isFinal)
       throws InterruptedException {
-    while (reservedBytes + byteCount - reservation.byteCount > capacityBytes
+    long limitBytes =
+        isFinal || byteCount <= headroomBytes / 2 ? capacityBytes : capacityBytes - headroomBytes;
+    while (reservedBytes + byteCount - reservation.byteCount > limitBytes
         || (!isFinal && !isGrowthSafe(reservation, byteCount))) {
       if (reservation.remainingWaitNanos <= 0) {
         return false;
@@ -74,7 +81,7 @@ final class BodyBudget {
         largestBytes = Math.max(largestBytes, other.byteCount);
       }
     }
-    return totalBytes - largestBytes <= capacityBytes - maxBodyBytes;
+    return totalBytes - largestBytes <= capacityBytes - headroomBytes - maxBodyBytes;
   }
 
   synchronized void releaseBytes(Reservation reservation) {

@@ -14,7 +14,7 @@ class BodyBudgetTest {
   private static final int CAPACITY_BYTES = 40;
   private static final int MAX_BODY_BYTES = 30;
 
-  private final BodyBudget budget = new BodyBudget(CAPACITY_BYTES, MAX_BODY_BYTES);
+  private final BodyBudget budget = new BodyBudget(CAPACITY_BYTES, MAX_BODY_BYTES, 0);
   private final Reservation first = new Reservation(Duration.ZERO);
   private final Reservation second = new Reservation(Duration.ZERO);
 
@@ -36,6 +36,20 @@ class BodyBudgetTest {
 
     assertThat(budget.tryReserveBytes(second, 11, /* isFinal= */ false)).isFalse();
     assertThat(budget.tryReserveBytes(first, MAX_BODY_BYTES, /* isFinal= */ false)).isTrue();
+  }
+
+  @Test
+  void largeGrowingBodyLeavesTheHeadroomToSmallOnes() throws InterruptedException {
+    BodyBudget limited = new BodyBudget(CAPACITY_BYTES, MAX_BODY_BYTES, 4);
+    Reservation small = new Reservation(Duration.ZERO);
+    assertThat(limited.tryReserveBytes(first, 28, /* isFinal= */ true)).isTrue();
+    assertThat(limited.tryReserveBytes(second, 8, /* isFinal= */ false)).isTrue();
+
+    assertThat(limited.tryReserveBytes(second, 9, /* isFinal= */ false)).isFalse();
+    assertThat(limited.tryReserveBytes(small, 2, /* isFinal= */ false)).isTrue();
+
+    limited.releaseBytes(first);
+    assertThat(limited.tryReserveBytes(second, MAX_BODY_BYTES, /* isFinal= */ false)).isTrue();
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Members;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +29,8 @@ public final class WorkerReachability {
   private static final int MIN_REPORT_COUNT = 3;
 
   /**
-   * The last {@link #MIN_REPORT_COUNT} reports of a session, newest first. Sessions report at
-   * different times, so a single report may differ only because a worker has started or stopped.
+   * Up to {@link #MIN_REPORT_COUNT} consecutive reports of a session, newest first. Sessions report
+   * at different times, so a single report may differ only because a worker has started or stopped.
    */
   private record Shortfall(List<Integer> workerCounts, long reportedAtMillis) {}
 
@@ -39,6 +40,10 @@ public final class WorkerReachability {
   private final Proposer proposer;
   private final WorkerRegistry workers;
   private final Map<Long, Shortfall> shortfalls = new HashMap<>();
+
+  /** By session, when it was first seen or last unresponsive. Its reports may be missing then. */
+  private final Map<Long, Long> presentSinceMillis = new HashMap<>();
+
   private long reportAtMillis;
 
   public WorkerReachability(
@@ -59,6 +64,10 @@ public final class WorkerReachability {
   public void onTick() {
     long nowMillis = loop.getElapsedMillis();
     shortfalls.values().removeIf(last -> nowMillis - last.reportedAtMillis() > EXPIRY_MILLIS);
+    List<Long> sessionIds =
+        state.getMembers().getCoordinators().stream().map(Members.Coordinator::sessionId).toList();
+    presentSinceMillis.keySet().retainAll(sessionIds);
+    sessionIds.forEach(id -> presentSinceMillis.putIfAbsent(id, nowMillis));
     if (nowMillis < reportAtMillis) {
       return;
     }
@@ -80,37 +89,49 @@ public final class WorkerReachability {
     List<Integer> workerCounts =
         Stream.concat(
                 Stream.of(report.workerCount()),
-                previous == null ? Stream.empty() : previous.workerCounts().stream())
+                previous != null && isCurrent(previous)
+                    ? previous.workerCounts().stream()
+                    : Stream.empty())
             .limit(MIN_REPORT_COUNT)
             .toList();
     shortfalls.put(report.sessionId(), new Shortfall(workerCounts, loop.getElapsedMillis()));
   }
 
   /**
-   * Omits the sessions that reach at most half as many workers as the best of {@code sessionIds}.
+   * Omits the sessions that reach at most half as many workers as the best of {@code sessionIds},
+   * which are all the responsive ones.
    */
   List<Long> selectConnected(List<Long> sessionIds) {
+    presentSinceMillis.replaceAll(
+        (id, millis) -> sessionIds.contains(id) ? millis : loop.getElapsedMillis());
     if (shortfalls.isEmpty()) {
       return sessionIds;
     }
-    int bestCount =
-        sessionIds.stream()
-            .map(shortfalls::get)
-            .mapToInt(
-                shortfall ->
-                    shortfall == null ? countMembers() : Collections.min(shortfall.workerCounts()))
-            .max()
-            .orElse(0);
+    int bestCount = sessionIds.stream().mapToInt(this::getMinWorkerCount).max().orElse(0);
     return sessionIds.stream()
         .filter(id -> bestCount == 0 || !isPartitioned(id, bestCount))
         .toList();
+  }
+
+  /** Only a session that could have reported shows by its silence that it reaches the workers. */
+  private int getMinWorkerCount(long sessionId) {
+    long nowMillis = loop.getElapsedMillis();
+    if (nowMillis - presentSinceMillis.getOrDefault(sessionId, nowMillis) < EXPIRY_MILLIS) {
+      return 0;
+    }
+    Shortfall shortfall = shortfalls.get(sessionId);
+    return shortfall == null ? countMembers() : Collections.min(shortfall.workerCounts());
+  }
+
+  private boolean isCurrent(Shortfall shortfall) {
+    return loop.getElapsedMillis() - shortfall.reportedAtMillis() <= CURRENT_MILLIS;
   }
 
   private boolean isPartitioned(long sessionId, int bestCount) {
     Shortfall shortfall = shortfalls.get(sessionId);
     return shortfall != null
         && shortfall.workerCounts().size() >= MIN_REPORT_COUNT
-        && loop.getElapsedMillis() - shortfall.reportedAtMillis() <= CURRENT_MILLIS
+        && isCurrent(shortfall)
         && 2 * Collections.max(shortfall.workerCounts()) <= bestCount;
   }
 

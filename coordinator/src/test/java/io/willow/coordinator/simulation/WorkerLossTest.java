@@ -11,9 +11,11 @@ import io.willow.rpc.control.WorkerCommand;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerLossTest {
@@ -22,19 +24,62 @@ class WorkerLossTest {
    */
   private static final int MAX_LOSSES_PER_TURN = 300;
 
-  /** Coordinators that started at different times report each change at different times. */
   @ParameterizedTest
   @CsvSource({"0, 20000", "20000, 0"})
   void queryOutlivesAnOutageThatOneWorkerJoinsLateOrLeavesEarly(
       long crashDelayMillis, long earlyRestartMillis) {
+    assertQueryOutlives(
+        cluster -> {
+          cluster.workers.stream().skip(1).forEach(worker -> worker.crash(60_000));
+          cluster.time.runFor(crashDelayMillis + cluster.random.nextLong(2_000));
+          cluster.workers.getFirst().crash(60_000 - crashDelayMillis - earlyRestartMillis);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void queryOutlivesTheReturnOfAFollowerDuringAnOutage(boolean isRestart) {
+    assertQueryOutlives(
+        cluster -> {
+          cluster.workers.stream().skip(2).forEach(worker -> worker.crash(60_000));
+          cluster.time.runFor(20_000);
+          String ownerId =
+              cluster.checker.state.getMembers().getCoordinators().iterator().next().id();
+          SimulatedCoordinator other =
+              cluster.coordinators.stream()
+                  .filter(
+                      node -> !node.id.equals(ownerId) && !node.equals(cluster.consensus.leader))
+                  .findFirst()
+                  .orElseThrow();
+          long absenceMillis = cluster.random.nextLong(15_000, 17_000);
+          if (isRestart) {
+            other.crash(absenceMillis);
+          } else {
+            cluster.coordinators.forEach(peer -> cluster.blockRoute(other, peer, absenceMillis));
+          }
+        });
+  }
+
+  @Test
+  void queryOutlivesOutagesThatAreSecondsApart() {
+    assertQueryOutlives(
+        cluster -> {
+          for (int index = 0; index < 10; index++) {
+            cluster.workers.stream().skip(2).forEach(worker -> worker.crash(10_000));
+            cluster.time.runFor(10_000 + cluster.random.nextLong(5_000, 10_000));
+          }
+        });
+  }
+
+  private static void assertQueryOutlives(Consumer<SimulatedCluster> faults) {
     for (long seed = 0; seed < 20; seed++) {
       SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
+      // Coordinators that started at different times report each change at different times.
       cluster.coordinators.forEach(node -> node.crash(cluster.random.nextLong(1, 2_000)));
       cluster.time.runFor(20_000);
       cluster.openQuery();
-      cluster.workers.stream().skip(1).forEach(worker -> worker.crash(60_000));
-      cluster.time.runFor(crashDelayMillis + cluster.random.nextLong(2_000));
-      cluster.workers.getFirst().crash(60_000 - crashDelayMillis - earlyRestartMillis);
+
+      faults.accept(cluster);
       cluster.time.runFor(90_000);
 
       assertThat(cluster.checker.state.getJobs().getJob(1).outcome()).as("seed %d", seed).isNull();

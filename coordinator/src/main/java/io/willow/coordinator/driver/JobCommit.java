@@ -70,6 +70,21 @@ final class JobCommit {
     }
   }
 
+  boolean mayDelayWriters() {
+    return UnplannedQueries.mayDelayWriters(state.getJobs(), job);
+  }
+
+  /** Runs {@code onLogged} unless a writer has ended the query; see {@link UnplannedQueries}. */
+  void logPlannedQuery(ExternalUse use, Runnable onLogged) {
+    proposer.propose(
+        new Command.SetExternalUse(job.id(), epoch, use.markPlannedQuery()),
+        () -> {
+          if (state.getJobs().isCurrentDriver(job.id(), epoch)) {
+            onLogged.run();
+          }
+        });
+  }
+
   void commitJob(PreparedJob prepared, StageGraph graph) {
     proposer.propose(new Command.SaveProfiles(graph.collectProfiles(job.spec().getProfileKey())));
     List<WrittenBlock> blocks =

@@ -168,7 +168,17 @@ public final class JobDriver implements ShuffleAdmission.Job {
       commit.refuseJob(refusal);
       return;
     }
-    commit.logExternalUse(preparedJob.externalUse());
+    if (commit.mayDelayWriters()) {
+      commit.logPlannedQuery(
+          preparedJob.externalUse(),
+          () -> loop.execute(() -> applyEvent(() -> startJob(preparedJob))));
+    } else {
+      commit.logExternalUse(preparedJob.externalUse());
+      startJob(preparedJob);
+    }
+  }
+
+  private void startJob(PreparedJob preparedJob) {
     prepared = jobFactory.startJob(preparedJob, () -> applyEvent(() -> {}));
     phase = Phase.ADOPTING;
   }

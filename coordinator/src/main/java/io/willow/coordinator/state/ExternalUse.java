@@ -2,6 +2,7 @@ package io.willow.coordinator.state;
 
 import io.willow.columnar.Schema;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,16 @@ public record ExternalUse(
   /** The key in {@link #tableVersions} of the entries of all scanned directories. */
   public static final String DIRECTORY_LISTINGS = "$directories";
 
+  /** The key in {@link #tableVersions} by which a query tells writers that it is planned. */
+  public static final String PLANNED_QUERY = "$planned";
+
   public ExternalUse(Map<String, String> tableVersions, @Nullable String outputDirectory) {
     this(tableVersions, outputDirectory, Map.of());
+  }
+
+  public ExternalUse markPlannedQuery() {
+    Map<String, String> versions = new TreeMap<>(tableVersions);
+    versions.put(PLANNED_QUERY, "");
+    return new ExternalUse(versions, outputDirectory, formerSchemas);
   }
 }

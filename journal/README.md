@@ -148,6 +148,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A job that was queued in a backup committed again after the restore](bug-restored-job-commits-twice.md)
 - [A restored `DELETE` and `INSERT` lost confirmed rows](bug-restored-reload-loses-rows.md)
 - [A started job fails at the row size limit](bug-row-limit-fails-started-job.md)
+- [An S3 outage before a coordinator's first reply fails new jobs](bug-s3-outage-before-first-reply.md)
 - [A join read partitions that its job had not locked](bug-scan-outside-read-lock.md)
 - [A single coordinator cannot recover a corrupt log entry](bug-single-corrupt-log.md)
 - [A worker's heap limits how much it can spill](bug-spill-limited-by-heap.md)
@@ -371,6 +372,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [QUALIFY filtered rows before its later windows](bug-qualify-conjuncts.md)
 - [CREATE TABLE AS dropped the defaults of the columns that it copies](bug-query-drops-defaults.md)
 - [A query failed beside an overwrite of its directory](bug-query-fails-beside-overwrite.md)
+- [A query saw a later commit without an earlier one](bug-query-mixes-table-states.md)
 - [A run's query saw a later DROP or TRUNCATE](bug-query-sees-later-writer.md)
 - [The text of queued jobs exhausted every coordinator](bug-queued-text-exhausts-heap.md)
 - [(SELECT uuid()) had one value for all rows](bug-random-scalar-subquery.md)

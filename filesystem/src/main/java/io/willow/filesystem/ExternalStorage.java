@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class ExternalStorage implements FileStore {
   private final FileStore localStore;
 
   private final AtomicReference<@Nullable S3Credentials> credentials = new AtomicReference<>();
+  private final AtomicBoolean isS3EndpointVerified = new AtomicBoolean();
 
   /** Created on first use, so that other nodes do not load the client. */
   private @Nullable FileStore s3Store;
@@ -52,6 +54,28 @@ public final class ExternalStorage implements FileStore {
                 : offered);
   }
 
+  /**
+   * Records that another node has reached the S3 endpoint. A request without a reply then counts as
+   * an outage, and no longer as a wrong setting.
+   */
+  public void markS3EndpointVerified() {
+    isS3EndpointVerified.set(true);
+  }
+
+  /** Throws if {@code location} is on S3, and the endpoint has never replied and does not now. */
+  public void verifyS3Endpoint(String location) throws IOException {
+    if (isS3Location(location) && !isS3EndpointVerified.get()) {
+      try {
+        var _ = findEntry(location);
+      } catch (WillowException refusal) {
+        // A refusal is a reply too, and a writer may lack the permission to list.
+        if (!isS3EndpointVerified.get()) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
   private synchronized FileStore getStore(String location) {
     if (!isS3Location(location)) {
       return localStore;
@@ -59,7 +83,7 @@ public final class ExternalStorage implements FileStore {
     if (s3Store == null) {
       s3Store =
           new S3FileStore(
-              new S3Client(configuration, credentials::get),
+              new S3Client(configuration, credentials::get, isS3EndpointVerified),
               allowedPaths.stream().filter(ExternalStorage::isS3Location).toList());
     }
     return s3Store;

@@ -26,6 +26,7 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -99,12 +100,17 @@ final class S3Client {
   private final Duration retryTimeout;
   private final Supplier<@Nullable S3Credentials> credentials;
   private final boolean hasProvider;
-  private volatile boolean hasEndpointReplied;
+  private final AtomicBoolean isEndpointVerified;
 
   /**
    * {@code provided} gives the latest keys of the configured provider, or null before the first.
+   * The first reply sets {@code isEndpointVerified}.
    */
-  S3Client(Properties configuration, Supplier<@Nullable S3Credentials> provided) {
+  S3Client(
+      Properties configuration,
+      Supplier<@Nullable S3Credentials> provided,
+      AtomicBoolean isEndpointVerified) {
+    this.isEndpointVerified = isEndpointVerified;
     hasProvider = S3Credentials.hasProvider(configuration);
     credentials = hasProvider ? provided : () -> S3Credentials.ofConfiguration(configuration);
     endpoint = URI.create(getSetting(configuration, "s3.endpoint").replaceFirst("/$", ""));
@@ -166,7 +172,7 @@ final class S3Client {
         throw e;
       } catch (IOException e) {
         if (System.nanoTime() - startNanos > retryTimeout.toNanos()
-            || (!hasEndpointReplied && attemptCount >= MAX_ATTEMPTS_WITHOUT_REPLY)) {
+            || (!isEndpointVerified.get() && attemptCount >= MAX_ATTEMPTS_WITHOUT_REPLY)) {
           throw new IOException(
               "The S3 request for %s failed %d times: %s"
                   .formatted(request.location, attemptCount, e.getMessage()),
@@ -191,7 +197,7 @@ final class S3Client {
         writeBody(connection, request);
       }
       int status = connection.getResponseCode();
-      hasEndpointReplied = true;
+      isEndpointVerified.set(true);
       if (status >= HTTP_MULT_CHOICE) {
         try (InputStream body =
             requireNonNullElse(connection.getErrorStream(), InputStream.nullInputStream())) {

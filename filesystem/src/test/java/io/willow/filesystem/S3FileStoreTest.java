@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The failures that a real server does not produce on demand, from a scripted one. */
 class S3FileStoreTest {
@@ -83,6 +84,31 @@ class S3FileStoreTest {
     replies.addAll(List.of(new Reply(404, "no route", 0), newError(404, "NoSuchKey")));
     storage.deleteVersion(FILE);
     assertThat(requests).hasSize(2);
+  }
+
+  @Test
+  void endpointThatHasNeverRepliedFailsQuickly() {
+    dropNextRequests(Integer.MAX_VALUE);
+    assertThatThrownBy(() -> storage.writeIfAbsent(FILE.location(), new byte[1]))
+        .hasMessageContaining("failed 6 times");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A coordinator cannot tell an outage before its first reply from a wrong endpoint")
+  void outlastsAnOutageBeforeTheFirstReply() throws IOException {
+    dropNextRequests(6);
+    replies.add(new Reply(200, "", 0));
+    assertThat(storage.writeIfAbsent(FILE.location(), new byte[1])).isTrue();
+  }
+
+  private void dropNextRequests(int count) {
+    requestListener =
+        () -> {
+          if (requests.size() <= count) {
+            throw new IllegalStateException("The server closes the connection");
+          }
+        };
   }
 
   @Test

@@ -90,6 +90,8 @@ public final class Worker implements AutoCloseable {
     transport = Transport.create(config);
     ConnectionPool connections = new ConnectionPool(transport, memoryBytes < SMALL_WORKER_BYTES);
     storage = new ExternalStorage(config.toProperties());
+    // The planning of a task's job has used the endpoint.
+    storage.markS3EndpointVerified();
     environment =
         new TaskEnvironment(
             memory,

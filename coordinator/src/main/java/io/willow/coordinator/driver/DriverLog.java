@@ -248,9 +248,9 @@ public final class DriverLog {
 
   /**
    * The log pins no snapshot of a directory or of a table in an outside catalog. An earlier job
-   * that is planned, or planned again, after this job's commit would see the new rows. A query
-   * with a client runs for as long as that client reads, so only its planning is awaited. Confined
-   * to the event loop.
+   * that is planned, or planned again, after this job's commit would see the new rows. A query with
+   * a client runs for as long as that client reads, so only its planning is awaited. Confined to
+   * the event loop.
    */
   void awaitEarlierReaders(Runnable action) {
     String target = job.spec().target();
@@ -262,14 +262,15 @@ public final class DriverLog {
     JobSpec.Locks locks = job.spec().locks();
     Predicate<Job> readsTarget =
         other ->
-            other.spec().locks().readsFilesOf(locks) || (isUnpinned
-                && other.spec().inputs().contains(target)
-                && other
-                    .spec()
-                    .locks()
-                    .readScopes()
-                    .getOrDefault(target, RowScope.ALL)
-                    .mayOverlap(locks.writeScope()));
+            other.spec().locks().readsFilesOf(locks)
+                || (isUnpinned
+                    && other.spec().inputs().contains(target)
+                    && other
+                        .spec()
+                        .locks()
+                        .readScopes()
+                        .getOrDefault(target, RowScope.ALL)
+                        .mayOverlap(locks.writeScope()));
     pollReaders(
         other ->
             other.id() < job.id()

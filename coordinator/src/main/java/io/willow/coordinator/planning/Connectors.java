@@ -7,6 +7,7 @@ import io.willow.columnar.WillowException;
 import io.willow.connector.hive.DirectorySnapshot;
 import io.willow.connector.hive.HiveConnector;
 import io.willow.connector.iceberg.IcebergConnector;
+import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationLock;
@@ -22,6 +23,7 @@ import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -30,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The connectors of a coordinator, and which one a table belongs to. */
@@ -78,6 +81,36 @@ public final class Connectors {
         Instant.ofEpochMilli(job.startedAtMillis()),
         () -> ZoneOffset.UTC,
         () -> false);
+  }
+
+  /** An earlier driver that has planned a job on S3 has reached the endpoint. */
+  void inheritS3Verification(Job job, Map<String, TableVersion> jobSnapshot) {
+    if (!(job.execution() instanceof Job.Execution execution)
+        || (execution.layouts().isEmpty() && execution.externalUse().equals(ExternalUse.NONE))) {
+      return;
+    }
+    Stream<String> locations =
+        Stream.of(
+                job.spec().locks().locations().stream().map(LocationLock::location),
+                Stream.ofNullable(execution.externalUse().outputDirectory()),
+                jobSnapshot.values().stream()
+                    .flatMap(table -> Stream.ofNullable(table.definition().findRecord()))
+                    .map(record -> record.properties().getOrDefault(TableRecord.LOCATION, "")))
+            .flatMap(stream -> stream);
+    if (locations.anyMatch(ExternalStorage::isS3Location)) {
+      storage.markS3EndpointVerified();
+    }
+  }
+
+  /** Workers take a missing reply for an outage, so a wrong endpoint must fail the planning. */
+  void verifyOutputEndpoint(ExternalUse use) {
+    if (use.outputDirectory() instanceof String directory) {
+      try {
+        storage.verifyS3Endpoint(directory);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e.getMessage(), e);
+      }
+    }
   }
 
   HiveConnector getHive() {

@@ -112,6 +112,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
         .filter(target -> !target.contains("/") && !request.tables().containsKey(target))
         .map(TableScope::getDatabase)
         .forEach(connectors::checkCatalogIsConfigured);
+    connectors.inheritS3Verification(request.job(), request.tables());
     ExternalUse use =
         request.job().execution() instanceof Job.Execution execution
             ? execution.externalUse()
@@ -121,6 +122,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
             use.tableVersions().getOrDefault(ExternalUse.DIRECTORY_LISTINGS, ""));
     try {
       PreparedJob prepared = planJob(request, restored);
+      connectors.verifyOutputEndpoint(prepared.externalUse());
       if (restored.findSketchedSnapshot().orElse(null) instanceof DirectorySnapshot sketched) {
         restored = sketched;
         return planJob(request, restored);
@@ -169,6 +171,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> recoverCommit(Job job, PendingCommit commit, DriverLog log) {
+    connectors.inheritS3Verification(job, Map.of());
     return CompletableFuture.supplyAsync(
         () ->
             connectors

@@ -65,10 +65,7 @@ class QueryIsolationTest extends IcebergFixture {
     waitUntil("the script waits or has ended", () -> script.isDone() || isCommitWaiting());
     releasePlanning();
 
-    assertThat(counts)
-        .succeedsWithin(TIMEOUT)
-        .asString()
-        .isIn("[[1, 1]]", "[[2, 1]]", "[[2, 2]]");
+    assertThat(counts).succeedsWithin(TIMEOUT).asString().isIn("[[1, 1]]", "[[2, 1]]", "[[2, 2]]");
     assertThat(script).succeedsWithin(TIMEOUT);
   }
 
@@ -96,7 +93,11 @@ class QueryIsolationTest extends IcebergFixture {
         "the query is planned",
         () ->
             cluster.getClient().listJobs(1).stream()
-                .anyMatch(job -> job.name().equals("query") && job.startedTaskCount() > 0 && job.state() == JobState.RUNNING));
+                .anyMatch(
+                    job ->
+                        job.name().equals("query")
+                            && job.startedTaskCount() > 0
+                            && job.state() == JobState.RUNNING));
     String queryId = cluster.getClient().listJobs(1).getFirst().id();
     try {
       execute(first.formatInsert(), second.formatInsert());

@@ -8,7 +8,8 @@ Found by a model that did not write the code (alake-6, alake-7).
 - **Cause:** Spark makes the clause a partition field, and matches columns by name under that property.
 - **Fix:** Under the property, a positional insert is refused if a query column has the name of another column,
   or any other name while `spark.sql.iceberg.merge-schema` is set.
-  `CLUSTERED BY` is recorded as the property `willow.clustered-by`, under which a dynamic overwrite of a table with rows is refused with the remedy. The partitioning is unchanged, so no other statement is affected.
-- **Test:** In `IcebergTest`: `dynamicOverwriteKeepsTheOtherBucketsOfClusteredBy` (expected to fail), `refusesADynamicOverwriteThatWouldReplaceTheOtherBucketsOfClusteredBy`, `refusesAnInsertThatSparkWouldMatchByName`.
+  `CLUSTERED BY` is recorded as the property `willow.clustered-by`, under which the commit of a dynamic overwrite is refused, with the remedy, if it would delete a file. The partitioning is unchanged, so no other statement is affected.
+- **Test:** In `IcebergTest`: `dynamicOverwriteKeepsTheOtherBucketsOfClusteredBy` (expected to fail), `refusesADynamicOverwriteThatWouldReplaceTheOtherBucketsOfClusteredBy`, `dynamicOverwriteAddsPartitionsToATableWithClusteredBy`, `refusesAnInsertThatSparkWouldMatchByName`.
 - **Failed attempt:** Adding the `bucket` field broke statements that had worked on such tables (csql-6), and was undone.
-- **Cost:** A dynamic overwrite is refused even if it would write every bucket.
+- **Failed attempt:** Refusing during planning, if the table had any rows, also refused new partitions, and so the second clause of a multi-insert into an empty table (efiles-3).
+- **Cost:** A dynamic overwrite of a partition with rows is refused even if it would write every bucket, and only after its query has run. Earlier clauses of a multi-insert stay committed.

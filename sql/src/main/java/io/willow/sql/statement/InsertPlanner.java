@@ -14,7 +14,6 @@ import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableSnapshot;
-import io.willow.spi.TableSpec;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.binder.BoundQuery;
@@ -83,26 +82,11 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
                 || !insert.overwrite()
                 || !isDynamicBySetting(table)
             : insert.overwrite() && overwritesStatically(insert.target(), table);
-    if (insert.overwrite() && !isStatic) {
-      checkDynamicOverwrite(insert.target(), table);
-    }
     return new PlannedStatement.Insert(
         planner.planWrite(query, row, table),
         insert.overwrite(),
         isStatic ? constants : null,
         constants);
-  }
-
-  /** Spark makes CLUSTERED BY a partition field, so it keeps the buckets that receive no rows. */
-  private static void checkDynamicOverwrite(String name, TableSnapshot.Metadata table) {
-    if (isIceberg(table)
-        && hasData(table)
-        && table.properties().get(TableSpec.CLUSTERED_BY) instanceof String column) {
-      throw new WillowException(
-          ErrorCode.UNSUPPORTED,
-          "A dynamic overwrite of %s is not supported, because it would replace the buckets of CLUSTERED BY (%s) that Spark keeps. Create the table with PARTITIONED BY (bucket(n, %2$s)), or replace all buckets: use static mode, or ALTER TABLE %1$s UNSET TBLPROPERTIES ('%3$s')"
-              .formatted(name, column, TableSpec.CLUSTERED_BY));
-    }
   }
 
   private static boolean hasData(TableSnapshot.Metadata table) {

@@ -1158,6 +1158,27 @@ class IcebergTest extends IcebergFixture {
   }
 
   @Test
+  void dynamicOverwriteAddsPartitionsToATableWithClusteredBy() {
+    String dynamicMode = "SET spark.sql.sources.partitionOverwriteMode = dynamic; ";
+    String table = "lake.db.clustered_days";
+    execute(
+        "CREATE TABLE %s (id INT, p INT) PARTITIONED BY (p) CLUSTERED BY (id) INTO 4 BUCKETS"
+            .formatted(table));
+    execute(
+        dynamicMode
+            + """
+            FROM range(8)
+            INSERT OVERWRITE %1$s PARTITION (p = 0) SELECT id
+            INSERT OVERWRITE %1$s PARTITION (p = 1) SELECT id;
+            INSERT OVERWRITE %1$s VALUES (1, 2)
+            """
+                .formatted(table));
+    assertFails(
+        dynamicMode + "INSERT OVERWRITE " + table + " VALUES (1, 1), (1, 3)", "CLUSTERED BY");
+    assertRows("SELECT count(*) FROM " + table, "17");
+  }
+
+  @Test
   @ExpectedToFail("CLUSTERED BY adds no partition field, so the overwrite is refused")
   void dynamicOverwriteKeepsTheOtherBucketsOfClusteredBy() {
     execute(

@@ -4,6 +4,7 @@ import io.willow.plan.TableTarget;
 import io.willow.plan.WrittenFile;
 import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
+import io.willow.spi.TableSpec;
 import io.willow.spi.WriteMode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +29,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.UpdateProperties;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
@@ -158,11 +160,7 @@ record SnapshotWriter(
         commitUpdate(table, update);
       }
 
-      case WriteMode.OverwriteWrittenPartitions _ -> {
-        ReplacePartitions update = table.newReplacePartitions();
-        addFiles(written, update::addFile);
-        commitUpdate(table, update);
-      }
+      case WriteMode.OverwriteWrittenPartitions _ -> replacePartitions(table, written);
       case WriteMode.ReplaceFiles replace when replace.changesRows() ->
           changeRows(
               table, findFiles(source, replace.locations(), readFilter), written, readFilter);
@@ -179,6 +177,30 @@ record SnapshotWriter(
         addFiles(written, update::addFile);
         commitUpdate(table, update);
       }
+    }
+  }
+
+  /**
+   * Spark makes CLUSTERED BY a partition field, so it keeps the buckets that receive no rows. The
+   * results agree if the written partitions have no files.
+   */
+  private void replacePartitions(Table table, List<WrittenFile> written) {
+    ReplacePartitions update = table.newReplacePartitions();
+    addFiles(written, update::addFile);
+    String bucketColumn = planned.properties().get(TableSpec.CLUSTERED_BY);
+    if (bucketColumn != null) {
+      update.validateAppendOnly();
+    }
+    try {
+      commitUpdate(table, update);
+    } catch (ValidationException e) {
+      if (bucketColumn == null || !String.valueOf(e.getMessage()).contains("existing partition")) {
+        throw e;
+      }
+      throw new UnsupportedOperationException(
+          "a dynamic overwrite of a partition with rows is not supported, because it would replace the buckets of CLUSTERED BY (%s) that Spark keeps. Create the table with PARTITIONED BY (bucket(n, %1$s)), or replace all buckets: use static mode, or ALTER TABLE ... UNSET TBLPROPERTIES ('%2$s')"
+              .formatted(bucketColumn, TableSpec.CLUSTERED_BY),
+          e);
     }
   }
 

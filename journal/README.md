@@ -206,6 +206,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [CREATE TABLE LIKE lost the format, options and overwrite mode](bug-create-like-loses-clauses.md)
 - [Attached CSV codes with a point became numbers](bug-csv-decimal-codes.md)
 - [A semicolon in every row became the delimiter](bug-csv-delimiter-tie.md)
+- [Other files changed how an old CSV table was read](bug-csv-dialect-of-other-files.md)
 - [Attached CSV kept Spark's doubled backslashes](bug-csv-doubled-backslash.md)
 - [CSV headers lost a column or became rows](bug-csv-header-names.md)
 - [CSV ids became text or were rounded](bug-csv-long-integers.md)

@@ -34,6 +34,7 @@ final class CsvSchemaBuilder implements TextSchemaBuilder {
   private final BadRecords badRecords;
   private boolean hasSemicolons;
   private boolean hasOtherDelimiters;
+  private boolean hasDoubledQuoting;
   private List<String> warnings = List.of();
 
   CsvSchemaBuilder(FileOptions options) {
@@ -50,6 +51,7 @@ final class CsvSchemaBuilder implements TextSchemaBuilder {
       CsvSniffer sniffer = new CsvSniffer(text, file, options.withDefaults(detectedOptions));
       dialect = sniffer.detectDialect();
       header = sniffer.getHeader();
+      hasDoubledQuoting |= sniffer.provesDoubledQuoting();
     }
     recordDialect(dialect, header);
     List<ColumnProfile> profiles = header.names().stream().map(this::getOrAddColumn).toList();
@@ -126,6 +128,10 @@ final class CsvSchemaBuilder implements TextSchemaBuilder {
             .toList();
     for (String option : List.of("decimal", "date-order")) {
       decideNotation(option, inferences);
+    }
+    // Recorded after the last file, which might have proven backslashes.
+    if (hasDoubledQuoting) {
+      detectedOptions.putIfAbsent(CsvSniffer.DEFAULT_QUOTING, "doubled");
     }
     detectedOptions.put(
         DecimalPadding.PADDED_COLUMNS,

@@ -100,6 +100,7 @@ final class CsvSniffer {
   private final Candidate best;
   private final boolean isHive;
   private final boolean hasQuotedLoneBackslash;
+  private final boolean mayEscapeWithBackslashes;
   private final boolean followsDoubledQuoting;
   private final boolean hasHeader;
 
@@ -130,6 +131,7 @@ final class CsvSniffer {
             .orElseThrow();
     best = options.getFlag("header", true) ? preferred : resolveTie(sample, preferred, candidates);
     hasQuotedLoneBackslash = hasQuotedLoneBackslash(sample);
+    mayEscapeWithBackslashes = !hasQuotedLoneBackslash || sample.contains("\\\"");
     // Spark escapes with backslashes, and ends its lines with LF rather than RFC 4180's CRLF.
     followsDoubledQuoting =
         !SPARK_FILE_NAME.matcher(file.location()).find()
@@ -165,10 +167,16 @@ final class CsvSniffer {
             .filter(other -> tied.size() == 1 || tableDelimiters.indexOf(other.delimiter) >= 0)
             .toList();
     if (proven.size() == 1) {
+      if (options.has(EARLIER_FIELD_COUNT) && proven.getFirst().delimiter != preferred.delimiter) {
+        // Only the file itself overrules the earlier release, and only within the stored columns.
+        if (tied.size() > 1 || !hasEarlierFieldCount(proven.getFirst())) {
+          throw newDelimiterError(preferred, proven.getFirst());
+        }
+      }
       return proven.getFirst();
     }
     // Earlier releases took the preferred delimiter, and their tables keep it if it fits best.
-    if (options.get(EARLIER_FIELD_COUNT).orElse("").equals(Integer.toString(preferred.width))
+    if (hasEarlierFieldCount(preferred)
         && tied.stream()
             .allMatch(
                 other ->
@@ -176,9 +184,17 @@ final class CsvSniffer {
                         || fitsBetter(sample, preferred, other))) {
       return preferred;
     }
-    throw new AmbiguousDialectException(
+    throw newDelimiterError(tied.getFirst(), tied.getLast());
+  }
+
+  private boolean hasEarlierFieldCount(Candidate candidate) {
+    return options.get(EARLIER_FIELD_COUNT).orElse("").equals(Integer.toString(candidate.width));
+  }
+
+  private static AmbiguousDialectException newDelimiterError(Candidate first, Candidate second) {
+    return new AmbiguousDialectException(
         "the fields may be separated by '%c' or by '%c'; set option delimiter"
-            .formatted(tied.getFirst().delimiter, tied.getLast().delimiter));
+            .formatted(first.delimiter, second.delimiter));
   }
 
   /** Punctuation is followed by a space, and a wrong delimiter joins numbers to other values. */
@@ -206,12 +222,16 @@ final class CsvSniffer {
     }
     if (best.quoting == Quoting.BACKSLASH) {
       proven.put(DEFAULT_QUOTING, "backslash");
-    } else if (best.quoting == Quoting.ASSUMED_DOUBLED
-        && !best.isMalformed
-        && (best.countQuotes() > 0 || hasQuotedLoneBackslash)) {
+    } else if (provesDoubledQuoting()) {
       proven.put(DEFAULT_QUOTING, "doubled");
     }
     return proven;
+  }
+
+  boolean provesDoubledQuoting() {
+    return best.quoting == Quoting.ASSUMED_DOUBLED
+        && !best.isMalformed
+        && (best.countQuotes() > 0 || hasQuotedLoneBackslash);
   }
 
   private int getDeclaredSkippedLines() {
@@ -238,7 +258,7 @@ final class CsvSniffer {
     } else if (quoting == Quoting.ASSUMED_DOUBLED
         // A quote in a value shows that this file doubles its quotes.
         && best.countQuotes() == 0) {
-      if (options.get(DEFAULT_QUOTING).orElse("").equals("backslash")) {
+      if (mayEscapeWithBackslashes && options.get(DEFAULT_QUOTING).orElse("").equals("backslash")) {
         quoting = Quoting.BACKSLASH;
       } else if (!hasQuotedLoneBackslash && !followsDoubledQuoting) {
         quoting = Quoting.UNKNOWN;

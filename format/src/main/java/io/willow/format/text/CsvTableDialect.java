@@ -68,7 +68,10 @@ public final class CsvTableDialect {
       defaults.put(CsvSniffer.DEFAULT_DELIMITER, String.join("", delimiters));
     }
     List<String> quotings = listValues(proofs, CsvSniffer.DEFAULT_QUOTING);
-    if (quotings.size() == 1) {
+    // An earlier release read backslashes as escapes only if it recorded that in the options.
+    if (options.has(CsvSniffer.EARLIER_FIELD_COUNT)
+        ? quotings.equals(List.of("doubled"))
+        : quotings.size() == 1) {
       defaults.put(CsvSniffer.DEFAULT_QUOTING, quotings.getFirst());
     }
     return options.withDefaults(defaults);

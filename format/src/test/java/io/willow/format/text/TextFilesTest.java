@@ -40,6 +40,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextFilesTest {
   private static final String CSV =
@@ -182,6 +183,39 @@ class TextFilesTest {
     assertThat(openTable(directory).readRows()).hasToString("[[1, a\\\\b], [3, 6\"]]");
     Files.move(directory.resolve("a.csv"), directory.resolve("part-00000-id-c000.csv"));
     assertThatThrownBy(() -> openTable(directory)).hasMessageContainingAll("part-0", "quoting=");
+  }
+
+  @Test
+  void fileWithALoneBackslashDoesNotFollowTheEscapesOfOtherFiles() throws IOException {
+    writeFile("a.csv", "id,s\n1,\"5\\\" x\"\n");
+    writeFile("b.csv", "id,s\n2,\"\\\\srv\\share, x\"\n");
+    assertThat(openTable(directory).readRows()).hasToString("[[1, 5\" x], [2, \\\\srv\\share, x]]");
+  }
+
+  @Test
+  @ExpectedToFail("A writer that separates with commas produces the same bytes")
+  void ambiguousFileKeepsItsDelimiterBesideAFileOfAnotherWriter() throws IOException {
+    assertLastValue("cid,Roe\n", "ann;Smith, J\n", "Smith, J");
+  }
+
+  @Test
+  @ExpectedToFail("A writer that doubles quotes produces the same bytes for two backslashes")
+  void ambiguousFileKeepsItsEscapesBesideAFileWithDoubledQuotes() throws IOException {
+    assertLastValue("1,\"5\"\" x\"\n", "2,\"a\\\\b, c\"\n", "a\\b, c");
+  }
+
+  @Test
+  @ExpectedToFail("Spark writes the same bytes for a value with one backslash")
+  void ambiguousFileKeepsItsBackslashesBesideAFileWithEscapes() throws IOException {
+    assertLastValue("1,\"5\\\" x\"\n", "2,\"a\\\\b, c\"\n", "a\\\\b, c");
+  }
+
+  private void assertLastValue(String provenText, String ambiguousText, String expectedValue)
+      throws IOException {
+    writeFile("a.csv", provenText);
+    writeFile("b.csv", ambiguousText);
+    assertThat(openTable(directory, Map.of("header", "false")).readRows().getLast())
+        .endsWith(expectedValue);
   }
 
   @Test

@@ -282,6 +282,43 @@ class HiveConnectorTest {
         .hasToString("[[1, a\\\\b, c]]");
   }
 
+  @Test
+  void otherFilesDoNotChangeTheQuotingOfAnEarlierRelease() throws IOException {
+    TableRecord record = attachAsEarlierRelease(",", List.of("1,\"a\\\\b\"\r\n"));
+    writeFile("1.csv", "2,\"5\\\" x\"\n");
+    assertThat(readRows(record)).hasToString("[[1, a\\\\b], [2, 5\" x]]");
+    writeFile("2.csv", "3,\"a\\\\b\"\n");
+    assertThatThrownBy(() -> readRows(record)).hasMessageContainingAll("2.csv", "quoting=");
+  }
+
+  @Test
+  void otherFilesDoNotChangeTheDelimiterOfAnEarlierRelease() throws IOException {
+    TableRecord record = attachAsEarlierRelease(";", List.of("ann;Smith, J\n"));
+    writeFile("1.csv", "cid,Roe\n");
+    assertThatThrownBy(() -> readRows(record)).hasMessageContainingAll("0.csv", "option delimiter");
+  }
+
+  @Test
+  void refusesAProvenDelimiterThatContradictsTheColumnsOfAnEarlierRelease() throws IOException {
+    TableRecord record = attachAsEarlierRelease(";", List.of("ann,\"27\"\"\",x;y\n"));
+    assertThatThrownBy(() -> readRows(record)).hasMessageContaining("option delimiter");
+  }
+
+  @Test
+  @ExpectedToFail("A file that is separated by semicolons can have the same bytes")
+  void readsAListOfNumbersInATableOfAnEarlierReleaseAsOneValue() throws IOException {
+    assertThat(readRows(attachAsEarlierRelease(";", List.of("eve,1;2;3\n"))).getFirst())
+        .startsWith("eve", "1;2;3");
+  }
+
+  @Test
+  void laterFileHasTheDoubledQuotesThatTheSampleProved() throws IOException {
+    writeFile("0.csv", "id,s\n1,\"5\"\" x\"\n");
+    TableRecord record = attach("", Map.of());
+    writeFile("1.csv", "id,s\n2,\"a\\\\b, c\"\n");
+    assertThat(readRows(record)).hasToString("[[1, 5\" x], [2, a\\\\b, c]]");
+  }
+
   /** Such a release inferred the columns with {@code delimiter}, and recorded no dialect. */
   private TableRecord attachAsEarlierRelease(String delimiter, List<String> contents)
       throws IOException {

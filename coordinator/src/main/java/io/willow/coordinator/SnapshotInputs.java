@@ -1,5 +1,6 @@
 package io.willow.coordinator;
 
+import io.willow.columnar.Field;
 import io.willow.connector.iceberg.IcebergConnector;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.Job;
@@ -7,9 +8,11 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.Segment;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.plan.FieldMapping;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +55,10 @@ final class SnapshotInputs {
     }
     if (pinned.definition().findRecord() instanceof TableRecord record) {
       // A directory keeps its files. An Iceberg record does not tell an append from an overwrite.
-      return record.connector().equals(IcebergConnector.NAME);
+      return record.connector().equals(IcebergConnector.NAME)
+          && !(current != null
+              && current.definition().findRecord() instanceof TableRecord later
+              && IcebergConnector.hasSameContent(record, later));
     }
     // The job may read any version of the history.
     if (!pinned.history().isEmpty()
@@ -60,7 +66,7 @@ final class SnapshotInputs {
       return true;
     }
     Set<Segment> keptSegments =
-        current != null && hasSameColumns(pinned, current)
+        current != null && keepsColumns(pinned, current)
             ? Set.copyOf(current.segments())
             : Set.of();
     return pinned.segments().stream()
@@ -68,11 +74,26 @@ final class SnapshotInputs {
             segment -> !keptSegments.contains(segment) && readRows.mayOverlap(getRows(segment)));
   }
 
-  private static boolean hasSameColumns(TableVersion left, TableVersion right) {
-    return left.definition() instanceof TableDefinition.Managed first
-        && right.definition() instanceof TableDefinition.Managed second
-        && first.schema().equals(second.schema())
-        && first.fields().equals(second.fields());
+  private static boolean keepsColumns(TableVersion earlier, TableVersion later) {
+    return earlier.definition() instanceof TableDefinition.Managed first
+        && later.definition() instanceof TableDefinition.Managed second
+        && listFilePaths(second.schema().fields(), second.fields())
+            .containsAll(listFilePaths(first.schema().fields(), first.fields()));
+  }
+
+  /** Returns the path in the files of each column and nested field, which is never reused. */
+  private static Set<String> listFilePaths(List<Field> fields, List<FieldMapping> mappings) {
+    Set<String> paths = new HashSet<>();
+    for (int index = 0; index < fields.size(); index++) {
+      Field field = fields.get(index);
+      String name = mappings.isEmpty() ? field.name() : mappings.get(index).names().getFirst();
+      paths.add(name);
+      listFilePaths(
+              field.type().children(),
+              mappings.isEmpty() ? List.of() : mappings.get(index).children())
+          .forEach(child -> paths.add(name + FieldMapping.PATH_SEPARATOR + child));
+    }
+    return paths;
   }
 
   private static RowScope getRows(Segment segment) {

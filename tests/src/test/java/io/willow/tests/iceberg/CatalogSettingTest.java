@@ -2,7 +2,6 @@ package io.willow.tests.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.willow.client.ClusterAddress;
 import io.willow.client.WillowClient;
@@ -40,8 +39,11 @@ class CatalogSettingTest {
               "ALTER TABLE t RENAME TO lake.db.t",
               "SHOW TABLES IN lake.db")) {
         Throwable failure = catchThrowable(() -> client.executeQuery(statement).close());
-        assumeFalse(
-            isLeader(cluster, configuredId), "The leader plans the jobs of an idle cluster");
+        // The leader plans the jobs of an idle cluster.
+        while (isLeader(cluster, configuredId)) {
+          cluster.runCommand("cluster", "restart-node", configuredId);
+          failure = catchThrowable(() -> cluster.queryRows(statement));
+        }
         assertThat(failure).hasMessageContaining("Catalog lake is configured on " + configuredId);
       }
 

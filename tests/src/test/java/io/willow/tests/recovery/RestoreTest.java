@@ -293,16 +293,23 @@ class RestoreTest {
               + "; ALTER TABLE t SET TBLPROPERTIES ('willow.history.versions' = '5')"
               + "; INSERT INTO t VALUES (0, 0)"
               + "; CREATE TABLE archive (id BIGINT) USING parquet LOCATION '%s/archive'"
+                  .formatted(cluster.getFilesDirectory())
+              + "; CREATE TABLE events USING iceberg LOCATION '%s/events' AS SELECT 1 AS id"
                   .formatted(cluster.getFilesDirectory()));
       String runId =
           submitWithoutWorker(
-              cluster, "INSERT OVERWRITE archive SELECT id FROM t WHERE p = 1", SUM_QUERY);
+              cluster,
+              "INSERT OVERWRITE archive SELECT id FROM t WHERE p = 1 UNION ALL TABLE events",
+              SUM_QUERY);
       TestCluster.waitUntil(
           "all jobs run",
           () ->
               cluster.getClient().getRun(runId, 0).jobs().stream()
                   .allMatch(job -> job.state() == JobState.RUNNING));
-      cluster.queryRows("ALTER TABLE t DROP PARTITION (p = 0)");
+      cluster.queryRows(
+          "ALTER TABLE t DROP PARTITION (p = 0); ALTER TABLE t ADD COLUMN added INT"
+              + "; ALTER TABLE events SET TBLPROPERTIES ('note' = 'x')"
+              + "; ALTER TABLE events ADD COLUMN added INT");
       cluster.runCommand("cluster", "down");
 
       cluster.runCommand("cluster", "up", "--restored");
@@ -313,18 +320,19 @@ class RestoreTest {
 
   @ParameterizedTest
   @CsvSource({
-    "false, ALTER TABLE source DROP PARTITION (p = 1)",
-    "false, ALTER TABLE source DROP COLUMN amount",
-    "true, TRUNCATE TABLE source",
-    "true, DROP TABLE source"
+    "PARTITIONED BY (p), ALTER TABLE source DROP PARTITION (p = 1)",
+    "'', ALTER TABLE source DROP COLUMN amount; ALTER TABLE source ADD COLUMN amount BIGINT",
+    "USING iceberg LOCATION '%s', ALTER TABLE source DROP COLUMN amount; ALTER TABLE source ADD COLUMN amount BIGINT",
+    "USING iceberg LOCATION '%s', TRUNCATE TABLE source",
+    "USING iceberg LOCATION '%s', DROP TABLE source"
   })
-  void movedClusterResumesAJobWhoseInputLostValues(boolean isIceberg, String removal)
+  void movedClusterResumesAJobWhoseInputLostValues(String clauses, String removal)
       throws IOException {
     try (TestCluster cluster = startCluster("--workers=1")) {
       Path files = cluster.getFilesDirectory();
       cluster.queryRows(
-          "CREATE TABLE source %s PARTITIONED BY (p) AS SELECT id, id AS amount, 1 AS p FROM range(4000)"
-              .formatted(isIceberg ? "USING iceberg LOCATION '" + files + "/source'" : ""));
+          "CREATE TABLE source %s AS SELECT id, id AS amount, 1 AS p FROM range(4000)"
+              .formatted(clauses.replace("%s", files + "/source")));
       cluster.queryRows(
           "CREATE TABLE archive (id BIGINT) USING parquet LOCATION '%s/archive'".formatted(files));
       String runId =
@@ -390,12 +398,12 @@ class RestoreTest {
       cluster.runCommand("cluster", "up");
       if (isCancelled) {
         cluster.getClient().cancelRun(runId);
-        String timerRunId = cluster.submitJobs(List.of(SUM_QUERY));
-        TestCluster.waitUntil(
-            "the deletion of abandoned output, after 10 s, is overdue",
-            () -> cluster.getClient().getRun(timerRunId, 200).seconds() > 12);
       }
       cluster.runCommand("cluster", "up", "--workers=1");
+      if (isCancelled) {
+        // Abandoned output is deleted after a fixed delay, so this job's is deleted later.
+        assertCancellationDeletesOutput(cluster, () -> {});
+      }
       awaitJobStates(cluster, runId);
 
       cluster.queryRows(
@@ -404,6 +412,34 @@ class RestoreTest {
       assertThat(cluster.queryRows("SELECT count(*) FROM events"))
           .containsExactly(List.of(isCancelled ? "0" : "4000"));
     }
+  }
+
+  @Test
+  void jobThatIsCancelledAfterAnOrdinaryRestartLeavesNoFilesInAStoredIcebergTable() {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      assertCancellationDeletesOutput(
+          cluster,
+          () -> {
+            cluster.runCommand("cluster", "down");
+            cluster.runCommand("cluster", "up", "--workers=0");
+          });
+    }
+  }
+
+  private static void assertCancellationDeletesOutput(
+      TestCluster cluster, Runnable beforeCancellation) {
+    Path location = cluster.getFilesDirectory().resolve("cancelled");
+    cluster.queryRows(
+        "CREATE TABLE cancelled (id BIGINT) USING iceberg LOCATION '%s'".formatted(location));
+    String runId =
+        cluster.submitJobs(
+            List.of(
+                "INSERT INTO cancelled SELECT id FROM range(1000000000000) WHERE id % 1000 = 0"));
+    Path data = location.resolve("data");
+    TestCluster.waitUntil("the job has a file", () -> !listFiles(data, "").isEmpty());
+    beforeCancellation.run();
+    cluster.getClient().cancelRun(runId);
+    TestCluster.waitUntil("the job's files are deleted", () -> listFiles(data, "").isEmpty());
   }
 
   @Test

@@ -86,7 +86,9 @@ final class OtherTables {
             .filter(record -> record.connector().equals(IcebergConnector.NAME))
             .filter(
                 record ->
-                    record.properties().values().stream()
+                    record.properties().entrySet().stream()
+                        .filter(property -> !property.getKey().equals(StoredTableHandle.CONTENT_ID))
+                        .map(property -> property.getValue())
                         .anyMatch(path -> (resolvePath(path) + "/").startsWith(root + "/")))
             .flatMap(record -> Stream.ofNullable(StoredTableHandle.findMetadataLocation(record))));
   }

@@ -10,25 +10,35 @@ import io.willow.spi.Transaction;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.iceberg.BaseMetastoreTableOperations;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table in Willow's own catalog, whose record points to the current metadata file. The log swaps
  * that pointer atomically and for the job's current driver only, so nothing is ever in doubt.
+ *
+ * @param isRestored see {@link IcebergConnector#isRestored}
  */
-record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
+record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo, boolean isRestored)
     implements TableHandle {
   static final String METADATA_LOCATION = "metadata_location";
 
   /** The metadata file from which the table was registered. Its owner may still use its files. */
   static final String REGISTERED_LOCATION = "registered_metadata_location";
+
+  /**
+   * Changes with the snapshots and with each dropped column. The only property that is no path; the
+   * records of earlier releases lack it.
+   */
+  static final String CONTENT_ID = "content_id";
 
   /** Returns null unless {@code record} is that of an Iceberg table. */
   static @Nullable String findMetadataLocation(@Nullable TableRecord record) {
@@ -42,6 +52,13 @@ record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
     Map<String, String> properties =
         new TreeMap<>(
             Map.of(TableRecord.LOCATION, metadata.location(), METADATA_LOCATION, metadataLocation));
+    // Field ids are never reused.
+    int droppedFieldCount =
+        metadata.lastColumnId() - TypeUtil.indexById(metadata.schema().asStruct()).size();
+    long snapshotId =
+        metadata.currentSnapshot() == null ? 0 : metadata.currentSnapshot().snapshotId();
+    int historyHash = metadata.snapshots().stream().map(Snapshot::snapshotId).toList().hashCode();
+    properties.put(CONTENT_ID, snapshotId + " " + historyHash + " " + droppedFieldCount);
     if (registeredLocation != null) {
       properties.put(REGISTERED_LOCATION, registeredLocation);
     }

@@ -6,6 +6,7 @@ Found by a model that did not write the code. It was a regression of [the budget
 - **Cause:** A body of unknown length reserved the size limit, which is three quarters of a small budget.
 - **Fix:** It reserves each 16 KB as it arrives. Growing bodies could fill the budget and wait for each other, so `BodyBudget` keeps room for the largest to reach the limit.
 - **Regression of the fix (ecore-2):** A large chunked body took every free byte and then waited, which delayed small requests by 28 s. It now leaves an eighth of the size limit free.
+  Two such bodies still filled the part for growing ones (elake-4), so the smaller leaves room there too.
 - **Considered:** A temporary file gives the length, but then the disk needs a bound too.
 - **Test:** `CoordinatorLimitsTest.chunkedRequestRunsBesideAnUnfinishedLargeOne` and `BodyBudgetTest`. `concurrentLargeRequestsTakeTurns` still checks the heap.
 - **Cost:** None. While chunked bodies are still arriving, all but the largest share a seventy-seventh of a small heap.

@@ -51,7 +51,7 @@ final class BodyBudget {
   synchronized boolean tryReserveBytes(Reservation reservation, long byteCount, boolean isFinal)
       throws InterruptedException {
     long limitBytes =
-        isFinal || byteCount <= headroomBytes / 2 ? capacityBytes : capacityBytes - headroomBytes;
+        isFinal || byteCount <= getSmallBodyBytes() ? capacityBytes : capacityBytes - headroomBytes;
     while (reservedBytes + byteCount - reservation.byteCount > limitBytes
         || (!isFinal && !isGrowthSafe(reservation, byteCount))) {
       if (reservation.remainingWaitNanos <= 0) {
@@ -81,7 +81,13 @@ final class BodyBudget {
         largestBytes = Math.max(largestBytes, other.byteCount);
       }
     }
-    return totalBytes - largestBytes <= capacityBytes - headroomBytes - maxBodyBytes;
+    boolean mustLeaveRoom = byteCount > getSmallBodyBytes() && byteCount < largestBytes;
+    return totalBytes - largestBytes + (mustLeaveRoom ? getSmallBodyBytes() : 0)
+        <= capacityBytes - headroomBytes - maxBodyBytes;
+  }
+
+  private long getSmallBodyBytes() {
+    return headroomBytes / 2;
   }
 
   synchronized void releaseBytes(Reservation reservation) {

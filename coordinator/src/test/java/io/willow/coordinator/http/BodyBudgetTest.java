@@ -53,6 +53,18 @@ class BodyBudgetTest {
   }
 
   @Test
+  void twoLargeGrowingBodiesLeaveRoomForASmallOne() throws InterruptedException {
+    BodyBudget limited = new BodyBudget(CAPACITY_BYTES, MAX_BODY_BYTES, 4);
+    Reservation small = new Reservation(Duration.ZERO);
+    assertThat(limited.tryReserveBytes(first, 20, /* isFinal= */ false)).isTrue();
+    assertThat(limited.tryReserveBytes(second, 4, /* isFinal= */ false)).isTrue();
+
+    assertThat(limited.tryReserveBytes(second, 5, /* isFinal= */ false)).isFalse();
+    assertThat(limited.tryReserveBytes(small, 2, /* isFinal= */ false)).isTrue();
+    assertThat(limited.tryReserveBytes(first, MAX_BODY_BYTES, /* isFinal= */ false)).isTrue();
+  }
+
+  @Test
   void concurrentGrowingBodiesAllComplete() throws InterruptedException {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       assertThat(executor.invokeAll(Collections.<Callable<Boolean>>nCopies(64, this::tryReadBody)))

@@ -238,6 +238,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Empty partition values turned into NULL after an upgrade](bug-empty-partition-value-rewritten.md)
 - [A full disk published an empty snapshot that prevented every start](bug-empty-snapshot.md)
 - [An election on a full disk discarded every intact log](bug-empty-vote-discards-log.md)
+- [An old view with two equal constant keys was refused needlessly](bug-equal-constant-keys-refused.md)
 - [Two columns of equal value counted as one in ROLLUP and PIVOT](bug-equal-grouping-keys.md)
 - [Jobs that started together generated the same uuid() values](bug-equal-job-seeds.md)
 - [Two references to a view had the same uuid() values](bug-equal-view-seeds.md)

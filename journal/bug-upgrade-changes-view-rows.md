@@ -10,7 +10,7 @@ Found by a model that did not write the code (operator-11).
   `from_json`, is refused for both.
 - **Second attempt:** A view of release 1bff178b also keeps the rules whose former result was a valid one. `EvaluationMode.usesFormerRules` passes that to
   the JSON kernels (emoji, `"1,234.50"`, repeated keys). The binder keeps grouping keys that are identified by their value, the names in an `ORDER BY`
-  expression, and some functions. Two grouping keys of one constant are refused.
+  expression, and some functions. Two grouping keys of one constant are [refused where they change the rows](bug-equal-constant-keys-refused.md).
 - **Method:** The old release stores views, which are read before and after an upgrade: the queries of `spark-*.txt`, and 7 instances of each template of
   `spark-grammar.txt`. Those queries include the regression tests of each wrong result, so the share is far above that of ordinary views.
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -136,13 +137,16 @@ class FormerRulesTest {
     assertThat(readAsEarlierView(script)).as(script).isEqualTo(expectedRows);
   }
 
-  @Test
-  void viewOfTheLastReleaseWithEqualConstantKeysIsRefused() {
-    assertThatThrownBy(
-            () ->
-                readAsEarlierView(
-                    "SELECT 'all' AS a, 'all' AS b FROM range(1) GROUP BY ROLLUP (a, b)"))
-        .hasMessageContaining("has changed");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 'all' AS a, 'all' AS b FROM range(1) GROUP BY ROLLUP (a, b)",
+        "SELECT 'all' AS a, 'all' AS b, grouping_id() FROM range(1) GROUP BY ROLLUP ((a, b))",
+        "SELECT 'all' AS a, 'all' AS b, grouping__id FROM range(1) GROUP BY ROLLUP ((a, b))",
+        "SELECT 'all' AS a, 'all' AS b, 'all' AS c FROM range(1) GROUP BY ROLLUP ((a, b))"
+      })
+  void viewOfTheLastReleaseWithEqualConstantKeysIsRefused(String query) {
+    assertThatThrownBy(() -> readAsEarlierView(query)).hasMessageContaining("has changed");
   }
 
   /** That release rounded the decimal to the scale of a type that also holds the integer. */

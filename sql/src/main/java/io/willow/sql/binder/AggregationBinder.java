@@ -83,10 +83,9 @@ record AggregationBinder(ExpressionBinder binder) {
       keys.replaceAll((key, _) -> assignKeyOfSets(key, allSets, rowSetIndex));
     }
     if (!isPlain) {
-      FormerRules.refuseIf(
-          hasEarlierReleaseRules()
-              && keys.keySet().stream().map(GroupingKey::value).distinct().count() < keys.size(),
-          "grouping sets with two keys of the same value");
+      if (hasEarlierReleaseRules()) {
+        Grouping.checkFormerSets(keys.keySet(), sets);
+      }
       Set<ColumnReference> usedColumns = new HashSet<>();
       keys.replaceAll((_, column) -> usedColumns.add(column) ? column : binder.copyColumn(column));
     }

@@ -197,6 +197,7 @@ final class ExpressionBinder {
     if (grouping == null) {
       return expression;
     }
+    grouping.checkFormerConstants(expression);
     Expression respelled =
         findUngroupedColumn(expression).isEmpty()
             ? expression

@@ -429,6 +429,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A gateway's page counted as an S3 reply](bug-s3-gateway-page.md)
 - [An S3 location with a repeated slash read no rows](bug-s3-repeated-slash.md)
 - [The test of a multipart export depended on load](bug-s3-test-file-size.md)
+- [A resumed script used two time zones](bug-script-mixes-defaults.md)
 - [Splitting a script took memory quadratic in its length](bug-script-padding.md)
 - [Two calls of rand(7) in one row differed](bug-seeded-calls-differ.md)
 - [A semi join saw -0.0 as 0.0](bug-semi-join-negative-zero.md)

@@ -6,7 +6,7 @@ Found by a model that did not write the code (aops-8).
 - **Cause:** `SnapshotContext.getParameters` read the defaults when a job was planned. The log did not have them.
 - **Fix:** A submission logs them among the run's parameters, so the format is unchanged. They are no part of the request's fingerprint, and a finished run
   drops them, so a repeated request and a retry are accepted as before.
-- **Limit:** A new submission takes the current defaults: a retry, and each later statement of a script that is sent to `/queries`. So do the jobs of earlier
-  releases, which logged none.
+- **Limit:** A retry takes the current defaults. So do the jobs of earlier releases, which logged none. Scripts that are sent to `/queries` needed
+  [another fix](bug-script-mixes-defaults.md).
 - **Test:** `ScriptTest.queuedJobKeepsTheClusterDefaultsOfItsSubmission` and `changedClusterDefaultsRefuseNoRepeatedRequestOrRetry`.
 - **Cost:** The defaults, and about 25 bytes, in the log entry of each run that writes.

@@ -1,11 +1,13 @@
 package io.willow.tests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.willow.api.JobState;
 import io.willow.api.QueryRequest;
+import io.willow.api.QueryResult;
 import io.willow.api.RunReport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +16,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -375,6 +378,42 @@ class ScriptTest {
       restarted.awaitRun(queuedRunId);
 
       assertThat(restarted.queryRows("TABLE zones")).containsExactly(List.of("UTC"));
+    }
+  }
+
+  @Test
+  void resumedScriptKeepsTheClusterDefaultsOfItsFirstWrite() throws IOException {
+    try (TestCluster restarted = TestCluster.start("--workers", "2", "--coordinators", "1")) {
+      restarted.queryRows("CREATE TABLE zones (z STRING)");
+      String blockingRunId =
+          restarted.submitJobs(List.of("CREATE TABLE blocked AS " + TestCluster.ENDLESS_QUERY));
+      QueryRequest request =
+          new QueryRequest(
+              "zones",
+              """
+              INSERT INTO zones SELECT current_timezone(); CREATE TABLE blocked AS SELECT 1 AS id;
+              INSERT INTO zones SELECT current_timezone(); SELECT z, current_timezone() FROM zones
+              """,
+              Map.of());
+      CompletableFuture<QueryResult> firstAttempt =
+          CompletableFuture.supplyAsync(
+              () -> restarted.getClient().executeQuery(request), Thread::startVirtualThread);
+      TestCluster.waitUntil(
+          "the first write commits", () -> !restarted.queryRows("TABLE zones").isEmpty());
+      restarted.runCommand("cluster", "down");
+      restarted.runCommand("cluster", "up", "--set", "spark.sql.session.timeZone=Asia/Tokyo");
+      restarted.getClient().cancelRun(blockingRunId);
+      // The client's own retries may have timed out during the restart.
+      if (firstAttempt.exceptionally(_ -> null).join() instanceof QueryResult unread) {
+        unread.close();
+      }
+
+      try (QueryResult result = restarted.getClient().executeQuery(request)) {
+        assertThat(new String(result.rows().readAllBytes(), UTF_8).lines())
+            .containsExactly("[\"UTC\",\"UTC\"]", "[\"UTC\",\"UTC\"]");
+      }
+      assertThat(restarted.queryRows("DROP TABLE zones; SELECT current_timezone()"))
+          .containsExactly(List.of("Asia/Tokyo"));
     }
   }
 

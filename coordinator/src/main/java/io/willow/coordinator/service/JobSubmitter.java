@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -280,16 +281,35 @@ public final class JobSubmitter {
       JobSpec job,
       TargetFiles files,
       Map<String, String> parameters) {
+    return executeJob(
+        fence,
+        id,
+        requestText,
+        job,
+        files,
+        parameters,
+        spec -> spec.withClusterDefaults(sparkDefaults));
+  }
+
+  /** As above, but {@code defaultsRecorder} adds the cluster's SQL defaults to the run. */
+  Job executeJob(
+      RequestFence fence,
+      String id,
+      String requestText,
+      JobSpec job,
+      TargetFiles files,
+      Map<String, String> parameters,
+      UnaryOperator<RunSpec> defaultsRecorder) {
     RunSpec spec =
-        new RunSpec(
+        defaultsRecorder.apply(
+            new RunSpec(
                 id,
                 computeFingerprint(Stream.of(job.name(), requestText), parameters),
                 0,
                 INTERACTIVE_PRIORITY,
                 parameters,
                 RunSpec.NO_OWNER,
-                RunSpec.Scheduling.DEFAULT)
-            .withClusterDefaults(sparkDefaults);
+                RunSpec.Scheduling.DEFAULT));
     return awaitCommit(
         id,
         submitJobs(
@@ -300,6 +320,19 @@ public final class JobSubmitter {
                 new PendingJobs(
                     job.describeStatement().length(),
                     () -> List.of(definitions.addLocks(job, files)))));
+  }
+
+  Map<String, String> getCurrentDefaults() {
+    return sparkDefaults;
+  }
+
+  /** Returns the SQL defaults that the run {@code runId} has recorded, or else the current ones. */
+  Map<String, String> readDefaults(String runId) {
+    return access.callOnLoop(
+        () ->
+            state.getJobs().findRun(runId) instanceof Run run
+                ? run.spec().getClusterDefaults(sparkDefaults)
+                : sparkDefaults);
   }
 
   /**
@@ -405,12 +438,12 @@ public final class JobSubmitter {
 
   /** Starts a job that this coordinator drives and whose result it streams; returns its id. */
   long submitQuery(String requestId, JobSpec job, Map<String, String> parameters) {
-    return submitQuery(openFence(requestId), requestId, job, parameters);
+    return submitQuery(openFence(requestId), requestId, job, parameters, sparkDefaults);
   }
 
   /** As above, for a job that cancelling {@code requestId} ends. */
   long submitQuery(
-      RequestFence fence, String requestId, JobSpec job, Map<String, String> parameters) {
+      RequestFence fence, String requestId, JobSpec job, Map<String, String> parameters, Map<String, String> defaults) {
     // A query has no effect, so each delivery attempt is a run of its own.
 
     RunSpec spec =
@@ -425,7 +458,8 @@ public final class JobSubmitter {
     try {
       return submitJobs(
           fence,
-          spec,
+          // This coordinator plans the query, so its own defaults need no record.
+          defaults.equals(sparkDefaults) ? spec : spec.withClusterDefaults(defaults),
           job.isExemptFromJobLimit() ? 0 : 1,
           () ->
               new PendingJobs(

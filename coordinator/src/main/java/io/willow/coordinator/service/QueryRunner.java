@@ -22,6 +22,7 @@ import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.JobTable;
 import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.RunSpec;
 import io.willow.rpc.data.DataClient;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.parser.CacheHistory;
@@ -39,6 +40,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -87,6 +89,8 @@ final class QueryRunner {
     NavigableMap<Integer, CacheHistory.Evaluation> writes = new TreeMap<>();
     IntFunction<String> jobFormatter = _ -> "";
     int nextStatementIndex = 0;
+    // The first write retains them, so that a repeated request continues with the same ones.
+    Map<String, String> defaults = submitter.getCurrentDefaults();
     for (int index = 0; ; index++) {
       if (index == nextStatementIndex) {
         nextStatementIndex += statements.get(index).getBranchCount();
@@ -104,6 +108,7 @@ final class QueryRunner {
             isResuming
                 && submitter.tryResumeEarlierRelease(earlierId, job, request.parameters(), isLast);
         if (!isResuming) {
+          boolean retainsDefaults = writes.isEmpty() && !isLast;
           writes.put(
               index,
               submitter
@@ -113,19 +118,31 @@ final class QueryRunner {
                       request.sql(),
                       job,
                       summary.targetFiles(),
-                      request.parameters())
+                      request.parameters(),
+                      createDefaultsRecorder(defaults, retainsDefaults))
                   .getCacheEvaluation());
+          if (retainsDefaults) {
+            defaults = submitter.readDefaults(writeId);
+          }
         }
         writeCount++;
         if (isLast) {
           return new QueryResult(List.of(), InputStream.nullInputStream());
         }
       } else if (isLast) {
-        return executeSelect(fence, request, job);
+        return executeSelect(fence, request, job, defaults, 1);
       } else {
-        discardResult(fence, request, job, writeId);
+        discardResult(fence, request, job, defaults, writeId);
       }
     }
+  }
+
+  private static UnaryOperator<RunSpec> createDefaultsRecorder(
+      Map<String, String> defaults, boolean retainsDefaults) {
+    return spec ->
+        retainsDefaults
+            ? spec.withClusterDefaults(defaults).retainClusterDefaults()
+            : spec.withClusterDefaults(defaults);
   }
 
   /**
@@ -217,8 +234,8 @@ final class QueryRunner {
   }
 
   private void discardResult(
-      RequestFence fence, QueryRequest request, JobSpec job, String nextWriteId) {
-    try (QueryResult result = executeSelect(fence, request, job)) {
+      RequestFence fence, QueryRequest request, JobSpec job, Map<String, String> defaults, String nextWriteId) {
+    try (QueryResult result = executeSelect(fence, request, job, defaults, 1)) {
       result.rows().transferTo(OutputStream.nullOutputStream());
     } catch (IOException e) {
       throw new ApiException(
@@ -252,19 +269,15 @@ final class QueryRunner {
     }
   }
 
-  private QueryResult executeSelect(RequestFence fence, QueryRequest request, JobSpec job) {
-    return executeSelect(fence, request, job, 1);
-  }
-
   private QueryResult executeSelect(
-      RequestFence fence, QueryRequest request, JobSpec job, int attempt) {
+      RequestFence fence, QueryRequest request, JobSpec job, Map<String, String> defaults, int attempt) {
     QuerySession session =
         new QuerySession(
             access,
             state,
             proposer,
             drivers,
-            submitter.submitQuery(fence, request.id(), job, request.parameters()));
+            submitter.submitQuery(fence, request.id(), job, request.parameters(), defaults));
     boolean isStreaming = false;
     try {
       PreparedJob.Result result = session.awaitOutput().result();
@@ -296,7 +309,7 @@ final class QueryRunner {
         session.close();
       }
     }
-    return executeSelect(fence, request, job, attempt + 1);
+    return executeSelect(fence, request, job, defaults, attempt + 1);
   }
 
   private static QueryResult createTextResult(String text) {

@@ -34,6 +34,9 @@ public record RunSpec(
    */
   private static final String DEFAULT_PREFIX = "willow.clusterDefault.";
 
+  /** The value of the parameter {@link #DEFAULT_PREFIX} if a finished run keeps its defaults. */
+  private static final String RETAINED_DEFAULTS = "retained";
+
   /** Shares the common values, because each retained run has its own decoded copy. */
   public RunSpec {
     parameters = parameters.isEmpty() ? Map.of() : parameters;
@@ -85,6 +88,13 @@ public record RunSpec(
     return withParameters(values);
   }
 
+  /** Keeps the recorded defaults after the run has finished, for the rest of its script. */
+  public RunSpec retainClusterDefaults() {
+    Map<String, String> values = new TreeMap<>(parameters);
+    values.replace(DEFAULT_PREFIX, RETAINED_DEFAULTS);
+    return withParameters(values);
+  }
+
   /** Returns the recorded defaults, or {@code currentDefaults} if the run has recorded none. */
   public Map<String, String> getClusterDefaults(Map<String, String> currentDefaults) {
     if (!parameters.containsKey(DEFAULT_PREFIX)) {
@@ -124,11 +134,18 @@ public record RunSpec(
 
   /** Also compares with a finished run, which may have only a hash of its parameters. */
   public boolean hasSameParameters(RunSpec other) {
-    return shrinkParameters().parameters.equals(other.shrinkParameters().parameters);
+    return shrinkRequest().parameters.equals(other.shrinkRequest().parameters);
+  }
+
+  /** Returns the spec that a finished run keeps. */
+  RunSpec shrinkParameters() {
+    return RETAINED_DEFAULTS.equals(parameters.get(DEFAULT_PREFIX))
+        ? shrinkRequest().withClusterDefaults(getClusterDefaults(Map.of())).retainClusterDefaults()
+        : shrinkRequest();
   }
 
   /** Keeps the request's parameters, or the hash of long ones, which is all that a retry needs. */
-  RunSpec shrinkParameters() {
+  private RunSpec shrinkRequest() {
     RunSpec requested = removeClusterDefaults();
     if (requested.countCharacters(List.of()) <= MAX_FINISHED_PARAMETER_CHARACTERS) {
       return requested;

@@ -121,7 +121,9 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 ### Open
 
 - [A cached view sees writes to the table of its subquery](bug-cached-subquery-rows.md)
+- [A change inside a subquery gives a cached view another time than in Spark](bug-cached-time-of-subquery.md)
 - [A cancellation outlives its run's id](bug-cancellation-outlives-id.md)
+- [A field of a constructed struct inherits no default](bug-constructed-field-default.md)
 - [A worker whose restored disk was full never joined](bug-copied-full-disk-blocks-worker.md)
 - [A counted group captured other text in a long string](bug-counted-empty-group.md)
 - [CSV tables that were read correctly are refused as ambiguous](bug-csv-dialect-refusals.md)
@@ -153,6 +155,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A single coordinator cannot recover a corrupt log entry](bug-single-corrupt-log.md)
 - [A worker's heap limits how much it can spill](bug-spill-limited-by-heap.md)
 - [A temporary view lost or swapped columns](bug-temporary-view-columns.md)
+- [to_csv differs from Spark for a single NULL and for ten legacy dates](bug-to-csv-unusual-fields.md)
 - [A transient read error made intact copies unavailable for good](bug-transient-read-error.md)
 - [UPDATE and MERGE copy their condition for each assigned column](bug-update-copies-condition.md)
 - [Views of earlier releases returned other rows after an upgrade](bug-upgrade-changes-view-rows.md)

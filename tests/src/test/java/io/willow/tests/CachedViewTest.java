@@ -101,6 +101,31 @@ class CachedViewTest {
   }
 
   @Test
+  @ExpectedToFail("The history does not distinguish a changed definition from a write")
+  void replacingTheViewOfASubqueryDiscardsTheCachedTime() {
+    cluster.queryRows(
+        """
+        CACHE TABLE cached_clock AS SELECT now() AS t WHERE EXISTS (TABLE cached_inner);
+        %s; CREATE OR REPLACE VIEW cached_inner AS SELECT 3 AS id; %1$s; %1$s
+        """
+            .formatted(READ));
+    assertTimeCount("3");
+  }
+
+  @Test
+  @ExpectedToFail("A LATERAL subquery counts as a table in FROM")
+  void writeToTheTableOfALateralSubqueryKeepsTheTime() {
+    cluster.queryRows(
+        """
+        CACHE TABLE cached_clock AS SELECT now() AS t
+          FROM range(1) r, LATERAL (SELECT max(s.id) FROM cached_source s WHERE s.id >= r.id);
+        %s; INSERT INTO cached_source VALUES (2); %1$s
+        """
+            .formatted(READ));
+    assertTimeCount("1");
+  }
+
+  @Test
   void connectionKeepsTheTimeThatItsScriptWrote() throws SQLException {
     try (Connection connection = openConnection();
         Statement statement = connection.createStatement()) {

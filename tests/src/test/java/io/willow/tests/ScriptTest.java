@@ -215,6 +215,20 @@ class ScriptTest {
   }
 
   @Test
+  @ExpectedToFail("Only an item that is a column or an alias of one inherits a default")
+  void fieldOfAConstructedStructInheritsItsColumnsDefault() {
+    assertThat(
+            queryText(
+                """
+        CREATE OR REPLACE TABLE field_source (id INT, q INT DEFAULT 5);
+        CREATE OR REPLACE TABLE field_copy AS
+          SELECT id, named_struct('a', q) AS r, r.a AS s FROM field_source;
+        INSERT INTO field_copy (id) VALUES (1); SELECT s FROM field_copy
+        """))
+        .isEqualTo("[[5]]");
+  }
+
+  @Test
   void lateralAliasOfACastInheritsNoDefault() {
     assertThat(
             queryText(

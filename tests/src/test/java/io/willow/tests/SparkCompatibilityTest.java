@@ -201,6 +201,21 @@ class SparkCompatibilityTest {
   }
 
   @Test
+  @ExpectedToFail("to_csv formats a date as date_format does, and is NULL only for a NULL struct")
+  void toCsvOfAnUnusualFieldMatchesSpark() {
+    assertThat(
+            cluster
+                .queryRows(
+                    """
+                    SET spark.sql.legacy.timeParserPolicy=LEGACY;
+                    SELECT to_csv(struct(DATE '1582-10-10' + int(id))), to_csv(struct(int(NULL)))
+                    FROM range(1)
+                    """)
+                .getFirst())
+        .containsExactly("1582-10-15", null);
+  }
+
+  @Test
   void calendarIntervalIsReturnedAsText() {
     assertThat(cluster.queryRows("SELECT make_interval(1, 2, 0, 3)"))
         .containsExactly(List.of("1 years 2 months 3 days"));

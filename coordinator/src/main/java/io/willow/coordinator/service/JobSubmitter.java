@@ -443,7 +443,11 @@ public final class JobSubmitter {
 
   /** As above, for a job that cancelling {@code requestId} ends. */
   long submitQuery(
-      RequestFence fence, String requestId, JobSpec job, Map<String, String> parameters, Map<String, String> defaults) {
+      RequestFence fence,
+      String requestId,
+      JobSpec job,
+      Map<String, String> parameters,
+      Map<String, String> defaults) {
     // A query has no effect, so each delivery attempt is a run of its own.
 
     RunSpec spec =

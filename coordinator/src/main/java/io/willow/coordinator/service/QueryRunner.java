@@ -234,7 +234,11 @@ final class QueryRunner {
   }
 
   private void discardResult(
-      RequestFence fence, QueryRequest request, JobSpec job, Map<String, String> defaults, String nextWriteId) {
+      RequestFence fence,
+      QueryRequest request,
+      JobSpec job,
+      Map<String, String> defaults,
+      String nextWriteId) {
     try (QueryResult result = executeSelect(fence, request, job, defaults, 1)) {
       result.rows().transferTo(OutputStream.nullOutputStream());
     } catch (IOException e) {
@@ -270,7 +274,11 @@ final class QueryRunner {
   }
 
   private QueryResult executeSelect(
-      RequestFence fence, QueryRequest request, JobSpec job, Map<String, String> defaults, int attempt) {
+      RequestFence fence,
+      QueryRequest request,
+      JobSpec job,
+      Map<String, String> defaults,
+      int attempt) {
     QuerySession session =
         new QuerySession(
             access,

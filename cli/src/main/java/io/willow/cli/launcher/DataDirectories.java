@@ -1,7 +1,6 @@
 package io.willow.cli.launcher;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -76,8 +75,7 @@ record DataDirectories(
                       isHung(other) && Objects.equals(other.getParent(), directory.getParent()));
       isHungByDirectory.put(directory, isDiskHung || runScript(script, directory).isEmpty());
       if (isHung(directory)) {
-        System.err.printf(
-            "warning: %s did not answer within %d s.%n", directory, DISK_TIMEOUT.toSeconds());
+        warnAboutTimeout(directory);
       }
     }
     return !isHung(directory);
@@ -227,24 +225,61 @@ record DataDirectories(
       throw new IllegalArgumentException(
           ("%1$s has table files that no remaining disk of this host has. To retire it, run %2$s with"
                   + " that disk and the remaining ones, and 'cluster drain %2$s'; a single worker"
-                  + " first needs a second. Then stop %2$s, rename %1$s, remove the disk from %3$s,"
+                  + " first needs a second, and two need --force. Then stop %2$s, rename %1$s, remove the disk from %3$s,"
                   + " and start and undrain %2$s. Without the drain, those files can be lost")
               .formatted(former, workerId, cluster.getSettingsFile()));
     }
   }
 
-  /** Returns false if {@code directory} is unreadable or belongs to another cluster. */
-  private boolean hasFileWithoutCopy(Path directory, List<Path> others) {
-    try (Stream<Path> files = Files.list(directory.resolve("blocks"))) {
-      return Files.isSameFile(
-              Path.of(Files.readString(directory.resolve(OWNER_FILE))), cluster.path())
-          && files
-              .map(directory::relativize)
-              .anyMatch(
-                  file -> others.stream().noneMatch(other -> Files.exists(other.resolve(file))));
-    } catch (IOException | UncheckedIOException _) {
+  /** Returns false if {@code directory} is unreadable, hangs or belongs to another cluster. */
+  private boolean hasFileWithoutCopy(Path directory, List<Path> others)
+      throws IOException, InterruptedException {
+    try {
+      if (!Files.isSameFile(
+          Path.of(Files.readString(directory.resolve(OWNER_FILE))), cluster.path())) {
+        return false;
+      }
+    } catch (IOException _) {
       return false;
     }
+    Path listing = Files.createTempFile(cluster.path(), "blocks", null);
+    try {
+      if (!tryWriteListing(directory.resolve("blocks"), listing)) {
+        return false;
+      }
+      try (Stream<String> names = Files.lines(listing)) {
+        return names
+            .filter(name -> !name.startsWith("."))
+            .map(name -> Path.of("blocks", name))
+            .anyMatch(
+                file -> others.stream().noneMatch(other -> Files.exists(other.resolve(file))));
+      }
+    } finally {
+      Files.delete(listing);
+    }
+  }
+
+  /** Uses a process, as {@link #runScript} does, which may take long while it makes progress. */
+  private static boolean tryWriteListing(Path directory, Path listing)
+      throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder("ls", "-f", directory + "/")
+            .redirectOutput(listing.toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    for (long sizeBytes = 0; !process.waitFor(DISK_TIMEOUT); sizeBytes = Files.size(listing)) {
+      if (Files.size(listing) == sizeBytes) {
+        process.destroyForcibly();
+        warnAboutTimeout(directory);
+        return false;
+      }
+    }
+    return process.exitValue() == 0;
+  }
+
+  private static void warnAboutTimeout(Path directory) {
+    System.err.printf(
+        "warning: %s did not answer within %d s.%n", directory, DISK_TIMEOUT.toSeconds());
   }
 
   static Path createPrivateDirectory(Path directory) throws IOException {

@@ -292,6 +292,32 @@ class LauncherTest {
     }
   }
 
+  @Test
+  void removedDiskWhoseListingHangsDoesNotPreventAStart() throws IOException {
+    try (TestCluster cluster =
+        startCluster("--workers=1", "--data-dir=" + directory.resolve("a"))) {
+      cluster.queryRows(CREATE_TABLE);
+      cluster.runCommand("cluster", "down");
+      saveDataDirectory(cluster, directory.resolve("b"));
+      // A device that hangs needs root, so this replaces the program that reads it.
+      Path program =
+          Files.writeString(
+              directory.resolve("ls"),
+              "#!/bin/sh\ncase \"$*\" in */blocks/) exec sleep 600;; esac\nexec /bin/ls \"$@\"\n");
+      assertThat(program.toFile().setExecutable(true)).isTrue();
+      ProcessBuilder start =
+          new ProcessBuilder(TestCluster.HOME.resolve("bin/willow").toString(), "cluster", "up");
+      start.environment().put("PATH", directory + ":" + System.getenv("PATH"));
+      start.environment().put("WILLOW_CLUSTER", cluster.getDirectory().toString());
+      start.environment().put("WILLOW_SKIP_BUILD", "1");
+
+      TestCluster.CommandResult result = cluster.runProcess(start);
+
+      assertThat(result.errors()).contains("blocks did not answer");
+      assertThat(result.exitCode()).isZero();
+    }
+  }
+
   private static void saveDataDirectory(TestCluster cluster, Path disk) throws IOException {
     Path file = cluster.getDirectory().resolve("willow.properties");
     Files.writeString(

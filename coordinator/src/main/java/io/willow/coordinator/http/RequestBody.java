@@ -34,7 +34,7 @@ final class RequestBody implements AutoCloseable {
   private static final int READ_TIMEOUT_MILLIS = 60_000;
 
   private static final BodyBudget BUDGET =
-      new BodyBudget(Runtime.getRuntime().maxMemory() / 12, MAX_BYTES, MAX_BYTES / 8);
+      new BodyBudget(Runtime.getRuntime().maxMemory() / 12, MAX_BYTES, MAX_BYTES / 32);
 
   private final Request request;
   private final BodyBudget.Reservation reservation =

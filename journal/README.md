@@ -124,6 +124,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A change inside a subquery gives a cached view another time than in Spark](bug-cached-time-of-subquery.md)
 - [A cancellation outlives its run's id](bug-cancellation-outlives-id.md)
 - [A field of a constructed struct inherits no default](bug-constructed-field-default.md)
+- [A compaction moved other files to the current partition spec than Spark](bug-compaction-moves-other-files.md)
 - [A worker whose restored disk was full never joined](bug-copied-full-disk-blocks-worker.md)
 - [A counted group captured other text in a long string](bug-counted-empty-group.md)
 - [CSV tables that were read correctly are refused as ambiguous](bug-csv-dialect-refusals.md)
@@ -318,6 +319,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [collect_list ignored the order of a left join's right input](bug-left-join-row-order.md)
 - [A date after the year 9999 had a sign under the legacy parser policy](bug-legacy-date-sign.md)
 - [The legacy time parser wrote wrong fractions](bug-legacy-fraction.md)
+- [A JSON table LIKE a copy with an inherited DEFAULT refused its own rows](bug-like-copy-refuses-own-rows.md)
 - [CREATE TABLE LIKE reordered the columns of an Iceberg table](bug-like-reorders-columns.md)
 - [`run` omitted a file that is a link to another of its files](bug-linked-script-omitted.md)
 - [Conversions of local times differed from Spark in a session time zone](bug-local-time-conversions.md)

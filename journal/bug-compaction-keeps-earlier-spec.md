@@ -8,4 +8,5 @@ Found by a model that did not write the code (dsql-3, dsql-4).
 - **Fix:** `EarlierSpecSelector` also selects the files of earlier specs: all of them with `rewrite-all`, and otherwise the small ones by Spark's thresholds.
 - **Rejected:** Selecting them always would make a routine call rewrite a table's whole history. Deleting them in the overwrite would delete rows that Spark 4.1.2 keeps.
 - **Test:** In `IcebergTest`: `overwriteReplacesRowsThatACompactionMovedFromAnEarlierPartitionSpec`, `compactionMovesFilesFromAnEarlierPartitionSpecIfThereAreEnough`.
-- **Cost:** The compaction rewrites these files once. Without `rewrite-all`, the selection can differ from Spark's: two small files of one partition are merged, and an oversized file is not split.
+- **Cost:** The compaction rewrites these files once.
+- **Regression of the fix:** It [moved other files than Spark](bug-compaction-moves-other-files.md).

@@ -7,6 +7,12 @@ import java.util.Set;
 
 /** Selects the small files of the partitions that have several of them. */
 public final class CompactionSelector {
+  /** The option of a compaction that must move no file to the current partition spec. */
+  public static final String KEEP_EARLIER_SPECS = "willow.keep-earlier-specs";
+
+  /** The option that stands for those which the planner could not evaluate. */
+  public static final String UNEVALUATED_OPTIONS = "willow.unevaluated-options";
+
   private static final long SMALL_FILE_BYTES = 32 << 20;
 
   /** Bounds the heap. A further compaction takes the remaining files. */

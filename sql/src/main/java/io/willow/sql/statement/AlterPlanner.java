@@ -8,6 +8,7 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.JobPlan;
+import io.willow.spi.CompactionSelector;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableChange.AlterColumns;
@@ -93,11 +94,13 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
             .forEach(key -> removals.add(key.formatProperty(column)));
       }
       if (change instanceof TableChange.RenameColumn rename) {
-        ColumnRules.readProperties(table.properties(), column)
-            .writeProperties(
-                updates,
-                String.join(
-                    ".", Lists.replace(rename.path(), rename.path().size() - 1, rename.name())));
+        String newName =
+            String.join(".", Lists.replace(rename.path(), rename.path().size() - 1, rename.name()));
+        for (ColumnRules.Key key : ColumnRules.Key.values()) {
+          if (table.properties().get(key.formatProperty(column)) instanceof String value) {
+            updates.put(key.formatProperty(newName), value);
+          }
+        }
       }
     }
     removals.removeIf(key -> updates.containsKey(key) || !table.properties().containsKey(key));
@@ -119,7 +122,9 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
       }
     }
     return switch (call.procedure()) {
-      case REWRITE_DATA_FILES, REWRITE_POSITION_DELETE_FILES -> planCompaction(call);
+      case REWRITE_DATA_FILES -> planCompaction(call, bindOptions(call));
+      case REWRITE_POSITION_DELETE_FILES ->
+          planCompaction(call, Map.of(CompactionSelector.KEEP_EARLIER_SPECS, "true"));
       case REWRITE_MANIFESTS ->
           new PlannedStatement.ChangeTable(new TableChange.RewriteManifests());
       case REMOVE_ORPHAN_FILES -> planOrphanRemoval(call);
@@ -163,7 +168,8 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
     }
   }
 
-  private PlannedStatement planCompaction(Statement.CallProcedure call) {
+  private PlannedStatement planCompaction(
+      Statement.CallProcedure call, Map<String, String> options) {
     JobPlan filter = null;
     if (findText(call, "where") instanceof String condition) {
       Span span = session.getRoot().span();
@@ -181,7 +187,7 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY, "sort_order must be a list of sort keys, got " + order);
     }
-    return new PlannedStatement.CompactTable(filter, keys, bindOptions(call));
+    return new PlannedStatement.CompactTable(filter, keys, options);
   }
 
   /** Returns the constant entries of the argument {@code options => map(key, value, ...)}. */
@@ -195,8 +201,14 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
         if (arguments.get(index) instanceof Literal key
             && arguments.get(index + 1) instanceof Literal value) {
           options.put(String.valueOf(key.value()), String.valueOf(value.value()));
+        } else {
+          options.put(CompactionSelector.UNEVALUATED_OPTIONS, "true");
         }
       }
+    } else if (call.arguments().get("options") instanceof ExpressionNode argument
+        && !(argument instanceof ExpressionNode.Constant(_, Literal literal)
+            && literal.value() == null)) {
+      options.put(CompactionSelector.UNEVALUATED_OPTIONS, "true");
     }
     return options;
   }

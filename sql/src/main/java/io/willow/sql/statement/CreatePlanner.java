@@ -57,14 +57,16 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     boolean inheritsDefaults =
         !isIceberg && !create.target().isEmpty() && !session.getSettings().hasEarlierReleaseRules();
     for (NamedColumn column : query.columns()) {
-      planner
-          .findInheritedRules(column, inheritsDefaults)
-          .writeProperties(properties, column.name());
+      ColumnRules rules = planner.findInheritedRules(column, inheritsDefaults);
+      rules.writeProperties(properties, column.name());
+      if (rules.defaultValue() != null) {
+        properties.put(ColumnRules.Key.INHERITED.formatProperty(column.name()), "true");
+      }
     }
     InsertPlanner.checkProperties(schema, properties, context, session);
     if (!isIceberg && declared.location() != null) {
       boolean isParquet = declared.format().isEmpty() || declared.format().equals("parquet");
-      markNullDefaults(schema, properties, declared.hasQuery() && !isParquet);
+      markNullDefaults(schema, properties, isParquet);
     }
     List<PartitionField> partitionFields =
         schema.size() == 0
@@ -117,16 +119,19 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
 
   /**
    * A connector cannot evaluate a default such as {@code CAST(NULL AS INT)}. The inherited default
-   * of a text format serves only inserts, since the table's own records may omit a NULL.
+   * of a text format serves only inserts, since the table's own records may omit a NULL. LIKE
+   * passes on that a default is inherited.
    */
-  private void markNullDefaults(
-      Schema schema, Map<String, String> properties, boolean servesOnlyInserts) {
+  private void markNullDefaults(Schema schema, Map<String, String> properties, boolean isParquet) {
     for (Field column : schema.fields()) {
-      if (ColumnRules.readProperties(properties, column.name()).defaultValue() != null
-          && (servesOnlyInserts
-              || (InsertPlanner.bindDefault(column, properties, context, session)
-                      instanceof Literal literal
-                  && literal.value() == null))) {
+      boolean servesOnlyInserts =
+          !isParquet
+              && properties.containsKey(ColumnRules.Key.INHERITED.formatProperty(column.name()));
+      if (servesOnlyInserts
+          || (ColumnRules.readProperties(properties, column.name()).defaultValue() != null
+              && InsertPlanner.bindDefault(column, properties, context, session)
+                  instanceof Literal literal
+              && literal.value() == null)) {
         properties.put(
             TableSpec.formatColumnProperty(column.name(), TableSpec.INITIAL_DEFAULT), "NULL");
       }

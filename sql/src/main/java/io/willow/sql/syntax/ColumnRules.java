@@ -38,7 +38,10 @@ public record ColumnRules(
     TYPE,
     REQUIRED,
     DEFAULT,
-    COMMENT;
+    COMMENT,
+
+    /** Marks a column whose default came from the query of CREATE TABLE AS. */
+    INHERITED;
 
     public String formatProperty(String column) {
       return TableSpec.formatColumnProperty(column, name());

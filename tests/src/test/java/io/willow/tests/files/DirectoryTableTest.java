@@ -353,6 +353,28 @@ class DirectoryTableTest {
     assertThat(queryText("TABLE $table ORDER BY a")).isEqualTo("[[1, null], [3, 7]]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          USING parquet LOCATION '$root/copy' | SELECT 1
+          ""                                  | SELECT 1
+          ""                                  | ALTER TABLE $table_copy RENAME COLUMN b TO c
+          """)
+  void jsonTableLikeACopyWithAnInheritedDefaultReadsItsOwnRows(String clauses, String change) {
+    queryText(
+        """
+        CREATE TABLE $table_source (a INT, b INT DEFAULT 7); INSERT INTO $table_source VALUES (1, NULL);
+        CREATE TABLE $table_copy %s AS TABLE $table_source; %s;
+        CREATE TABLE $table LIKE $table_copy USING json LOCATION '$root/export';
+        INSERT INTO $table TABLE $table_copy; INSERT INTO $table (a) VALUES (2)
+        """
+            .formatted(clauses, change));
+    assertThat(queryText("TABLE $table ORDER BY a")).isEqualTo("[[1, null], [2, 7]]");
+  }
+
   private void createCopyWithDefault(String formatClause) {
     queryText(
         """

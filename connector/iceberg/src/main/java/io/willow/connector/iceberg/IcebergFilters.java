@@ -36,6 +36,7 @@ final class IcebergFilters {
 
   private final org.apache.iceberg.Schema table;
   private final Schema columns;
+  private boolean isExact = true;
 
   private IcebergFilters(org.apache.iceberg.Schema table, Schema columns) {
     this.table = table;
@@ -43,10 +44,25 @@ final class IcebergFilters {
   }
 
   static Expression convertFilters(org.apache.iceberg.Schema table, ScanRequest request) {
+    return new IcebergFilters(table, request.columns()).convertAll(request);
+  }
+
+  /** Returns whether {@link #convertFilters} omits no predicate of {@code request}. */
+  static boolean convertsExactly(org.apache.iceberg.Schema table, ScanRequest request) {
     IcebergFilters converter = new IcebergFilters(table, request.columns());
+    converter.convertAll(request);
+    return converter.isExact;
+  }
+
+  private Expression convertAll(ScanRequest request) {
     return request.filters().stream()
-        .map(filter -> converter.convert(filter, false))
+        .map(filter -> convert(filter, false))
         .reduce(Expressions.alwaysTrue(), Expressions::and);
+  }
+
+  private Expression omitPredicate() {
+    isExact = false;
+    return Expressions.alwaysTrue();
   }
 
   private Expression convert(io.willow.plan.Expression predicate, boolean isNegated) {
@@ -67,7 +83,7 @@ final class IcebergFilters {
               (function == ScalarFunction.AND) != isNegated);
       case IN ->
           isNegated || arguments.size() < 2
-              ? Expressions.alwaysTrue()
+              ? omitPredicate()
               : combine(
                   arguments.stream()
                       .skip(1)
@@ -82,8 +98,8 @@ final class IcebergFilters {
                       ? Operation.IS_NULL
                       : Operation.NOT_NULL,
                   field.name())
-              : Expressions.alwaysTrue();
-      default -> Expressions.alwaysTrue();
+              : omitPredicate();
+      default -> omitPredicate();
     };
   }
 
@@ -105,7 +121,7 @@ final class IcebergFilters {
         || column.type().isFloatingPoint()
         || !(constant instanceof Literal(Object value, DataType type))
         || !type.equals(column.type())) {
-      return Expressions.alwaysTrue();
+      return omitPredicate();
     }
     Object bound = value == null ? null : ColumnStatistics.toBound(value);
     Type valueType = type.isInteger() ? Types.LongType.get() : field.type();
@@ -118,7 +134,7 @@ final class IcebergFilters {
             operation,
             table.findColumnName(field.fieldId()),
             IcebergTypes.toInternalValue(valueType, requireNonNull(bound)))
-        : Expressions.alwaysTrue();
+        : omitPredicate();
   }
 
   private Types.@Nullable NestedField findField(io.willow.plan.Expression expression) {

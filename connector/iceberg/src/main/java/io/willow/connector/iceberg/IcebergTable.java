@@ -230,15 +230,17 @@ final class IcebergTable implements TableSnapshot {
       entries.forEach(
           entry -> {
             String location = StoreFileIo.toDataFile(entry.file()).location();
-            earlierSpecs.addFile(entry.file(), location);
-            selector.addFile(
-                List.of(entry.file().specId(), entry.file().partition()),
-                location,
-                entry.file().fileSizeInBytes(),
-                !entry.deletes().isEmpty());
+            earlierSpecs.addFile(entry, location);
+            if (entry.file().specId() == metadata.defaultSpecId()) {
+              selector.addFile(
+                  List.of(entry.file().partition()),
+                  location,
+                  entry.file().fileSizeInBytes(),
+                  !entry.deletes().isEmpty());
+            }
           });
     }
-    earlierSpecs.addSelectionTo(selector);
+    earlierSpecs.addSelectionTo(selector, IcebergFilters.convertsExactly(files.schema(), request));
     return selector.getLocations();
   }
 

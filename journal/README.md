@@ -123,8 +123,8 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A cached view sees writes to the table of its subquery](bug-cached-subquery-rows.md)
 - [A change inside a subquery gives a cached view another time than in Spark](bug-cached-time-of-subquery.md)
 - [A cancellation outlives its run's id](bug-cancellation-outlives-id.md)
-- [A field of a constructed struct inherits no default](bug-constructed-field-default.md)
 - [A compaction moved other files to the current partition spec than Spark](bug-compaction-moves-other-files.md)
+- [A field of a constructed struct inherits no default](bug-constructed-field-default.md)
 - [A worker whose restored disk was full never joined](bug-copied-full-disk-blocks-worker.md)
 - [A counted group captured other text in a long string](bug-counted-empty-group.md)
 - [CSV tables that were read correctly are refused as ambiguous](bug-csv-dialect-refusals.md)

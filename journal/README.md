@@ -143,10 +143,12 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A branch of a multi-insert read what an earlier branch had written](bug-multi-insert-reads-own-rows.md)
 - [An overwrite keeps the subdirectories of its partitions](bug-overwrite-keeps-subdirectory.md)
 - [A path read of another partition closes a dependency cycle](bug-path-read-false-cycle.md)
+- [A leader without workers keeps its jobs while its followers pause repeatedly](bug-paused-followers-keep-leader.md)
 - [A query fails beside a slow commit, or beside constant appends to two directories](bug-query-fails-beside-commits.md)
 - [Queue shares are inexact on small clusters](bug-queue-share-rounding.md)
 - [A drop or rename in a REST catalog takes two requests](bug-rename-is-not-atomic.md)
 - [A 256 MB worker exceeds its resident limit](bug-resident-size-beside-wide-rows.md)
+- [A leader that resigns for lack of workers is elected again](bug-resigned-leader-reelected.md)
 - [With one of three coordinators down, a restart of another stops the cluster](bug-restart-needs-both-peers.md)
 - [A job that was queued in a backup committed again after the restore](bug-restored-job-commits-twice.md)
 - [A restored `DELETE` and `INSERT` lost confirmed rows](bug-restored-reload-loses-rows.md)
@@ -226,6 +228,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [decode without a default had another type than in Spark](bug-decode-default-type.md)
 - [A stage of 140 windows disconnected a worker for good](bug-deep-stage-disconnects-worker.md)
 - [A deeply nested type wrote a log entry that no coordinator could decode](bug-deep-type-in-log.md)
+- [A leader that was paused or partitioned cancelled every coordinator's queries](bug-deposed-leader-cancels-queries.md)
 - [A descending percentile took NaN as the least value](bug-descending-percentile-nan.md)
 - [A job that did not fit the disks kept resetting or blocking others](bug-disk-pressure-victims.md)
 - [Copies stayed on one disk, and no drain ended](bug-disk-separation-stalls.md)
@@ -344,6 +347,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [NOT of a flag kept the rows whose IN subquery is unknown](bug-negated-in-flag.md)
 - [Jobs on nested locations ran in another order than listed](bug-nested-location-order.md)
 - [NOT NULL on a field of a struct was ignored](bug-nested-not-null-ignored.md)
+- [A new leader cancelled its own query during a worker outage](bug-new-leader-cancels-own-query.md)
 - [Nodes of a deleted directory deleted a new cluster's files](bug-nodes-of-deleted-directory.md)
 - [A file whose name is not UTF-8 was skipped](bug-non-utf8-file-name.md)
 - [NOT NULL was not Iceberg's required](bug-not-null-is-not-required.md)

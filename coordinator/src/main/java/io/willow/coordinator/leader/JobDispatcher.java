@@ -18,19 +18,22 @@ import io.willow.scheduler.JobRank;
 import io.willow.scheduler.WeightedAdmission;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader's job admission and driver assignment. Each decision is a conditional command, so a
- * deposed leader that still believes it leads cannot do harm.
+ * The leader's job admission and driver assignment. Each assignment is a conditional command, so a
+ * deposed leader that still believes it leads cannot do harm with it.
  */
 public final class JobDispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(JobDispatcher.class);
@@ -39,7 +42,11 @@ public final class JobDispatcher {
   public static final String ORPHANED_QUERY_ERROR =
       "The coordinator that ran this query became unreachable";
 
+  /** Exceeds the heartbeat interval, by which the last replies of two followers can differ. */
+  private static final long ORPHAN_DELAY_MILLIS = 1_000;
+
   private final long ownSessionId;
+  private final EventLoop loop;
   private final ClusterState state;
   private final Proposer proposer;
   private final WorkerRegistry workers;
@@ -59,6 +66,9 @@ public final class JobDispatcher {
   /** Unfinished queries, by job id, with the session that streams their result. */
   private final Map<Long, Long> queryOwners = new LinkedHashMap<>();
 
+  /** By owner of a query, since when it has been unresponsive while a majority was responsive. */
+  private final Map<Long, Long> silentSinceMillis = new HashMap<>();
+
   /**
    * The leader drives {@code unshardedJobCount} jobs itself before it shards: one coordinator
    * orders all tasks exactly, and only one JVM pays for compiling the planner and for reading
@@ -75,6 +85,7 @@ public final class JobDispatcher {
       WorkerReachability reachability,
       int unshardedJobCount) {
     this.ownSessionId = ownSessionId;
+    this.loop = loop;
     this.state = state;
     this.proposer = proposer;
     this.workers = workers;
@@ -130,7 +141,7 @@ public final class JobDispatcher {
   }
 
   private void admitJobs() {
-    List<Long> liveSessions = listLiveSessions();
+    List<Long> liveSessions = reachability.selectConnected(listResponsiveSessions());
     for (AdmissionQueue.Candidate next;
         (next = admission.admitNext(workers.getCapacity())) != null; ) {
       assignDriver(next.jobId(), 1, liveSessions);
@@ -139,7 +150,8 @@ public final class JobDispatcher {
 
   /** Moves the jobs of coordinators that have failed, restarted or lost their workers. */
   public void onTick() {
-    List<Long> liveSessions = listLiveSessions();
+    List<Long> responsiveSessions = listResponsiveSessions();
+    List<Long> liveSessions = reachability.selectConnected(responsiveSessions);
     if (!liveSessions.containsAll(jobCountsBySession.keySet())) {
       for (Command.AssignDriver assignment : List.copyOf(assignments.values())) {
         if (!liveSessions.contains(assignment.sessionId())) {
@@ -148,30 +160,53 @@ public final class JobDispatcher {
         }
       }
     }
-    queryOwners
-        .entrySet()
-        .removeIf(
-            query -> {
-              boolean isOrphaned = !liveSessions.contains(query.getValue());
-              if (isOrphaned) {
-                proposer.propose(new Command.CancelJob(query.getKey(), ORPHANED_QUERY_ERROR));
-              }
-              return isOrphaned;
-            });
+    cancelOrphanedQueries(responsiveSessions, liveSessions);
     if (!liveSessions.contains(ownSessionId)) {
       log.resignLeadership(); // Only the leader repairs files.
     }
     admissionRound.request();
   }
 
-  private List<Long> listLiveSessions() {
+  /**
+   * A cancellation is unconditional and is forwarded to the next leader, so a leader that may be
+   * the one that was paused or partitioned must not propose it.
+   */
+  private void cancelOrphanedQueries(List<Long> responsiveSessions, List<Long> liveSessions) {
+    Collection<Members.Coordinator> members = state.getMembers().getCoordinators();
+    if (2 * members.stream().filter(member -> log.isResponsive(member.id())).count()
+        <= members.size()) {
+      silentSinceMillis.clear();
+      return;
+    }
+    long nowMillis = loop.getElapsedMillis();
+    Set<Long> silentOwners = new HashSet<>(queryOwners.values());
+    responsiveSessions.forEach(silentOwners::remove);
+    silentSinceMillis.keySet().retainAll(silentOwners);
+    silentOwners.forEach(id -> silentSinceMillis.putIfAbsent(id, nowMillis));
+    queryOwners
+        .entrySet()
+        .removeIf(
+            query -> {
+              Long sinceMillis = silentSinceMillis.get(query.getValue());
+              boolean isOrphaned =
+                  sinceMillis == null
+                      ? !liveSessions.contains(query.getValue())
+                      : nowMillis - sinceMillis >= ORPHAN_DELAY_MILLIS;
+              if (isOrphaned) {
+                proposer.propose(new Command.CancelJob(query.getKey(), ORPHANED_QUERY_ERROR));
+              }
+              return isOrphaned;
+            });
+  }
+
+  private List<Long> listResponsiveSessions() {
     List<Long> sessions = new ArrayList<>(List.of(ownSessionId));
     for (Members.Coordinator coordinator : state.getMembers().getCoordinators()) {
       if (log.isResponsive(coordinator.id())) {
         sessions.add(coordinator.sessionId());
       }
     }
-    return reachability.selectConnected(sessions);
+    return sessions;
   }
 
   private void assignDriver(long jobId, long epoch, List<Long> liveSessions) {

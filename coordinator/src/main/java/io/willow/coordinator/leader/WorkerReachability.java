@@ -28,6 +28,9 @@ public final class WorkerReachability {
   /** If the workers are down, every coordinator has reported by then, and no job moves. */
   private static final int MIN_REPORT_COUNT = 3;
 
+  /** A responsive session logs a due report within this time: one interval and one retry. */
+  private static final long MIN_PRESENCE_MILLIS = 3 * REPORT_INTERVAL_MILLIS;
+
   /**
    * Up to {@link #MIN_REPORT_COUNT} consecutive reports of a session, newest first. Sessions report
    * at different times, so a single report may differ only because a worker has started or stopped.
@@ -45,6 +48,7 @@ public final class WorkerReachability {
   private final Map<Long, Long> presentSinceMillis = new HashMap<>();
 
   private long reportAtMillis;
+  private long comparedAtMillis;
 
   public WorkerReachability(
       long ownSessionId,
@@ -102,8 +106,12 @@ public final class WorkerReachability {
    * which are all the responsive ones.
    */
   List<Long> selectConnected(List<Long> sessionIds) {
+    long nowMillis = loop.getElapsedMillis();
+    // A coordinator that was a follower or was paused does not know who was responsive meanwhile.
+    boolean hasObserved = nowMillis - comparedAtMillis <= CURRENT_MILLIS;
+    comparedAtMillis = nowMillis;
     presentSinceMillis.replaceAll(
-        (id, millis) -> sessionIds.contains(id) ? millis : loop.getElapsedMillis());
+        (id, millis) -> hasObserved && sessionIds.contains(id) ? millis : nowMillis);
     if (shortfalls.isEmpty()) {
       return sessionIds;
     }
@@ -116,7 +124,7 @@ public final class WorkerReachability {
   /** Only a session that could have reported shows by its silence that it reaches the workers. */
   private int getMinWorkerCount(long sessionId) {
     long nowMillis = loop.getElapsedMillis();
-    if (nowMillis - presentSinceMillis.getOrDefault(sessionId, nowMillis) < EXPIRY_MILLIS) {
+    if (nowMillis - presentSinceMillis.getOrDefault(sessionId, nowMillis) < MIN_PRESENCE_MILLIS) {
       return 0;
     }
     Shortfall shortfall = shortfalls.get(sessionId);

@@ -201,7 +201,7 @@ public final class RaftNode implements AutoCloseable {
     return member.isResponsive(memberId);
   }
 
-  /** Steps down without blocking, and leaves the next election to the others for a second. */
+  /** Steps down without blocking. This node can win the next election. */
   public void resignLeadership() {
     member.resignLeadership();
   }

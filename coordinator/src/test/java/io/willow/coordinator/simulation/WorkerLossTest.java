@@ -9,13 +9,13 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.state.Members;
 import io.willow.rpc.control.WorkerCommand;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerLossTest {
@@ -37,27 +37,111 @@ class WorkerLossTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void queryOutlivesTheReturnOfAFollowerDuringAnOutage(boolean isRestart) {
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void queryOutlivesTheReturnOfACoordinatorDuringAnOutage(boolean isRestart, boolean isLeader) {
     assertQueryOutlives(
         cluster -> {
           cluster.workers.stream().skip(2).forEach(worker -> worker.crash(60_000));
           cluster.time.runFor(20_000);
-          String ownerId =
-              cluster.checker.state.getMembers().getCoordinators().iterator().next().id();
-          SimulatedCoordinator other =
-              cluster.coordinators.stream()
-                  .filter(
-                      node -> !node.id.equals(ownerId) && !node.equals(cluster.consensus.leader))
-                  .findFirst()
-                  .orElseThrow();
+          SimulatedCoordinator other = findNonOwner(cluster, isLeader);
           long absenceMillis = cluster.random.nextLong(15_000, 17_000);
           if (isRestart) {
             other.crash(absenceMillis);
           } else {
-            cluster.coordinators.forEach(peer -> cluster.blockRoute(other, peer, absenceMillis));
+            // The last replies of the peers expire at different times.
+            for (SimulatedCoordinator peer : cluster.coordinators) {
+              cluster.blockRoute(other, peer, absenceMillis);
+              cluster.time.runFor(300);
+            }
           }
         });
+  }
+
+  @Test
+  void queryOutlivesAnElectionAsAFollowerReturnsDuringAnOutage() {
+    assertQueryOutlives(
+        cluster -> {
+          cluster.workers.stream().skip(2).forEach(worker -> worker.crash(60_000));
+          cluster.time.runFor(20_000);
+          SimulatedCoordinator follower = findNonOwner(cluster, false);
+          cluster.coordinators.forEach(peer -> cluster.blockRoute(follower, peer, 12_000));
+          cluster.time.runFor(12_000);
+          cluster.consensus.leader = findOwner(cluster);
+        });
+  }
+
+  @Test
+  void leaderWithoutWorkersResignsBetweenPausesOfItsFollowers() {
+    assertLeaderResignsBesidePauses(10_000);
+  }
+
+  @Test
+  @ExpectedToFail("A follower counts for the comparison only after 6 s without a pause")
+  void leaderWithoutWorkersResignsBetweenFrequentPausesOfItsFollowers() {
+    assertLeaderResignsBesidePauses(7_000);
+  }
+
+  private static void assertLeaderResignsBesidePauses(long periodMillis) {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    SimulatedCoordinator leader = cluster.consensus.leader;
+    for (SimulatedCoordinator follower : cluster.coordinators) {
+      if (!follower.equals(leader)) {
+        new SimulatedProcess(cluster.time)
+            .repeat(periodMillis, () -> follower.process.freeze(3_000));
+        cluster.time.runFor(periodMillis / 2);
+      }
+    }
+    cluster.time.runFor(periodMillis);
+    assertThat(cluster.consensus.leader).isEqualTo(leader);
+
+    partitionFromWorkers(cluster, leader);
+
+    assertThat(cluster.time.runUntil(() -> !leader.equals(cluster.consensus.leader), 60_000))
+        .as("the leader resigned")
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("A leader that resigns names no successor, so it can win every election")
+  void leaderWithoutWorkersIsReplacedAlthoughItWouldWinAnElection() {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    SimulatedCoordinator leader = cluster.consensus.leader;
+    partitionFromWorkers(cluster, leader);
+
+    for (long endMillis = cluster.time.getMillis() + 60_000;
+        cluster.time.getMillis() < endMillis; ) {
+      cluster.time.runNextEvent();
+      if (cluster.consensus.leader == null) {
+        cluster.consensus.leader = leader;
+      }
+    }
+
+    assertThat(cluster.consensus.leader.id).isNotEqualTo(leader.id);
+  }
+
+  private static void partitionFromWorkers(SimulatedCluster cluster, SimulatedCoordinator node) {
+    for (SimulatedWorker worker : cluster.workers) {
+      cluster.blockRoute(node, worker, 600_000);
+      cluster.blockRoute(worker, node, 600_000);
+    }
+  }
+
+  private static SimulatedCoordinator findOwner(SimulatedCluster cluster) {
+    String ownerId = cluster.checker.state.getMembers().getCoordinators().iterator().next().id();
+    return cluster.coordinators.stream()
+        .filter(node -> node.id.equals(ownerId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns a follower, despite {@code isLeader}, if the leader owns the query. */
+  private static SimulatedCoordinator findNonOwner(SimulatedCluster cluster, boolean isLeader) {
+    List<SimulatedCoordinator> others =
+        cluster.coordinators.stream().filter(node -> !node.equals(findOwner(cluster))).toList();
+    return others.stream()
+        .filter(node -> node.equals(cluster.consensus.leader) == isLeader)
+        .findFirst()
+        .orElse(others.getFirst());
   }
 
   @Test

@@ -9,6 +9,8 @@ Found by a model that did not write the code (efiles-1, efiles-2, efiles-4, efil
   Doubled quoting was recorded only after an ambiguity in the sample.
 - **Fix:** In an old table, other files only confirm: they never add backslash escapes, and a delimiter that they contradict is refused. A delimiter that the file's own quotes show must give the stored number of columns.
   A file with a single backslash in quotes and no `\"` does not follow the escapes of others. Inference records doubled quoting if a sampled file proves it and none proves escapes.
+- **Regression of the fix (ffiles-1, ffiles-2):** A sample that ended inside an escape seemed to have a single backslash, so a large file of Spark kept its escapes. A `\"` after the sample was refused.
+  A file that exceeds its sample follows the others again. See `TextFilesTest.endOfTheSampleInsideAnEscapeDoesNotChangeTheQuoting` and `largeFileWithLoneBackslashesMayEscapeAQuoteAfterItsSample`.
 - **Test:** In `HiveConnectorTest`: `otherFilesDoNotChangeTheQuotingOfAnEarlierRelease`, `otherFilesDoNotChangeTheDelimiterOfAnEarlierRelease`, `refusesAProvenDelimiterThatContradictsTheColumnsOfAnEarlierRelease`,
   `laterFileHasTheDoubledQuotesThatTheSampleProved`. `TextFilesTest.fileWithALoneBackslashDoesNotFollowTheEscapesOfOtherFiles`.
 - **Cost:** An old table with files of two delimiters can need option `delimiter`, although its release read it correctly.

@@ -12,7 +12,7 @@ Found by a model that did not write the code (csql-3, csql-8). A regression of [
   can serve one without misreading the other. `HiveConnectorTest.readsDoubledBackslashesWithoutEvidenceAsAnEarlierReleaseDid` is expected to fail.
 - **Rejected:** Reading every old table as its release did restores the misreads. The stored column count alone proves nothing, because the guess produced it.
 - **Limits:** The evidence is not a proof. An old table with only rows like `eve,1;2;3` is still split at the semicolons, and an ambiguous file follows the delimiter or quoting of another writer's files.
-  The bytes are the same under both readings. Expected to fail: `HiveConnectorTest.readsAListOfNumbersInATableOfAnEarlierReleaseAsOneValue` and the three `TextFilesTest.ambiguousFileKeepsIts...` tests.
+  The bytes are the same under both readings. Expected to fail: `HiveConnectorTest.readsAListOfNumbersInATableOfAnEarlierReleaseAsOneValue` and in `TextFilesTest`, `ambiguousFileKeepsItsDelimiterBesideAFileOfAnotherWriter`, `ambiguousFileKeepsItsEscapesBesideAFileWithDoubledQuotes` and `ambiguousFileKeepsItsBackslashesBesideAFileWithEscapes`.
 - **Test:** `TextFilesTest.fileWithTwoPossibleDelimitersHasThatOfALaterFile` and `fileWithDoubledBackslashesHasTheQuotingOnWhichOtherFilesAgree`;
   `HiveConnectorTest.readsAmbiguousCsvThatAnEarlierReleaseAttached` and `refusesADelimiterThatAnEarlierReleaseMayHaveMisread`.
 - **Cost:** A coordinator reads the start of up to 32 files of an old CSV table, and caches the result.

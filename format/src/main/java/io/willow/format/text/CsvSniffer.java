@@ -131,7 +131,7 @@ final class CsvSniffer {
             .orElseThrow();
     best = options.getFlag("header", true) ? preferred : resolveTie(sample, preferred, candidates);
     hasQuotedLoneBackslash = hasQuotedLoneBackslash(sample);
-    mayEscapeWithBackslashes = !hasQuotedLoneBackslash || sample.contains("\\\"");
+    mayEscapeWithBackslashes = !hasQuotedLoneBackslash || sample.contains("\\\"") || sample.length() == SAMPLE_CHARS;
     // Spark escapes with backslashes, and ends its lines with LF rather than RFC 4180's CRLF.
     followsDoubledQuoting =
         !SPARK_FILE_NAME.matcher(file.location()).find()
@@ -326,7 +326,8 @@ final class CsvSniffer {
 
   /** A writer that escapes with backslashes doubles each one inside quotes. */
   private static boolean hasQuotedLoneBackslash(String sample) {
-    String[] parts = sample.replace("\\\\", "").split("\"", -1);
+    // The sample may end between the two.
+    String[] parts = sample.replace("\\\\", "").replaceFirst("\\\\\\z", "").split("\"", -1);
     return IntStream.range(0, parts.length)
         .anyMatch(index -> index % 2 == 1 && parts[index].contains("\\"));
   }

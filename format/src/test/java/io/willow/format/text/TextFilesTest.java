@@ -192,6 +192,27 @@ class TextFilesTest {
     assertThat(openTable(directory).readRows()).hasToString("[[1, 5\" x], [2, \\\\srv\\share, x]]");
   }
 
+  /** One of the lengths ends the sample between the two backslashes of an escape. */
+  @Test
+  void endOfTheSampleInsideAnEscapeDoesNotChangeTheQuoting() throws IOException {
+    String row = "2,\"a\\\\b, c\"\n";
+    writeFile("a.csv", "id,s\n1,\"5\\\" x\"\n");
+    for (int length = 1; length <= row.length(); length++) {
+      writeFile("b" + length + ".csv", "id,s\n2," + "x".repeat(length) + "\n" + row.repeat(12_000));
+    }
+    assertThat(openTable(directory).readRows().stream().map(List::getLast).distinct())
+        .map(String::valueOf)
+        .contains("a\\b, c")
+        .doesNotContain("a\\\\b, c");
+  }
+
+  @Test
+  void largeFileWithLoneBackslashesMayEscapeAQuoteAfterItsSample() throws IOException {
+    writeFile("a.csv", "id,s\n1,\"5\\\" x\"\n");
+    writeFile("b.csv", "id,s\n" + "2,\"C:\\data\"\n".repeat(20_000) + "3,\"6\\\" x\"\n");
+    assertThat(openTable(directory).readRows().getLast()).hasToString("[3, 6\" x]");
+  }
+
   @Test
   @ExpectedToFail("A writer that separates with commas produces the same bytes")
   void ambiguousFileKeepsItsDelimiterBesideAFileOfAnotherWriter() throws IOException {

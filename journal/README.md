@@ -140,6 +140,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A reader did not wait for the writer behind a linked partition](bug-linked-partition-unordered.md)
 - [A slow task of a small stage is duplicated only after 40 s](bug-lone-straggler-waits.md)
 - [The loss of 1,000 workers stalls a coordinator](bug-mass-worker-loss-stalls.md)
+- [A coordinator without a catalog's setting created managed tables in its name](bug-missing-catalog-setting.md)
 - [A branch of a multi-insert read what an earlier branch had written](bug-multi-insert-reads-own-rows.md)
 - [An overwrite keeps the subdirectories of its partitions](bug-overwrite-keeps-subdirectory.md)
 - [A path read of another partition closes a dependency cycle](bug-path-read-false-cycle.md)
@@ -151,9 +152,10 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A leader that resigns for lack of workers is elected again](bug-resigned-leader-reelected.md)
 - [With one of three coordinators down, a restart of another stops the cluster](bug-restart-needs-both-peers.md)
 - [A job that was queued in a backup committed again after the restore](bug-restored-job-commits-twice.md)
+- [A job of a restored backup deleted committed files of a REST catalog](bug-restored-job-deletes-outside-files.md)
 - [A restored `DELETE` and `INSERT` lost confirmed rows](bug-restored-reload-loses-rows.md)
 - [A started job fails at the row size limit](bug-row-limit-fails-started-job.md)
-- [An S3 outage before a coordinator's first reply fails new jobs](bug-s3-outage-before-first-reply.md)
+- [An S3 outage before a node's first reply failed jobs](bug-s3-outage-before-first-reply.md)
 - [A join read partitions that its job had not locked](bug-scan-outside-read-lock.md)
 - [A single coordinator cannot recover a corrupt log entry](bug-single-corrupt-log.md)
 - [A worker's heap limits how much it can spill](bug-spill-limited-by-heap.md)
@@ -334,7 +336,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [retain_last counted an automatic merge of manifests](bug-manifest-merge-counts-as-version.md)
 - [Dropping a field of a map's key left equal keys](bug-map-key-field-dropped.md)
 - [A window in MERGE counted the unmatched rows of the affected files](bug-merge-window.md)
-- [A coordinator without a catalog's setting created managed tables in its name](bug-missing-catalog-setting.md)
 - [A value that a file lacked was NULL instead of its DEFAULT](bug-missing-value-with-default.md)
 - [Jobs failed on a small worker, or waited for a removed large one](bug-mixed-worker-sizes.md)
 - [Mounting a missing disk made empty logs count as intact](bug-mount-hides-lost-log.md)
@@ -420,7 +421,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Concurrent large requests ended the coordinator](bug-request-bodies-exhaust-heap.md)
 - [The test of the page reserve raced with the spill writer](bug-reserve-test-race.md)
 - [After a move to another disk, a queued `DROP` deleted the input of a failed job](bug-restore-releases-later-writers.md)
-- [A job of a restored backup deleted committed files of a REST catalog](bug-restored-job-deletes-outside-files.md)
 - [A result ended early after every worker had restarted](bug-result-cut-after-worker-restart.md)
 - [Names in finished jobs exhausted every coordinator](bug-retained-names.md)
 - [Parameters of finished runs exhausted every coordinator](bug-retained-parameters.md)

@@ -10,5 +10,6 @@ Found by a model that did not write the code (elake-2, elake-3).
 - **Fix:** Only `EarlierSpecSelector` selects these files, by Iceberg's size, count and delete thresholds. It refuses an inexact filter, `max-files-to-rewrite` and
   several file groups if a file would move; another `output-spec-id` always; and options that are no literals if the table has several specs.
 - **Left to try:** Convert `LIKE` prefixes and `NOT IN`, which also changes the pruning of every scan. Evaluate `options` on a worker.
+- **Second fix:** `region <> 'eu'` also moved the files of a NULL region (ffiles-3). The filter now excludes NULL; see `IcebergCompactionTest.inequalityMovesNoFileOfANullPartition`.
 - **Test:** `IcebergCompactionTest`; `prefixPatternSelectsTheFilesThatSparkMoves` is expected to fail.
 - **Cost:** Release 1bff178b ran the refused calls and ignored their options. A few small files of an earlier spec, or one with few deletes, now need `rewrite-all`.

@@ -11,4 +11,5 @@ Found by a model that did not write the code (dcore-4).
 - **Open:** A coordinator without a reply since its start still fails a new job within about a minute, as it must for a wrong endpoint. It also fails an adopted job whose only use of S3 is to read tables of a REST catalog.
 - **Rejected:** An S3 table in the catalog does not prove the endpoint, which a restart can change. A fix needs the verified endpoint in the replicated state, which changes the log's format. It was not attempted.
 - **Test:** `S3OutageTest`; `S3FileStoreTest#endpointThatHasNeverRepliedFailsQuickly`, and `#outlastsAnOutageBeforeTheFirstReply` (expected to fail).
-- **Cost:** If only the workers cannot reach the endpoint, each task attempt takes the whole timeout to fail.
+- **Cost:** If only the workers cannot reach the endpoint, each task attempt takes the whole timeout to fail, where the job used to fail in 30 s (fcore-3). The worker logs the cause, but the job's status lacks it:
+  `S3OutageTest#jobNamesTheEndpointThatOnlyItsWorkerCannotReach` is expected to fail.

@@ -473,11 +473,6 @@ public final class ControlPlane {
       runIfLeader(role -> role.timeLimits().onJobChanged(job));
     }
 
-    @Override
-    public void onBackupRestored(long timeMillis) {
-      environment.preparer().recordRestore(timeMillis);
-    }
-
     /** Every coordinator deletes the files, since any may fail, and the job may have no driver. */
     @Override
     public void onOutputAbandoned(Job job, String directory) {

@@ -178,6 +178,13 @@ final class S3Client {
                   .formatted(request.location, attemptCount, e.getMessage()),
               e);
         }
+        if (attemptCount == MAX_ATTEMPTS_WITHOUT_REPLY) {
+          System.getLogger(S3Client.class.getName())
+              .log(
+                  System.Logger.Level.WARNING,
+                  "The S3 request for %s to %s failed %d times, and is retried for %d s: %s"
+                      .formatted(request.location, endpoint, attemptCount, retryTimeout.toSeconds(), e.getMessage()));
+        }
       }
       try {
         Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));

@@ -51,9 +51,6 @@ public interface JobPreparer {
     return false;
   }
 
-  /** Jobs that were submitted up to {@code timeMillis} are from a backup. */
-  default void recordRestore(long timeMillis) {}
-
   /** Starts to delete the output {@code directory} of a job that has ended without a commit. */
   default void deleteOutput(Job job, String directory) {}
 }

@@ -170,7 +170,7 @@ public final class Connectors {
       return !iceberg.isUncommitted(target, createContext(job), directory);
     }
     // The writer of a locked location only stages its files; Iceberg commits them in place.
-    return iceberg.isRestored(createContext(job))
+    return createContext(job).mayBeRestored()
         && job.spec().locks().locations().stream().noneMatch(LocationLock::isWrite);
   }
 

@@ -189,11 +189,6 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   }
 
   @Override
-  public void recordRestore(long timeMillis) {
-    connectors.getIceberg().recordRestore(timeMillis);
-  }
-
-  @Override
   public void deleteOutput(Job job, String directory) {
     TransactionCommitter.startDeletion(directory, () -> connectors.deleteOutput(job, directory));
   }

@@ -200,7 +200,6 @@ public final class ClusterState {
             cancel.jobId(), JobOutcome.ofError(JobState.CANCELLED, cancel.reason()), timeMillis);
       }
       case Command.FailRestoredJobs fail -> {
-        listener.onBackupRestored(timeMillis);
         fail.writerIds().forEach(jobId -> failRestoredWriter(jobId, timeMillis));
         JobOutcome outcome =
             JobOutcome.ofError(

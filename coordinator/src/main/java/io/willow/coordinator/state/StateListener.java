@@ -23,9 +23,6 @@ public interface StateListener {
    */
   default void onOutputAbandoned(Job job, String directory) {}
 
-  /** The state up to the entry at {@code timeMillis} is from a backup. */
-  default void onBackupRestored(long timeMillis) {}
-
   default void onFilesCommitted(Manifest manifest) {}
 
   /** The worker has gained or lost a copy of a committed block. */

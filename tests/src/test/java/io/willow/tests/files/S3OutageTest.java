@@ -1,5 +1,6 @@
 package io.willow.tests.files;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.willow.tests.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -101,6 +102,17 @@ class S3OutageTest {
               droppedUploadCount.get() > 0
                   || String.valueOf(getJob(cluster).waitReason()).contains("failed 6 times"));
       assertThat(droppedUploadCount).hasValue(0);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A worker does not report that it repeats a request")
+  void jobNamesTheEndpointThatOnlyItsWorkerCannotReach() {
+    try (TestCluster cluster = startCluster()) {
+      cluster.submitJobs(
+          List.of("CREATE TABLE t USING parquet LOCATION 's3://bucket/t' AS SELECT 1 AS id"));
+      waitUntil("the worker repeats its upload", () -> droppedUploadCount.get() >= ATTEMPT_COUNT);
+      assertThat(getJob(cluster).waitReason()).contains("S3");
     }
   }
 

@@ -70,6 +70,13 @@ class IcebergCompactionTest extends IcebergFixture {
   }
 
   @Test
+  void inequalityMovesNoFileOfANullPartition() {
+    String table = createEvolvedTable("(5, 1, NULL)");
+    execute(formatCompaction(table, REWRITE_ALL + ", where => \"region <> 'eu'\""));
+    assertIdsAfterOverwrite(table, "1 2 4 5 9");
+  }
+
+  @Test
   void rewriteOfDeleteFilesMovesNoDataFile() throws Exception {
     String table = createEvolvedTable();
     addPositionDeleteOfFirstId(table);

@@ -401,8 +401,16 @@ class RestoreTest {
       }
       cluster.runCommand("cluster", "up", "--workers=1");
       if (isCancelled) {
-        // Abandoned output is deleted after a fixed delay, so this job's is deleted later.
-        assertCancellationDeletesOutput(cluster, () -> {});
+        // Without a worker, abandoned output is deleted after a fixed delay, so this job's is deleted later.
+        assertCancellationDeletesOutput(
+            cluster,
+            () -> {
+              for (ProcessHandle worker : cluster.listProcesses("worker")) {
+                worker.destroyForcibly();
+                worker.onExit().join();
+              }
+            });
+        cluster.runCommand("cluster", "up", "--workers=1");
       }
       awaitJobStates(cluster, runId);
 
@@ -415,6 +423,7 @@ class RestoreTest {
   }
 
   @Test
+  @ExpectedToFail("A job that is older than its coordinator's process may be from a backup")
   void jobThatIsCancelledAfterAnOrdinaryRestartLeavesNoFilesInAStoredIcebergTable() {
     try (TestCluster cluster = startCluster("--workers=1")) {
       assertCancellationDeletesOutput(

@@ -47,7 +47,6 @@ public final class IcebergConnector implements Connector {
   private final StoreFileIo io;
   private final SplitPlanner splitPlanner;
   private final Map<String, RestCatalog> catalogs = new TreeMap<>();
-  private volatile long restoredAtMillis = Long.MIN_VALUE;
 
   public IcebergConnector(
       FileStore store, SplitPlanner splitPlanner, Map<String, String> settings) {
@@ -76,16 +75,6 @@ public final class IcebergConnector implements Connector {
   /** Returns whether {@code name} is that of an outside catalog, or starts with one. */
   public boolean isOutsideName(String name) {
     return findCatalog(name) != null;
-  }
-
-  /** Records that the cluster has started from a backup at {@code timeMillis} of its log. */
-  public void recordRestore(long timeMillis) {
-    restoredAtMillis = timeMillis;
-  }
-
-  /** Returns whether the job is from a backup, whose original may have committed it since. */
-  public boolean isRestored(JobContext job) {
-    return job.submissionTime().toEpochMilli() <= restoredAtMillis;
   }
 
   /** Returns true only if {@code later} has the rows and all columns of {@code earlier}. */
@@ -132,7 +121,7 @@ public final class IcebergConnector implements Connector {
   private TableHandle getHandle(String name, @Nullable TableRecord record, JobContext job) {
     return record == null && isOutsideName(name)
         ? getRestHandle(name, job)
-        : new StoredTableHandle(name, job, io, isRestored(job));
+        : new StoredTableHandle(name, job, io);
   }
 
   private @Nullable TableMetadata findMetadata(TableHandle handle, @Nullable TableRecord record) {

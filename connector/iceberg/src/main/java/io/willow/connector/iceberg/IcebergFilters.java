@@ -129,12 +129,18 @@ final class IcebergFilters {
         bound != null
             && valueType.typeId() != Type.TypeID.FIXED
             && valueType.typeId() != Type.TypeID.UUID;
-    return isComparable
-        ? Expressions.predicate(
+    if (!isComparable) {
+      return omitPredicate();
+    }
+    Expression comparison =
+        Expressions.predicate(
             operation,
             table.findColumnName(field.fieldId()),
-            IcebergTypes.toInternalValue(valueType, requireNonNull(bound)))
-        : omitPredicate();
+            IcebergTypes.toInternalValue(valueType, requireNonNull(bound)));
+    // Iceberg's inequality accepts NULL, and that of SQL does not.
+    return operation == Operation.NOT_EQ && table.columns().contains(field)
+        ? Expressions.and(Expressions.notNull(field.name()), comparison)
+        : comparison;
   }
 
   private Types.@Nullable NestedField findField(io.willow.plan.Expression expression) {

@@ -71,9 +71,6 @@ record IcebergTransaction(
 
   /** A restored record hides the later versions of a stored table, which other engines may read. */
   private boolean mayHaveCommittedFiles() {
-    if (handle instanceof StoredTableHandle stored) {
-      return stored.isRestored();
-    }
     return handle.getJob().mayBeRestored()
         && !(handle instanceof RestTableHandle rest
             && IcebergErrors.call(

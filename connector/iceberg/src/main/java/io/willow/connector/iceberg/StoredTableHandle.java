@@ -24,10 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A table in Willow's own catalog, whose record points to the current metadata file. The log swaps
  * that pointer atomically and for the job's current driver only, so nothing is ever in doubt.
- *
- * @param isRestored see {@link IcebergConnector#isRestored}
  */
-record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo, boolean isRestored)
+record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
     implements TableHandle {
   static final String METADATA_LOCATION = "metadata_location";
 

@@ -401,16 +401,7 @@ class RestoreTest {
       }
       cluster.runCommand("cluster", "up", "--workers=1");
       if (isCancelled) {
-        // Without a worker, abandoned output is deleted after a fixed delay, so this job's is deleted later.
-        assertCancellationDeletesOutput(
-            cluster,
-            () -> {
-              for (ProcessHandle worker : cluster.listProcesses("worker")) {
-                worker.destroyForcibly();
-                worker.onExit().join();
-              }
-            });
-        cluster.runCommand("cluster", "up", "--workers=1");
+        awaitDelayedDeletions(cluster);
       }
       awaitJobStates(cluster, runId);
 
@@ -426,29 +417,42 @@ class RestoreTest {
   @ExpectedToFail("A job that is older than its coordinator's process may be from a backup")
   void jobThatIsCancelledAfterAnOrdinaryRestartLeavesNoFilesInAStoredIcebergTable() {
     try (TestCluster cluster = startCluster("--workers=1")) {
-      assertCancellationDeletesOutput(
-          cluster,
-          () -> {
-            cluster.runCommand("cluster", "down");
-            cluster.runCommand("cluster", "up", "--workers=0");
-          });
+      String runId = startEndlessInsert(cluster, "cancelled");
+      cluster.runCommand("cluster", "down");
+      cluster.runCommand("cluster", "up", "--workers=0");
+      cluster.getClient().cancelRun(runId);
+      cluster.runCommand("cluster", "up", "--workers=1");
+      awaitDelayedDeletions(cluster);
+      assertThat(listDataFiles(cluster, "cancelled")).isEmpty();
     }
   }
 
-  private static void assertCancellationDeletesOutput(
-      TestCluster cluster, Runnable beforeCancellation) {
-    Path location = cluster.getFilesDirectory().resolve("cancelled");
+  /** Without a worker, a job's abandoned output is deleted after a fixed delay, as is earlier output. */
+  private static void awaitDelayedDeletions(TestCluster cluster) {
+    String runId = startEndlessInsert(cluster, "marker");
+    for (ProcessHandle worker : cluster.listProcesses("worker")) {
+      worker.destroyForcibly();
+      worker.onExit().join();
+    }
+    cluster.getClient().cancelRun(runId);
+    TestCluster.waitUntil("the job's files are deleted", () -> listDataFiles(cluster, "marker").isEmpty());
+    cluster.runCommand("cluster", "up", "--workers=1");
+  }
+
+  /** Returns the run's id once its job has written a file to a new Iceberg table. */
+  private static String startEndlessInsert(TestCluster cluster, String table) {
     cluster.queryRows(
-        "CREATE TABLE cancelled (id BIGINT) USING iceberg LOCATION '%s'".formatted(location));
+        "CREATE TABLE %s (id BIGINT) USING iceberg LOCATION '%s'".formatted(table, cluster.getFilesDirectory().resolve(table)));
     String runId =
         cluster.submitJobs(
             List.of(
-                "INSERT INTO cancelled SELECT id FROM range(1000000000000) WHERE id % 1000 = 0"));
-    Path data = location.resolve("data");
-    TestCluster.waitUntil("the job has a file", () -> !listFiles(data, "").isEmpty());
-    beforeCancellation.run();
-    cluster.getClient().cancelRun(runId);
-    TestCluster.waitUntil("the job's files are deleted", () -> listFiles(data, "").isEmpty());
+                "INSERT INTO " + table + " SELECT id FROM range(1000000000000) WHERE id % 1000 = 0"));
+    TestCluster.waitUntil("the job has a file", () -> !listDataFiles(cluster, table).isEmpty());
+    return runId;
+  }
+
+  private static List<String> listDataFiles(TestCluster cluster, String table) {
+    return listFiles(cluster.getFilesDirectory().resolve(table).resolve("data"), "");
   }
 
   @Test

@@ -23,7 +23,7 @@ class IcebergCompactionTest extends IcebergFixture {
       textBlock =
           """
           options => map('rewrite-all', 'true'), where => "region LIKE 'e%'"    | The argument where
-          options => map('min-input-files', '2'), where => "id % 2 = 0"         | The argument where
+          options => map('min-input-files', '2', 'max-file-group-input-files', '1') | max-file-group-input-files
           options => map('rewrite-all', 'true', 'output-spec-id', '0')          | output-spec-id
           options => map('rewrite-all', 'true', 'max-files-to-rewrite', '1')    | max-files-to-rewrite
           options => map('min-input-files', '2', 'max-file-group-size-bytes', '9') | max-file-group-size-bytes
@@ -45,6 +45,7 @@ class IcebergCompactionTest extends IcebergFixture {
           options => map('rewrite-all', 'true'), where => "region = 'eu'"       | 2 3 4 9
           options => map('rewrite-all', 'true', 'output-spec-id', '1')          | 2 4 9
           options => map('min-input-files', '2', 'min-file-size-bytes', '1')    | 1 2 3 4 9
+          options => map('min-input-files', '2'), where => "region LIKE 'x%'"   | 1 2 3 4 9
           where => "region LIKE 'e%'"                                           | 1 2 3 4 9
           """)
   void argumentsSelectTheFilesThatSparkMoves(String arguments, String expectedIds) {

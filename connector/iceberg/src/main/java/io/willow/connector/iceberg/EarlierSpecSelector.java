@@ -113,6 +113,8 @@ final class EarlierSpecSelector {
   void addSelectionTo(CompactionSelector selector, boolean isFilterExact) {
     if (candidates.getLocations().isEmpty()
         || options.containsKey(CompactionSelector.KEEP_EARLIER_SPECS)
+        // Routine maintenance must not fail, and a file that stays loses no rows.
+        || (!isFilterExact && !rewritesAll)
         || !isGroupRewritten()) {
       return;
     }
@@ -122,6 +124,9 @@ final class EarlierSpecSelector {
     }
     if (options.containsKey("max-files-to-rewrite")) {
       throw newUnsupportedError("The option max-files-to-rewrite");
+    }
+    if (!rewritesAll && groupFileCount > parseLong(options, "max-file-group-input-files", Long.MAX_VALUE)) {
+      throw newUnsupportedError("Selecting more files than max-file-group-input-files without the option rewrite-all");
     }
     long maxGroupBytes = parseLong(options, "max-file-group-size-bytes", DEFAULT_MAX_GROUP_BYTES);
     if (!rewritesAll && groupBytes > maxGroupBytes) {

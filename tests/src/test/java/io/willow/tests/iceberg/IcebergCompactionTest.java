@@ -63,6 +63,14 @@ class IcebergCompactionTest extends IcebergFixture {
   }
 
   @Test
+  @ExpectedToFail("The scan's filters omit a subquery, so every file moves")
+  void subquerySelectsTheFilesThatSparkMoves() {
+    String table = createEvolvedTable();
+    execute(formatCompaction(table, REWRITE_ALL + ", where => \"region = (SELECT 'eu')\""));
+    assertIdsAfterOverwrite(table, "2 3 4 9");
+  }
+
+  @Test
   void fileWithManyDeletedRowsMovesAllSmallFiles() throws Exception {
     String table = createEvolvedTable();
     addPositionDeleteOfFirstId(table);

@@ -183,7 +183,12 @@ final class S3Client {
               .log(
                   System.Logger.Level.WARNING,
                   "The S3 request for %s to %s failed %d times, and is retried for %d s: %s"
-                      .formatted(request.location, endpoint, attemptCount, retryTimeout.toSeconds(), e.getMessage()));
+                      .formatted(
+                          request.location,
+                          endpoint,
+                          attemptCount,
+                          retryTimeout.toSeconds(),
+                          e.getMessage()));
         }
       }
       try {

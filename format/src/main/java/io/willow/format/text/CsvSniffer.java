@@ -131,7 +131,8 @@ final class CsvSniffer {
             .orElseThrow();
     best = options.getFlag("header", true) ? preferred : resolveTie(sample, preferred, candidates);
     hasQuotedLoneBackslash = hasQuotedLoneBackslash(sample);
-    mayEscapeWithBackslashes = !hasQuotedLoneBackslash || sample.contains("\\\"") || sample.length() == SAMPLE_CHARS;
+    mayEscapeWithBackslashes =
+        !hasQuotedLoneBackslash || sample.contains("\\\"") || sample.length() == SAMPLE_CHARS;
     // Spark escapes with backslashes, and ends its lines with LF rather than RFC 4180's CRLF.
     followsDoubledQuoting =
         !SPARK_FILE_NAME.matcher(file.location()).find()

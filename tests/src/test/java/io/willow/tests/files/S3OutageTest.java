@@ -1,6 +1,5 @@
 package io.willow.tests.files;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.willow.tests.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A started job outlasts an outage on nodes that have had no reply from S3 since their start. */
 class S3OutageTest {

@@ -427,7 +427,10 @@ class RestoreTest {
     }
   }
 
-  /** Without a worker, a job's abandoned output is deleted after a fixed delay, as is earlier output. */
+  /**
+   * Without a worker, a job's abandoned output is deleted after a fixed delay, as is earlier
+   * output.
+   */
   private static void awaitDelayedDeletions(TestCluster cluster) {
     String runId = startEndlessInsert(cluster, "marker");
     for (ProcessHandle worker : cluster.listProcesses("worker")) {
@@ -435,18 +438,22 @@ class RestoreTest {
       worker.onExit().join();
     }
     cluster.getClient().cancelRun(runId);
-    TestCluster.waitUntil("the job's files are deleted", () -> listDataFiles(cluster, "marker").isEmpty());
+    TestCluster.waitUntil(
+        "the job's files are deleted", () -> listDataFiles(cluster, "marker").isEmpty());
     cluster.runCommand("cluster", "up", "--workers=1");
   }
 
   /** Returns the run's id once its job has written a file to a new Iceberg table. */
   private static String startEndlessInsert(TestCluster cluster, String table) {
     cluster.queryRows(
-        "CREATE TABLE %s (id BIGINT) USING iceberg LOCATION '%s'".formatted(table, cluster.getFilesDirectory().resolve(table)));
+        "CREATE TABLE %s (id BIGINT) USING iceberg LOCATION '%s'"
+            .formatted(table, cluster.getFilesDirectory().resolve(table)));
     String runId =
         cluster.submitJobs(
             List.of(
-                "INSERT INTO " + table + " SELECT id FROM range(1000000000000) WHERE id % 1000 = 0"));
+                "INSERT INTO "
+                    + table
+                    + " SELECT id FROM range(1000000000000) WHERE id % 1000 = 0"));
     TestCluster.waitUntil("the job has a file", () -> !listDataFiles(cluster, table).isEmpty());
     return runId;
   }

@@ -125,8 +125,10 @@ final class EarlierSpecSelector {
     if (options.containsKey("max-files-to-rewrite")) {
       throw newUnsupportedError("The option max-files-to-rewrite");
     }
-    if (!rewritesAll && groupFileCount > parseLong(options, "max-file-group-input-files", Long.MAX_VALUE)) {
-      throw newUnsupportedError("Selecting more files than max-file-group-input-files without the option rewrite-all");
+    if (!rewritesAll
+        && groupFileCount > parseLong(options, "max-file-group-input-files", Long.MAX_VALUE)) {
+      throw newUnsupportedError(
+          "Selecting more files than max-file-group-input-files without the option rewrite-all");
     }
     long maxGroupBytes = parseLong(options, "max-file-group-size-bytes", DEFAULT_MAX_GROUP_BYTES);
     if (!rewritesAll && groupBytes > maxGroupBytes) {

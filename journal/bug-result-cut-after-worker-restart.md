@@ -12,5 +12,5 @@ Found by `RecoveryTest.queryOutlivesWorkersThatDieWhileItsRowsStream`, once, at 
   A session now counts for the comparison only after it has been responsive for 6 s, and a gap of over 4 s starts its three reports again.
 - **Wrong guesses:** `QueryOutput.findReplacement` cannot fail for a scan, whose parts are never merged; six results of tasks in up to seven parts were complete after both workers had restarted.
   The limit of five reads of a part takes five lost outputs in a row, and the test loses one.
-- **Test:** `WorkerLossTest.queryOutlives*`.
+- **Test:** The `queryOutlives...` tests of `WorkerLossTest`.
 - **Cost:** If half of the workers are down already, a coordinator that loses the rest keeps its jobs 4 s longer. If all other coordinators have just started or returned, it keeps them up to 6 s longer.

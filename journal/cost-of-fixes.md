@@ -1,6 +1,6 @@
 # What the fixes cost
 
-1bff178b against 4e131d96, alternately, on 16 cores of an idle virtual machine. Each [bug's entry](README.md#bugs) has its costs in availability and formats.
+1bff178b against 5fe7e27c, alternately, on 16 cores of an idle virtual machine. Each [bug's entry](README.md#bugs) has its costs in availability and formats.
 
 ```sh
 python bench/generate.py nightly --out data --seed 9271
@@ -10,10 +10,11 @@ PYTHONPATH=bench taskset -c 0-15 python -m speed.latency
 
 | Three runs | Before | After |
 |---|---|---|
-| Nightly workload, makespan, s | 32.1, 28.4, 28.2 | 31.8, 30.7, 27.9 |
-| Its CPU time, s | 492, 432, 430 | 486, 467, 422 |
-| Small job, median of 100, ms | 45, 47, 38 | 42, 43, 38 |
-| `willow sql "SELECT 1"`, median of 5, s | 0.48, 0.40, 0.37 | 0.39, 0.41, 0.34 |
+| Nightly workload, makespan, s | 33.4, 27.2, 26.7 | 29.0, 25.4, 25.4 |
+| Its CPU time, s | 513, 414, 408 | 442, 387, 388 |
+| Small job, median of 100, ms | 39, 36, 37 | 38, 38, 41 |
+| `willow sql "SELECT 1"`, median of 5, s | 0.39, 0.35, 0.36 | 0.37, 0.37, 0.38 |
 
-All six nights matched DuckDB's rows and order. The small job's rows were not checked. The ranges overlap, so these runs show no cost, and would hide one of about 10%.
+All six nights matched DuckDB's rows and order. An added query compared the small job's last table in each run with DuckDB's rows, and it matched.
+The ranges overlap, so these runs show no cost, and would hide one of about 10%. They outdate no figure of [the manual](../docs/performance.md).
 Neither workload writes to S3 or Iceberg, changes rows, or has a large regular expression, where several fixes add work.

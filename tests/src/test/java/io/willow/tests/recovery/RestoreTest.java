@@ -398,11 +398,9 @@ class RestoreTest {
       cluster.runCommand("cluster", "up");
       if (isCancelled) {
         cluster.getClient().cancelRun(runId);
-      }
-      cluster.runCommand("cluster", "up", "--workers=1");
-      if (isCancelled) {
         awaitDelayedDeletions(cluster);
       }
+      cluster.runCommand("cluster", "up", "--workers=1");
       awaitJobStates(cluster, runId);
 
       cluster.queryRows(
@@ -417,30 +415,22 @@ class RestoreTest {
   @ExpectedToFail("A job that is older than its coordinator's process may be from a backup")
   void jobThatIsCancelledAfterAnOrdinaryRestartLeavesNoFilesInAStoredIcebergTable() {
     try (TestCluster cluster = startCluster("--workers=1")) {
+      cluster.queryRows(CREATE_TABLE);
       String runId = startEndlessInsert(cluster, "cancelled");
       cluster.runCommand("cluster", "down");
       cluster.runCommand("cluster", "up", "--workers=0");
       cluster.getClient().cancelRun(runId);
-      cluster.runCommand("cluster", "up", "--workers=1");
       awaitDelayedDeletions(cluster);
       assertThat(listDataFiles(cluster, "cancelled")).isEmpty();
     }
   }
 
-  /**
-   * Without a worker, a job's abandoned output is deleted after a fixed delay, as is earlier
-   * output.
-   */
+  /** Needs a cluster without workers, in which the timer's job cannot end. */
   private static void awaitDelayedDeletions(TestCluster cluster) {
-    String runId = startEndlessInsert(cluster, "marker");
-    for (ProcessHandle worker : cluster.listProcesses("worker")) {
-      worker.destroyForcibly();
-      worker.onExit().join();
-    }
-    cluster.getClient().cancelRun(runId);
+    String timerRunId = cluster.submitJobs(List.of(SUM_QUERY));
     TestCluster.waitUntil(
-        "the job's files are deleted", () -> listDataFiles(cluster, "marker").isEmpty());
-    cluster.runCommand("cluster", "up", "--workers=1");
+        "the deletion of abandoned output, after 10 s, is overdue",
+        () -> cluster.getClient().getRun(timerRunId, 200).seconds() > 12);
   }
 
   /** Returns the run's id once its job has written a file to a new Iceberg table. */

@@ -8,6 +8,7 @@ Found by a model that did not write the code (vops-6).
   The exception is a job whose table is older than it and has evicted no commit mark since.
   The same loss hit Iceberg tables of Willow's catalog, whose later versions the restored record hides. There the rule has no exception.
 - **Failed attempt:** Limiting it there to detected restores avoided leftover files (eops-2), but the log's snapshots omit the restore's time, so a later restart deleted committed files (fops-1). It was undone.
+  Two replacements of the test's 12 s wait, by the deletion of another job's files, ended too early (fops-2, glast-1), so the wait is back.
 - **Status:** open for the leftover files, which need that time in the snapshot.
 - **Test:** `RestoreTest.restoredJobKeepsTheFilesThatItHasCommittedOutside`, `restoredJobKeepsTheFilesThatItHasCommittedToAStoredIcebergTable`.
   `jobThatIsCancelledAfterAnOrdinaryRestartLeavesNoFilesInAStoredIcebergTable` is expected to fail.

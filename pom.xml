@@ -17,13 +17,16 @@
     <module>exec</module>
     <module>rpc</module>
     <module>spi</module>
-    <module>connector/hive</module>
+    <module>connector/directory</module>
     <module>connector/iceberg</module>
     <module>sql</module>
     <module>scheduler</module>
     <module>worker</module>
     <module>api</module>
-    <module>coordinator</module>
+    <module>coordinator/state</module>
+    <module>coordinator/raft</module>
+    <module>coordinator/driver</module>
+    <module>coordinator/server</module>
     <module>client</module>
     <module>cli</module>
     <module>tests</module>

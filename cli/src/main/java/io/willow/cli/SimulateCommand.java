@@ -10,7 +10,7 @@ import io.willow.cli.launcher.ByteSizes;
 import io.willow.cli.launcher.WorkerJvmOptions;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryPolicy;
-import io.willow.plan.MemoryMinimums;
+import io.willow.plan.sizing.MemoryMinimums;
 import io.willow.scheduler.simulation.ClusterModel;
 import io.willow.scheduler.simulation.CostModel;
 import io.willow.scheduler.simulation.DataScale;

@@ -2,7 +2,7 @@ package io.willow.exec;
 
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
-import io.willow.plan.MemoryMinimums;
+import io.willow.plan.sizing.MemoryMinimums;
 
 /**
  * What every operator of one task shares.

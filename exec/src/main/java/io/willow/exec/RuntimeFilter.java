@@ -1,7 +1,7 @@
 package io.willow.exec;
 
 import io.willow.columnar.Batch;
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import java.util.List;
 import java.util.function.UnaryOperator;
 

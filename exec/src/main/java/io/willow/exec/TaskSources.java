@@ -1,8 +1,8 @@
 package io.willow.exec;
 
 import io.willow.filesystem.FileOpener;
-import io.willow.plan.PlanNode;
-import io.willow.plan.ScanSplit;
+import io.willow.plan.file.ScanSplit;
+import io.willow.plan.node.PlanNode;
 import java.util.List;
 
 /** What a worker provides to the leaves of one task's operator tree. */

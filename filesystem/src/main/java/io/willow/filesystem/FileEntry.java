@@ -1,6 +1,6 @@
 package io.willow.filesystem;
 
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 
 /**
  * A file or a directory in a listing.

@@ -1,6 +1,6 @@
 package io.willow.filesystem;
 
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.IOException;
 
 /** Opens the files that splits name. Thread-safe; may block. */

@@ -1,6 +1,6 @@
 package io.willow.filesystem;
 
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

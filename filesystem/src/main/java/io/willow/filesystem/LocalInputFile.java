@@ -5,7 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;

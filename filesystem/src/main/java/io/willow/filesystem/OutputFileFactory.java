@@ -9,7 +9,7 @@ public interface OutputFileFactory {
   /**
    * May block.
    *
-   * @param partitionValues as in {@link io.willow.plan.ScanSplit}; empty if not partitioned
+   * @param partitionValues as in {@link io.willow.plan.file.ScanSplit}; empty if not partitioned
    */
   OutputFile create(Map<String, String> partitionValues) throws IOException;
 }

@@ -10,7 +10,7 @@ import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.S3Client.ConditionFailedException;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.URLDecoder;

@@ -2,7 +2,7 @@ package io.willow.filesystem;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

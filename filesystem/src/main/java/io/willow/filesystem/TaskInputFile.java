@@ -3,7 +3,7 @@ package io.willow.filesystem;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 

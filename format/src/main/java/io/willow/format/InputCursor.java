@@ -1,7 +1,7 @@
 package io.willow.format;
 
-import io.willow.plan.InputCoverage;
-import io.willow.plan.InputRange;
+import io.willow.plan.node.InputCoverage;
+import io.willow.plan.node.InputRange;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;

@@ -2,7 +2,7 @@ package io.willow.format;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 
 /** A decoder met bytes that violate their format. The caller adds the file's name. */
 public class MalformedDataException extends RuntimeException {

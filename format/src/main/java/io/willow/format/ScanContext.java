@@ -4,7 +4,7 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.Schema;
 import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
-import io.willow.plan.ReadSettings;
+import io.willow.plan.file.ReadSettings;
 import java.util.function.Consumer;
 
 /**

@@ -3,11 +3,11 @@ package io.willow.format;
 import static io.willow.format.ColumnStatistics.compareBounds;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.function.ScalarFunction;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

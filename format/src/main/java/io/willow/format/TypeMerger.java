@@ -4,7 +4,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
-import io.willow.plan.TypeCoercion;
+import io.willow.plan.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package io.willow.plan;
 
+import io.willow.plan.expression.Expression;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;

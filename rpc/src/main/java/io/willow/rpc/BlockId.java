@@ -35,7 +35,7 @@ public record BlockId(TaskAttemptId writer, int fileIndex) {
         : null;
   }
 
-  /** Returns this block's {@link io.willow.plan.DataFile#location()}. */
+  /** Returns this block's {@link io.willow.plan.file.DataFile#location()}. */
   public String toLocation() {
     return LOCATION_PREFIX + this;
   }

@@ -1,7 +1,7 @@
 package io.willow.scheduler;
 
-import io.willow.plan.JoinType;
-import io.willow.plan.PlanNode;
+import io.willow.plan.node.JoinType;
+import io.willow.plan.node.PlanNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

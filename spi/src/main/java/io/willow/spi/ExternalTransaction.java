@@ -1,6 +1,6 @@
 package io.willow.spi;
 
-import io.willow.plan.WrittenFile;
+import io.willow.plan.file.WrittenFile;
 import java.util.List;
 
 /** A transaction on files outside the cluster, which a coordinator thread commits. */

@@ -1,7 +1,7 @@
 package io.willow.spi;
 
-import io.willow.plan.TableTarget;
-import io.willow.plan.WrittenFile;
+import io.willow.plan.file.TableTarget;
+import io.willow.plan.file.WrittenFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,8 +2,8 @@ package io.willow.spi;
 
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
-import io.willow.plan.Expression;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.function.ScalarFunction;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;

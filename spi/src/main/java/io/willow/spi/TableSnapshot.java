@@ -4,8 +4,8 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
-import io.willow.plan.ColumnProfile;
-import io.willow.plan.ScanSplit;
+import io.willow.plan.file.ColumnProfile;
+import io.willow.plan.file.ScanSplit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,8 +58,8 @@ public interface TableSnapshot {
   /**
    * Returns tables of deleted keys, which scans do not apply. A row is deleted if one of them has a
    * row with the same values in all its columns, a greater {@link
-   * io.willow.plan.MetadataColumns#SEQUENCE_NUMBER}, and the same or an empty {@link
-   * io.willow.plan.MetadataColumns#PARTITION_KEY}.
+   * io.willow.plan.file.MetadataColumns#SEQUENCE_NUMBER}, and the same or an empty {@link
+   * io.willow.plan.file.MetadataColumns#PARTITION_KEY}.
    */
   default List<TableSnapshot> listEqualityDeletes() {
     return List.of();

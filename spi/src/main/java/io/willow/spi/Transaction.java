@@ -1,6 +1,6 @@
 package io.willow.spi;
 
-import io.willow.plan.TableTarget;
+import io.willow.plan.file.TableTarget;
 
 /** One job's change of one table. Beginning it has no effect that readers can see. */
 public interface Transaction {

@@ -1,7 +1,7 @@
 package io.willow.sql;
 
 import io.willow.columnar.Schema;
-import io.willow.plan.JobPlan;
+import io.willow.plan.node.JobPlan;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableSpec;
 import java.util.Map;

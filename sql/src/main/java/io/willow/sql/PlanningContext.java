@@ -2,8 +2,8 @@ package io.willow.sql;
 
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
-import io.willow.plan.ColumnProfile;
-import io.willow.plan.PlanNode;
+import io.willow.plan.file.ColumnProfile;
+import io.willow.plan.node.PlanNode;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;

@@ -3,7 +3,7 @@ package io.willow.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.willow.plan.PlanPrinter;
+import io.willow.plan.node.PlanPrinter;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;

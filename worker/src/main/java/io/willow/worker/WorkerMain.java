@@ -3,7 +3,7 @@ package io.willow.worker;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryPolicy;
 import io.willow.memory.ProcessLimit;
-import io.willow.plan.MemoryMinimums;
+import io.willow.plan.sizing.MemoryMinimums;
 import io.willow.rpc.NodeConfig;
 import io.willow.worker.disk.DataDisks;
 import java.io.IOException;

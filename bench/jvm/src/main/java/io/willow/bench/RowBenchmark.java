@@ -5,7 +5,7 @@ import io.willow.exec.OperatorContext;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
 import io.willow.memory.TaskSpec;
-import io.willow.plan.PlanNode;
+import io.willow.plan.node.PlanNode;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;

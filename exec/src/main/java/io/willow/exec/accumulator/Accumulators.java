@@ -2,9 +2,9 @@ package io.willow.exec.accumulator;
 
 import io.willow.columnar.DataType;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateCall;
-import io.willow.plan.AggregateFunction;
-import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.expression.AggregateCall;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.function.AggregateFunction;
 import java.util.List;
 
 /** Creates the accumulator of an aggregate call. */

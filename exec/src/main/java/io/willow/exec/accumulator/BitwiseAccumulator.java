@@ -8,7 +8,7 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Vector;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateFunction;
+import io.willow.plan.function.AggregateFunction;
 
 /** BIT_AND, BIT_OR or BIT_XOR. AND is computed on complements, so that zero is its identity. */
 final class BitwiseAccumulator extends SelfMergingAccumulator {

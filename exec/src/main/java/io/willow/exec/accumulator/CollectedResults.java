@@ -10,8 +10,8 @@ import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateCall;
-import io.willow.plan.AggregateFunction;
+import io.willow.plan.expression.AggregateCall;
+import io.willow.plan.function.AggregateFunction;
 import java.util.List;
 
 /** Computes the results of a {@link CollectingAccumulator} from each group's sorted entries. */

@@ -17,7 +17,7 @@ import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateCall;
+import io.willow.plan.expression.AggregateCall;
 
 /**
  * The functions that need their values in order and in memory: those of a window frame, and the few

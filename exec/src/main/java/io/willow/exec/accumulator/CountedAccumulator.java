@@ -8,7 +8,7 @@ import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.WillowException;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateCall;
+import io.willow.plan.expression.AggregateCall;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

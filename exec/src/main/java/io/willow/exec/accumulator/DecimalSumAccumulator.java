@@ -13,8 +13,8 @@ import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateCall;
-import io.willow.plan.AggregateFunction;
+import io.willow.plan.expression.AggregateCall;
+import io.willow.plan.function.AggregateFunction;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 

@@ -12,7 +12,7 @@ import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateCall;
+import io.willow.plan.expression.AggregateCall;
 import java.util.List;
 
 /**

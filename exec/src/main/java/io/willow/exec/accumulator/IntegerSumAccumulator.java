@@ -17,8 +17,8 @@ import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongBounds;
 import io.willow.memory.Loops;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateCall;
-import io.willow.plan.AggregateFunction;
+import io.willow.plan.expression.AggregateCall;
+import io.willow.plan.function.AggregateFunction;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 

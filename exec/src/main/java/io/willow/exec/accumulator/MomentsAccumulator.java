@@ -12,7 +12,7 @@ import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateFunction;
+import io.willow.plan.function.AggregateFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -16,8 +16,8 @@ import io.willow.columnar.WillowException;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.sort.ValueOrder;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateCall;
-import io.willow.plan.AggregateFunction;
+import io.willow.plan.expression.AggregateCall;
+import io.willow.plan.function.AggregateFunction;
 import java.util.List;
 import java.util.stream.DoubleStream;
 

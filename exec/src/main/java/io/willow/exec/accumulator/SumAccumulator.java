@@ -6,7 +6,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.WillowException;
-import io.willow.plan.AggregateFunction;
+import io.willow.plan.function.AggregateFunction;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 

@@ -1,8 +1,8 @@
 package io.willow.exec.aggregate;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.AggregateCall;
-import io.willow.plan.PlanNode;
+import io.willow.plan.expression.AggregateCall;
+import io.willow.plan.node.PlanNode;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

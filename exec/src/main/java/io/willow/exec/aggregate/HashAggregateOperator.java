@@ -10,9 +10,9 @@ import io.willow.exec.RuntimeFilter;
 import io.willow.exec.hash.HashMemory;
 import io.willow.exec.hash.KeyHashes;
 import io.willow.memory.Reservation;
-import io.willow.plan.Expression;
-import io.willow.plan.HashMinimums;
-import io.willow.plan.PlanNode;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.node.PlanNode;
+import io.willow.plan.sizing.HashMinimums;
 import java.util.List;
 
 /**

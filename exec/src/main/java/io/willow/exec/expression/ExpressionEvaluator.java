@@ -2,7 +2,7 @@ package io.willow.exec.expression;
 
 import io.willow.columnar.Batch;
 import io.willow.memory.Scratch;
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import java.util.List;
 
 /** Computes a list of expressions, evaluating their common subexpressions once. */

@@ -5,11 +5,11 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
-import io.willow.exec.function.Kernel;
-import io.willow.exec.function.RowException;
+import io.willow.exec.function.runtime.Kernel;
+import io.willow.exec.function.runtime.RowException;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.function.ScalarFunction;
 
 /**
  * Calls a kernel: once for constant arguments, once per entry of a small dictionary, or per row.

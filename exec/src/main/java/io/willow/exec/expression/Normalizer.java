@@ -5,12 +5,12 @@ import static io.willow.columnar.DataType.INTEGER;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.NestedEncoding;
-import io.willow.plan.EvaluationMode;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.ScalarFunction;
-import io.willow.plan.Signature.Binding;
+import io.willow.plan.expression.EvaluationMode;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.function.Signature.Binding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -6,7 +6,7 @@ import io.willow.columnar.Vectors;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.memory.ScratchExhaustedException;
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import java.util.List;
 
 /** Selects the rows for which a boolean expression is true. */

@@ -3,7 +3,7 @@ package io.willow.exec.expression;
 import io.willow.columnar.Batch;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
-import io.willow.exec.function.PredicateKernel;
+import io.willow.exec.function.runtime.PredicateKernel;
 import io.willow.memory.Scratch;
 
 /** Calls a predicate kernel, which produces a selection without an intermediate vector. */

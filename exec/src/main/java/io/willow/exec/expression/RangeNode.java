@@ -1,9 +1,9 @@
 package io.willow.exec.expression;
 
-import static io.willow.exec.function.SelectKernels.ANY;
-import static io.willow.exec.function.SelectKernels.EQUAL;
-import static io.willow.exec.function.SelectKernels.GREATER;
-import static io.willow.exec.function.SelectKernels.LESS;
+import static io.willow.exec.function.comparison.SelectKernels.ANY;
+import static io.willow.exec.function.comparison.SelectKernels.EQUAL;
+import static io.willow.exec.function.comparison.SelectKernels.GREATER;
+import static io.willow.exec.function.comparison.SelectKernels.LESS;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.Validity;

@@ -7,7 +7,7 @@ import io.willow.columnar.Selection;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
-import io.willow.exec.function.SelectKernels;
+import io.willow.exec.function.comparison.SelectKernels;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 

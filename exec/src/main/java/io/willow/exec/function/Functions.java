@@ -1,6 +1,32 @@
 package io.willow.exec.function;
 
 import io.willow.columnar.DataType;
+import io.willow.exec.function.cast.Casts;
+import io.willow.exec.function.collection.ArrayFunctions;
+import io.willow.exec.function.collection.HyperLogLogFunctions;
+import io.willow.exec.function.collection.MapFunctions;
+import io.willow.exec.function.comparison.Comparison;
+import io.willow.exec.function.datetime.DateFunctions;
+import io.willow.exec.function.datetime.IntervalScaling;
+import io.willow.exec.function.datetime.TimestampAddition;
+import io.willow.exec.function.encoding.AesFunctions;
+import io.willow.exec.function.encoding.EncodingFunctions;
+import io.willow.exec.function.json.JsonFunctions;
+import io.willow.exec.function.json.JsonWriter;
+import io.willow.exec.function.numeric.DecimalArithmetic;
+import io.willow.exec.function.numeric.DecimalQuotient;
+import io.willow.exec.function.numeric.MathFunctions;
+import io.willow.exec.function.numeric.NumericKernel;
+import io.willow.exec.function.numeric.PrimitiveArithmetic;
+import io.willow.exec.function.regex.RegexFunctions;
+import io.willow.exec.function.runtime.BoundCall;
+import io.willow.exec.function.runtime.Invocation;
+import io.willow.exec.function.runtime.Kernel;
+import io.willow.exec.function.runtime.RowFunction;
+import io.willow.exec.function.runtime.UnaryKernel;
+import io.willow.exec.function.string.StringFunctions;
+import io.willow.exec.function.string.TextFormatFunctions;
+import io.willow.exec.function.string.XmlFunctions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
-import io.willow.plan.HashMinimums;
+import io.willow.plan.sizing.HashMinimums;
 
 /**
  * The reservations of a hash operator that spills. They are separate, so that a growing table can

@@ -9,7 +9,7 @@ import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.Loops;
 import io.willow.memory.Scratch;
-import io.willow.plan.HashMinimums;
+import io.willow.plan.sizing.HashMinimums;
 
 /**
  * The 32-bit key hashes of hash tables. Slots are chosen by the low bits and spill partitions by

@@ -7,7 +7,7 @@ import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.row.RowSpool;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
-import io.willow.plan.HashMinimums;
+import io.willow.plan.sizing.HashMinimums;
 import java.util.Arrays;
 import java.util.Comparator;
 

@@ -6,7 +6,7 @@ import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.Scratch;
 
-/** Runs a {@link io.willow.plan.PlanNode.BloomBuild}. */
+/** Runs a {@link io.willow.plan.node.PlanNode.BloomBuild}. */
 public record BloomBuildOperator(OperatorContext context, Operator input, int wordCount)
     implements Operator {
   @Override

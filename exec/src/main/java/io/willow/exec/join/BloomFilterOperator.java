@@ -9,8 +9,9 @@ import io.willow.memory.Scratch;
 import java.util.List;
 
 /**
- * Runs a {@link io.willow.plan.PlanNode.BloomFilter}. The filter is part of the task's minimum and
- * always applies, so memory pressure never decides which rows reach an expression that can fail.
+ * Runs a {@link io.willow.plan.node.PlanNode.BloomFilter}. The filter is part of the task's minimum
+ * and always applies, so memory pressure never decides which rows reach an expression that can
+ * fail.
  */
 public record BloomFilterOperator(
     OperatorContext context,

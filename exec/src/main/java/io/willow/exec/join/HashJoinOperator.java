@@ -13,7 +13,7 @@ import io.willow.exec.OperatorContext;
 import io.willow.exec.RuntimeFilter;
 import io.willow.exec.hash.HashMemory;
 import io.willow.memory.Scratch;
-import io.willow.plan.PlanNode;
+import io.willow.plan.node.PlanNode;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -7,7 +7,7 @@ import io.willow.exec.RuntimeFilter;
 import io.willow.exec.hash.HashMemory;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
-import io.willow.plan.PlanNode;
+import io.willow.plan.node.PlanNode;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -6,8 +6,8 @@ import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.exec.BatchSink;
 import io.willow.memory.Scratch;
-import io.willow.plan.JoinType;
-import io.willow.plan.PlanNode;
+import io.willow.plan.node.JoinType;
+import io.willow.plan.node.PlanNode;
 import java.util.List;
 
 /** Assembles the output batches of a join, and decides which single rows its type emits. */

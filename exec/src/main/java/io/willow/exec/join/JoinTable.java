@@ -27,7 +27,7 @@ import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

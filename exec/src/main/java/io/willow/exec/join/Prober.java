@@ -19,7 +19,7 @@ import io.willow.exec.hash.RowArena;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Scratch;
-import io.willow.plan.PlanNode;
+import io.willow.plan.node.PlanNode;
 import org.jspecify.annotations.Nullable;
 
 /**

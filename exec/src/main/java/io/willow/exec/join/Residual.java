@@ -4,7 +4,7 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.exec.expression.PredicateEvaluator;
 import io.willow.memory.Scratch;
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -9,8 +9,8 @@ import io.willow.filesystem.FileOpener;
 import io.willow.format.InputCursor;
 import io.willow.format.ScanFilter;
 import io.willow.format.scan.SplitScanner;
-import io.willow.plan.PlanNode;
-import io.willow.plan.ScanSplit;
+import io.willow.plan.file.ScanSplit;
+import io.willow.plan.node.PlanNode;
 import java.util.List;
 import java.util.stream.IntStream;
 

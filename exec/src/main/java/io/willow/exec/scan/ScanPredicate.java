@@ -6,7 +6,7 @@ import io.willow.format.ColumnStatistics;
 import io.willow.format.ScanFilter;
 import io.willow.format.StatisticsPruner;
 import io.willow.memory.Scratch;
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;

@@ -17,7 +17,7 @@ import io.willow.memory.NativeMemory;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
-import io.willow.plan.PlanNode;
+import io.willow.plan.node.PlanNode;
 import java.util.List;
 import java.util.function.LongConsumer;
 

@@ -3,10 +3,10 @@ package io.willow.exec.sequential;
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.sort.SortColumn;
-import io.willow.plan.Expression;
-import io.willow.plan.PlanNode;
-import io.willow.plan.ScalarFunction;
-import io.willow.plan.WindowCall;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.WindowCall;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.node.PlanNode;
 import java.util.List;
 import java.util.stream.IntStream;
 

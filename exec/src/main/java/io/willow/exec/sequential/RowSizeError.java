@@ -3,8 +3,8 @@ package io.willow.exec.sequential;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.PlanNode;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.node.PlanNode;
 import java.util.Locale;
 
 /** Collects what is known about a row that fits no division of a task's memory, and reports it. */

@@ -10,7 +10,7 @@ import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.sort.RowOrder;
 import io.willow.columnar.sort.SortColumn;
-import io.willow.exec.function.SelectKernels;
+import io.willow.exec.function.comparison.SelectKernels;
 import io.willow.memory.Scratch;
 import java.util.Arrays;
 import java.util.List;

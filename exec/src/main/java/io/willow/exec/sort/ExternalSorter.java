@@ -16,7 +16,7 @@ import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
-import io.willow.plan.SortMinimums;
+import io.willow.plan.sizing.SortMinimums;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -16,7 +16,7 @@ import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
-import io.willow.plan.SortMinimums;
+import io.willow.plan.sizing.SortMinimums;
 import java.util.List;
 
 /**
@@ -106,9 +106,9 @@ public final class RangePartitioner implements AutoCloseable {
   }
 
   /**
-   * Writes each row's {@linkplain io.willow.plan.PlanNode.Segment segment} to an int64 array. A
-   * range has up to two segments: the rows that share their first {@code prefixKeyCount} keys with
-   * its lower bound, and with its upper bound.
+   * Writes each row's {@linkplain io.willow.plan.node.PlanNode.Segment segment} to an int64 array.
+   * A range has up to two segments: the rows that share their first {@code prefixKeyCount} keys
+   * with its lower bound, and with its upper bound.
    */
   void assignSegments(Batch batch, int prefixKeyCount, long segments) {
     RowOrder prefixOrder =

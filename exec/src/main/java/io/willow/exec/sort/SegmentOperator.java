@@ -8,7 +8,7 @@ import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.Scratch;
-import io.willow.plan.PlanNode;
+import io.willow.plan.node.PlanNode;
 
 /** Runs a {@link PlanNode.Segment}. */
 public record SegmentOperator(

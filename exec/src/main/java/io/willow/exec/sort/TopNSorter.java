@@ -10,7 +10,7 @@ import io.willow.columnar.sort.SortColumn;
 import io.willow.exec.BatchSink;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.Scratch;
-import io.willow.plan.SortMinimums;
+import io.willow.plan.sizing.SortMinimums;
 import java.util.List;
 
 /**

@@ -4,7 +4,7 @@ import io.willow.columnar.DataType;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.TaskSources;
-import io.willow.plan.PlanNode;
+import io.willow.plan.node.PlanNode;
 import java.util.List;
 
 /** What a worker provides to a {@link Phase}, beyond the inputs of its task. */

@@ -6,11 +6,11 @@ import io.willow.exec.TaskSources;
 import io.willow.exec.scan.ScanOperator;
 import io.willow.format.AttemptMonitor;
 import io.willow.format.InputCursor;
-import io.willow.plan.InputCoverage;
-import io.willow.plan.InputRange;
-import io.willow.plan.PlanNode;
-import io.willow.plan.ScanSplit;
-import io.willow.plan.Stage;
+import io.willow.plan.file.ScanSplit;
+import io.willow.plan.node.InputCoverage;
+import io.willow.plan.node.InputRange;
+import io.willow.plan.node.PlanNode;
+import io.willow.plan.node.Stage;
 import java.util.List;
 
 /** The input of a task whose scans number their rows, so that it can end at any of them. */

@@ -5,7 +5,7 @@ import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.expression.ExpressionEvaluator;
 import io.willow.memory.Scratch;
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import java.util.List;
 
 /** Emits each batch once per projection of columns and literals, as grouping sets need. */

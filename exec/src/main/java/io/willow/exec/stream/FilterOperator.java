@@ -7,8 +7,8 @@ import io.willow.exec.OperatorContext;
 import io.willow.exec.RuntimeFilter;
 import io.willow.exec.expression.PredicateEvaluator;
 import io.willow.memory.Scratch;
-import io.willow.plan.Expression;
-import io.willow.plan.Infallibility;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Infallibility;
 
 /** Narrows the selection of each batch to the rows for which {@code predicate} is true. */
 public record FilterOperator(OperatorContext context, Operator input, Expression predicate)

@@ -4,8 +4,8 @@ import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.RuntimeFilter;
-import io.willow.plan.Expression;
-import io.willow.plan.Infallibility;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Infallibility;
 import java.util.List;
 
 /** Computes expressions. */

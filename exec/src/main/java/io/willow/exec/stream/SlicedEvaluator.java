@@ -8,7 +8,7 @@ import io.willow.exec.OperatorContext;
 import io.willow.exec.expression.ExpressionEvaluator;
 import io.willow.memory.Scratch;
 import io.willow.memory.ScratchExhaustedException;
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -8,7 +8,7 @@ import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.Scratch;
-import io.willow.plan.Expression.Literal;
+import io.willow.plan.expression.Expression.Literal;
 import java.util.List;
 
 /** Produces literal rows. */

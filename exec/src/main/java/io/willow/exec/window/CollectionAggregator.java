@@ -14,7 +14,7 @@ import io.willow.columnar.row.RowSpool;
 import io.willow.columnar.row.RowSpoolReader;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateCall;
+import io.willow.plan.expression.AggregateCall;
 import java.util.List;
 
 /**

@@ -1,14 +1,14 @@
 package io.willow.exec.window;
 
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateCall;
-import io.willow.plan.AggregateFunction;
-import io.willow.plan.PlanNode;
-import io.willow.plan.WindowCall;
-import io.willow.plan.WindowCall.Bound;
-import io.willow.plan.WindowCall.BoundKind;
-import io.willow.plan.WindowCall.Frame;
-import io.willow.plan.WindowMinimums;
+import io.willow.plan.expression.AggregateCall;
+import io.willow.plan.expression.WindowCall;
+import io.willow.plan.expression.WindowCall.Bound;
+import io.willow.plan.expression.WindowCall.BoundKind;
+import io.willow.plan.expression.WindowCall.Frame;
+import io.willow.plan.function.AggregateFunction;
+import io.willow.plan.node.PlanNode;
+import io.willow.plan.sizing.WindowMinimums;
 import java.util.Objects;
 
 /** Creates the evaluators of one window node. {@link WindowMinimums} covers the pages they pin. */

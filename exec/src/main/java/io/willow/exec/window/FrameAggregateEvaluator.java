@@ -17,7 +17,7 @@ import io.willow.exec.accumulator.StateHeap;
 import io.willow.exec.accumulator.States;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
-import io.willow.plan.AggregateCall;
+import io.willow.plan.expression.AggregateCall;
 import java.util.List;
 
 /**

@@ -8,10 +8,10 @@ import io.willow.columnar.row.RowSpool;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
-import io.willow.plan.PlanNode;
-import io.willow.plan.WindowCall.Bound;
-import io.willow.plan.WindowCall.BoundKind;
-import io.willow.plan.WindowCall.Frame;
+import io.willow.plan.expression.WindowCall.Bound;
+import io.willow.plan.expression.WindowCall.BoundKind;
+import io.willow.plan.expression.WindowCall.Frame;
+import io.willow.plan.node.PlanNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -10,7 +10,7 @@ import io.willow.exec.accumulator.Accumulators;
 import io.willow.exec.accumulator.StateHeap;
 import io.willow.exec.accumulator.States;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateCall;
+import io.willow.plan.expression.AggregateCall;
 
 /** Computes one call of a {@link SortedAggregateOperator}. Methods may leave scratch allocated. */
 interface GroupAggregator {

@@ -14,7 +14,7 @@ import io.willow.columnar.row.RowSpool;
 import io.willow.exec.accumulator.Arguments;
 import io.willow.exec.accumulator.Percentiles;
 import io.willow.memory.Scratch;
-import io.willow.plan.AggregateCall;
+import io.willow.plan.expression.AggregateCall;
 import java.util.List;
 
 /** A percentile over frames of any size, in O(n log n) for n rows. */

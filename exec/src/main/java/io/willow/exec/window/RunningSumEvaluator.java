@@ -11,7 +11,7 @@ import io.willow.columnar.WillowException;
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
-import io.willow.plan.WindowCall.Bound;
+import io.willow.plan.expression.WindowCall.Bound;
 
 /** SUM of integers over a ROWS frame that ends at the current row, which needs no buffered rows. */
 final class RunningSumEvaluator implements WindowEvaluator {

@@ -20,8 +20,8 @@ import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.Scratch;
 import io.willow.memory.ScratchExhaustedException;
-import io.willow.plan.PlanNode;
-import io.willow.plan.WindowMinimums;
+import io.willow.plan.node.PlanNode;
+import io.willow.plan.sizing.WindowMinimums;
 import java.util.Arrays;
 import java.util.List;
 

@@ -4,8 +4,8 @@ import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.RowDemand;
-import io.willow.plan.PlanNode;
-import io.willow.plan.WindowMinimums;
+import io.willow.plan.node.PlanNode;
+import io.willow.plan.sizing.WindowMinimums;
 import org.jspecify.annotations.Nullable;
 
 /** Appends window function results to sorted input, preserving its order. */

@@ -6,7 +6,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.columnar.WillowException;
-import io.willow.plan.FieldMapping;
+import io.willow.plan.file.FieldMapping;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

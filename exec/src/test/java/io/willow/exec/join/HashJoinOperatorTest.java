@@ -23,7 +23,7 @@ import io.willow.exec.RuntimeFilter;
 import io.willow.exec.hash.HashTestRunner;
 import io.willow.exec.hash.RevokingTask;
 import io.willow.memory.testing.TaskHarness;
-import io.willow.plan.JoinType;
+import io.willow.plan.node.JoinType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -18,7 +18,7 @@ import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
 import io.willow.memory.TaskHandle;
 import io.willow.memory.TaskSpec;
-import io.willow.plan.JoinType;
+import io.willow.plan.node.JoinType;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;

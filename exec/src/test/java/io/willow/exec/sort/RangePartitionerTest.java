@@ -17,7 +17,7 @@ import io.willow.columnar.Selection;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.testing.TaskHarness;
-import io.willow.plan.SortMinimums;
+import io.willow.plan.sizing.SortMinimums;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

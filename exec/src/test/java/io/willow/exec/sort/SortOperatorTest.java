@@ -23,7 +23,7 @@ import io.willow.exec.OperatorContext;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.TaskContext;
 import io.willow.memory.testing.TaskHarness;
-import io.willow.plan.SortMinimums;
+import io.willow.plan.sizing.SortMinimums;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -14,7 +14,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Hashing;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.memory.testing.TaskHarness;
-import io.willow.plan.SortMinimums;
+import io.willow.plan.sizing.SortMinimums;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

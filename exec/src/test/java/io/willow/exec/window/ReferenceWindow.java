@@ -3,9 +3,9 @@ package io.willow.exec.window;
 import static io.willow.exec.sort.SortTestData.createKeyComparator;
 
 import io.willow.columnar.sort.SortColumn;
-import io.willow.plan.AggregateCall;
-import io.willow.plan.WindowCall;
-import io.willow.plan.WindowCall.Bound;
+import io.willow.plan.expression.AggregateCall;
+import io.willow.plan.expression.WindowCall;
+import io.willow.plan.expression.WindowCall.Bound;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;

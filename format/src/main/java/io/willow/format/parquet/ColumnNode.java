@@ -14,7 +14,7 @@ public sealed interface ColumnNode {
 
   DataType type();
 
-  /** Returns {@link io.willow.plan.FieldMapping#NO_ID} if the file has none. */
+  /** Returns {@link io.willow.plan.file.FieldMapping#NO_ID} if the file has none. */
   int fieldId();
 
   ColumnNode withName(String newName);

@@ -5,7 +5,7 @@ import io.willow.columnar.StringView;
 import io.willow.format.MalformedDataException;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.format.parquet.ColumnNode.Representation;
-import io.willow.plan.FieldMapping;
+import io.willow.plan.file.FieldMapping;
 import java.util.Set;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.IntType;

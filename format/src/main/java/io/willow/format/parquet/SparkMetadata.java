@@ -14,7 +14,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
 import io.willow.format.parquet.ColumnNode.Group;
 import io.willow.format.parquet.ColumnNode.Leaf;
-import io.willow.plan.ReadSettings.RebaseMode;
+import io.willow.plan.file.ReadSettings.RebaseMode;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;

@@ -10,11 +10,11 @@ import io.willow.format.InputCursor;
 import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
 import io.willow.memory.Scratch;
-import io.willow.plan.MetadataColumns;
-import io.willow.plan.ScanSplit;
+import io.willow.plan.file.MetadataColumns;
+import io.willow.plan.file.ScanSplit;
 import java.util.Collections;
 
-/** Generates the rows of a split of a {@link io.willow.plan.RangeTable}. */
+/** Generates the rows of a split of a {@link io.willow.plan.file.RangeTable}. */
 final class RangeScanner {
   private RangeScanner() {}
 

@@ -8,7 +8,7 @@ import io.willow.format.parquet.ColumnMapping;
 import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.format.parquet.RowGroupMetadata.Chunk;
-import io.willow.plan.ColumnProfile;
+import io.willow.plan.file.ColumnProfile;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;

@@ -10,7 +10,7 @@ import io.willow.format.parquet.FooterReader;
 import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.format.parquet.SparkMetadata;
 import io.willow.format.parquet.read.ParquetScanner;
-import io.willow.plan.ScanSplit;
+import io.willow.plan.file.ScanSplit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;

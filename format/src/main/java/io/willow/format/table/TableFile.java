@@ -1,13 +1,13 @@
 package io.willow.format.table;
 
-import io.willow.plan.DataFile;
-import io.willow.plan.FileFormat;
+import io.willow.plan.file.DataFile;
+import io.willow.plan.file.FileFormat;
 import java.util.Map;
 
 /**
  * One file of a table.
  *
- * @param partitionValues as in {@link io.willow.plan.ScanSplit}
+ * @param partitionValues as in {@link io.willow.plan.file.ScanSplit}
  * @param rowCount exact for Parquet, estimated for text
  */
 public record TableFile(

@@ -8,7 +8,7 @@ import io.willow.columnar.WillowException;
 import io.willow.format.FileOptions;
 import io.willow.format.MalformedDataException;
 import io.willow.format.TypeMerger;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;

@@ -10,7 +10,7 @@ import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.format.text.ColumnProfile.Example;
 import io.willow.format.text.CsvDialect.Quoting;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

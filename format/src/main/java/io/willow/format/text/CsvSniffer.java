@@ -9,7 +9,7 @@ import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.format.MalformedDataException;
 import io.willow.format.text.CsvDialect.Quoting;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;

@@ -9,7 +9,7 @@ import io.willow.filesystem.FileOpener;
 import io.willow.filesystem.InputFile;
 import io.willow.format.FileOptions;
 import io.willow.format.MalformedDataException;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;

@@ -12,7 +12,7 @@ import io.willow.format.HivePartitions;
 import io.willow.format.InferredSchema;
 import io.willow.format.MalformedDataException;
 import io.willow.format.TypeMerger;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

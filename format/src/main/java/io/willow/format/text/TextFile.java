@@ -4,7 +4,7 @@ import io.willow.filesystem.InputFile;
 import io.willow.filesystem.RangeInputStream;
 import io.willow.format.FileOptions;
 import io.willow.format.MalformedDataException;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -11,7 +11,7 @@ import io.willow.format.FileOptions;
 import io.willow.format.InferredSchema;
 import io.willow.format.MalformedDataException;
 import io.willow.format.text.TextSchemaBuilder.Sample;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;

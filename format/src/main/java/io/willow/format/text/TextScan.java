@@ -2,7 +2,7 @@ package io.willow.format.text;
 
 import io.willow.columnar.Schema;
 import io.willow.format.FileOptions;
-import io.willow.plan.FileFormat;
+import io.willow.plan.file.FileFormat;
 import java.time.ZoneId;
 
 /**

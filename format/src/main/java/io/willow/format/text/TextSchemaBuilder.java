@@ -1,7 +1,7 @@
 package io.willow.format.text;
 
 import io.willow.columnar.Schema;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import io.willow.format.buffer.FileSink;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
-import io.willow.plan.TableTarget;
+import io.willow.plan.file.TableTarget;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -13,7 +13,7 @@ import io.willow.format.TestTables;
 import io.willow.format.TestTables.Memory;
 import io.willow.format.parquet.write.ParquetWriter;
 import io.willow.memory.testing.TaskHarness;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;

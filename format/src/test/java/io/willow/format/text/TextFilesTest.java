@@ -18,7 +18,7 @@ import io.willow.columnar.WillowException;
 import io.willow.format.FileFuzzer;
 import io.willow.format.TestTables.Memory;
 import io.willow.format.TestTables.Table;
-import io.willow.plan.ScanSplit;
+import io.willow.plan.file.ScanSplit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

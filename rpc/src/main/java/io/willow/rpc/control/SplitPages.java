@@ -1,6 +1,6 @@
 package io.willow.rpc.control;
 
-import io.willow.plan.ScanSplit;
+import io.willow.plan.file.ScanSplit;
 import io.willow.rpc.codec.RecordCodec;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

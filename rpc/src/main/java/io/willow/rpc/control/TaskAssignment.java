@@ -1,8 +1,8 @@
 package io.willow.rpc.control;
 
 import io.willow.columnar.Hashing;
-import io.willow.plan.InputRange;
-import io.willow.plan.ScanSplit;
+import io.willow.plan.file.ScanSplit;
+import io.willow.plan.node.InputRange;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
 import java.util.Arrays;
@@ -35,8 +35,8 @@ public record TaskAssignment(
     List<WorkerAddress> replicaCandidates) {
 
   /**
-   * Returns the {@link io.willow.plan.InputCoverage#fingerprint}. A phase's positions depend on the
-   * attempts that wrote its input and on their sizes, but not on the workers that have them.
+   * Returns the {@link io.willow.plan.node.InputCoverage#fingerprint}. A phase's positions depend
+   * on the attempts that wrote its input and on their sizes, but not on the workers that have them.
    */
   public long computeFingerprint() {
     return Stream.ofNullable(phaseOutputs)

@@ -2,7 +2,7 @@ package io.willow.rpc.control;
 
 import static java.util.Objects.requireNonNull;
 
-import io.willow.plan.WrittenFile;
+import io.willow.plan.file.WrittenFile;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.codec.RecordCodec;
 import java.util.List;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A Parquet file that a task wrote.
  *
- * @param partitionValues as in {@link io.willow.plan.ScanSplit}
+ * @param partitionValues as in {@link io.willow.plan.file.ScanSplit}
  * @param workerIds the workers that have verified and synced a copy
  * @param externalFile null for a file in the replicated store. Otherwise an encoded {@link
  *     WrittenFile}, whose metrics would take several times the heap as objects

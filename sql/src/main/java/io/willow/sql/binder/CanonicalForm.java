@@ -1,10 +1,10 @@
 package io.willow.sql.binder;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.EvaluationMode;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.EvaluationMode;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import java.util.Collection;

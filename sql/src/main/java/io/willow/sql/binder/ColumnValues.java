@@ -6,12 +6,12 @@ import static io.willow.sql.logical.Expressions.createString;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.ScalarFunction;
-import io.willow.plan.TypeCoercion;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.function.TypeCoercion;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;

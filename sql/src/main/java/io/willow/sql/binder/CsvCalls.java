@@ -8,10 +8,10 @@ import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
-import io.willow.plan.EvaluationMode;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.EvaluationMode;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;

@@ -8,9 +8,9 @@ import static io.willow.sql.logical.Expressions.createString;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.IntervalField;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import java.time.LocalDate;

@@ -4,10 +4,10 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createInteger;
 import static io.willow.sql.logical.Expressions.createString;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.Lists;
 import java.util.List;
 import java.util.function.IntFunction;

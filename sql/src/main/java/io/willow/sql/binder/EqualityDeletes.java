@@ -2,10 +2,10 @@ package io.willow.sql.binder;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
-import io.willow.plan.Expression;
-import io.willow.plan.JoinType;
-import io.willow.plan.MetadataColumns;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.file.MetadataColumns;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.node.JoinType;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;

@@ -3,10 +3,10 @@ package io.willow.sql.binder;
 import static io.willow.sql.logical.Expressions.createCall;
 
 import io.willow.columnar.TypeKind;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.JoinType;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.node.JoinType;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Decorrelator;
 import io.willow.sql.logical.Expressions;

@@ -1,6 +1,6 @@
 package io.willow.sql.binder;
 
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;

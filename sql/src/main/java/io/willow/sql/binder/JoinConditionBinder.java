@@ -2,8 +2,8 @@ package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.splitConjuncts;
 
-import io.willow.plan.Expression;
-import io.willow.plan.JoinType;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.node.JoinType;
 import io.willow.sql.logical.Decorrelator;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;

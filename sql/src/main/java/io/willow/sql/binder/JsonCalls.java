@@ -7,11 +7,11 @@ import static java.util.stream.Collectors.joining;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.ScalarFunction;
-import io.willow.plan.TypeCoercion;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.function.TypeCoercion;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.SessionSettings;

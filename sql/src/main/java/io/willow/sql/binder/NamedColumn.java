@@ -1,6 +1,6 @@
 package io.willow.sql.binder;
 
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import java.util.Locale;
 
 /** A name that a query can use. {@code value} is a column or the untyped NULL. */

@@ -1,9 +1,9 @@
 package io.willow.sql.binder;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.syntax.ExpressionNode;

@@ -3,8 +3,8 @@ package io.willow.sql.binder;
 import static io.willow.sql.logical.Expressions.findColumns;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Literal;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Literal;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Relation;

@@ -3,10 +3,10 @@ package io.willow.sql.binder;
 import static io.willow.sql.logical.Expressions.createCall;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.AggregateFunction;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.function.AggregateFunction;
+import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;

@@ -5,11 +5,11 @@ import static io.willow.sql.logical.Expressions.createString;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.Field;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.MetadataColumns;
-import io.willow.plan.RangeTable;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.file.MetadataColumns;
+import io.willow.plan.file.RangeTable;
+import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;

@@ -3,7 +3,7 @@ package io.willow.sql.binder;
 import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.TypeKind;
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;

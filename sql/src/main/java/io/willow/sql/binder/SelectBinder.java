@@ -1,7 +1,7 @@
 package io.willow.sql.binder;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;

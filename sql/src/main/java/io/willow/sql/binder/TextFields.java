@@ -4,9 +4,9 @@ import static io.willow.sql.logical.Expressions.createString;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.SessionSettings;

@@ -1,6 +1,6 @@
 package io.willow.sql.logical;
 
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.function.ScalarFunction;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.LocalDateTime;

@@ -1,7 +1,7 @@
 package io.willow.sql.logical;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Project;
 import java.util.ArrayList;

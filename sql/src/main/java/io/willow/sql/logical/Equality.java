@@ -1,9 +1,9 @@
 package io.willow.sql.logical;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.function.ScalarFunction;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

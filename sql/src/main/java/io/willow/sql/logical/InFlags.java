@@ -1,10 +1,10 @@
 package io.willow.sql.logical;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;

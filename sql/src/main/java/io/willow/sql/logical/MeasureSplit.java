@@ -3,12 +3,12 @@ package io.willow.sql.logical;
 import static io.willow.sql.logical.Expressions.createCast;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.AggregateFunction;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.ScalarFunction;
-import io.willow.plan.TypeCoercion;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.function.AggregateFunction;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.function.TypeCoercion;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Project;
 import java.util.Collection;

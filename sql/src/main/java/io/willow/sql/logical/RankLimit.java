@@ -1,9 +1,9 @@
 package io.willow.sql.logical;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.WindowCall;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.expression.WindowCall;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

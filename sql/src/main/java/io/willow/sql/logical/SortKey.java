@@ -1,6 +1,6 @@
 package io.willow.sql.logical;
 
-import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.ColumnReference;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package io.willow.sql.logical;
 
 import io.willow.columnar.Field;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.JoinType;
-import io.willow.plan.MetadataColumns;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.file.MetadataColumns;
+import io.willow.plan.node.JoinType;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;

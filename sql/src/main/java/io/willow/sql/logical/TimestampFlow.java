@@ -2,12 +2,12 @@ package io.willow.sql.logical;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
-import io.willow.plan.EvaluationMode;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.ScalarFunction;
-import io.willow.plan.Signature;
+import io.willow.plan.expression.EvaluationMode;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.function.Signature;
 import io.willow.sql.logical.TimestampParameters.Parameter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -10,12 +10,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.JoinType;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.node.JoinType;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;

@@ -1,6 +1,6 @@
 package io.willow.sql.optimizer;
 
-import io.willow.plan.ColumnProfile;
+import io.willow.plan.file.ColumnProfile;
 
 /**
  * Estimates about one column of a relation.

@@ -4,12 +4,12 @@ import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.substitute;
 
 import io.willow.columnar.Field;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.FieldMapping;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.file.FieldMapping;
+import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;

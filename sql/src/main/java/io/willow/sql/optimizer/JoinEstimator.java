@@ -1,7 +1,7 @@
 package io.willow.sql.optimizer;
 
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.JoinType;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.node.JoinType;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Lists;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.willow.sql.optimizer;
 
 import static io.willow.sql.logical.Expressions.readsOnly;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Infallibility;
-import io.willow.plan.JoinType;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Infallibility;
+import io.willow.plan.node.JoinType;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Join;

@@ -6,10 +6,10 @@ import static io.willow.sql.logical.Expressions.readsOnly;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.JoinType;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.node.JoinType;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;

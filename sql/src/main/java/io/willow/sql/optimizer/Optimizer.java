@@ -6,8 +6,8 @@ import static io.willow.sql.logical.Expressions.substitute;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.ConstantFolder;
 import io.willow.sql.logical.Expressions;

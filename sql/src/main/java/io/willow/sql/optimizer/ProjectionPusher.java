@@ -4,9 +4,9 @@ import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.substitute;
 
 import io.willow.columnar.PhysicalType;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Join;

@@ -7,12 +7,12 @@ import static io.willow.sql.logical.Expressions.createLong;
 import static io.willow.sql.logical.Expressions.readsOnly;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.JoinType;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.node.JoinType;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Lists;

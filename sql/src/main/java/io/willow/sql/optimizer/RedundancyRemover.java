@@ -1,9 +1,9 @@
 package io.willow.sql.optimizer;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.JoinType;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.node.JoinType;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;

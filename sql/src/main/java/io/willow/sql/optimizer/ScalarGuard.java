@@ -4,11 +4,11 @@ import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.readsOnly;
 import static io.willow.sql.logical.Expressions.substitute;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.Infallibility;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.expression.Infallibility;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Project;

@@ -5,9 +5,9 @@ import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.substitute;
 import static java.util.Objects.requireNonNull;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Infallibility;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Infallibility;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;

@@ -3,12 +3,12 @@ package io.willow.sql.optimizer;
 import static io.willow.sql.logical.Expressions.findColumns;
 
 import io.willow.columnar.Values;
-import io.willow.plan.ColumnProfile;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.file.ColumnProfile;
+import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import java.time.LocalDate;
 import java.time.LocalDateTime;

@@ -2,9 +2,9 @@ package io.willow.sql.optimizer;
 
 import static io.willow.sql.logical.Expressions.findColumns;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.JoinType;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.node.JoinType;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;

@@ -1,7 +1,7 @@
 package io.willow.sql.optimizer;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;

@@ -1,8 +1,8 @@
 package io.willow.sql.optimizer;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.WindowCall;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.WindowCall;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;

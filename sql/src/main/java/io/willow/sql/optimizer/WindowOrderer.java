@@ -2,8 +2,8 @@ package io.willow.sql.optimizer;
 
 import static io.willow.sql.logical.Expressions.readsOnly;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;

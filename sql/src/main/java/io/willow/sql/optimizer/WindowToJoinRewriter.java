@@ -3,12 +3,12 @@ package io.willow.sql.optimizer;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static java.util.Objects.requireNonNull;
 
-import io.willow.plan.AggregateCall;
-import io.willow.plan.AggregateFunction;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.JoinType;
-import io.willow.plan.WindowCall;
+import io.willow.plan.expression.AggregateCall;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.WindowCall;
+import io.willow.plan.function.AggregateFunction;
+import io.willow.plan.node.JoinType;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Measure;

@@ -3,8 +3,8 @@ package io.willow.sql.parser;
 import static io.willow.sql.parser.ParseContext.getSpan;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.WindowCall.BoundKind;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.expression.WindowCall.BoundKind;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;

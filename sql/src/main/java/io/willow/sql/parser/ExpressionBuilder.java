@@ -4,7 +4,7 @@ import static io.willow.sql.parser.ParseContext.getSpan;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
 import io.willow.columnar.ErrorCode;
-import io.willow.plan.Expression.Literal;
+import io.willow.plan.expression.Expression.Literal;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;

@@ -1,7 +1,7 @@
 package io.willow.sql.parser;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import io.willow.spi.RowScope;
 import io.willow.sql.logical.ConstantFolder;
 import io.willow.sql.logical.Lists;

@@ -4,7 +4,7 @@ import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.plan.Expression.Literal;
+import io.willow.plan.expression.Expression.Literal;
 import io.willow.sql.syntax.QueryNode;
 import java.time.ZoneOffset;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.willow.sql.parser;
 
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableSpec;
 import io.willow.sql.PlannedStatement.IfExists;

@@ -2,7 +2,7 @@ package io.willow.sql.parser;
 
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
-import io.willow.plan.Expression;
+import io.willow.plan.expression.Expression;
 import io.willow.spi.TableChange.ExistingPartition;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;

@@ -7,7 +7,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.IntervalField;
 import io.willow.columnar.TypeKind;
-import io.willow.plan.TypeCoercion;
+import io.willow.plan.function.TypeCoercion;
 import io.willow.sql.logical.Lists;
 import java.util.Locale;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package io.willow.sql.physical;
 
-import io.willow.plan.AggregateCall;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.PlanNode;
-import io.willow.plan.PlanNode.Aggregate.Step;
+import io.willow.plan.expression.AggregateCall;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.node.PlanNode;
+import io.willow.plan.node.PlanNode.Aggregate.Step;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;

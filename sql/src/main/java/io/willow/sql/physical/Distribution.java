@@ -1,7 +1,7 @@
 package io.willow.sql.physical;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.sql.logical.Lists;
 import java.util.List;
 import java.util.Set;

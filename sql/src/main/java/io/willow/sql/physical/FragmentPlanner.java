@@ -3,10 +3,10 @@ package io.willow.sql.physical;
 import static io.willow.sql.logical.Expressions.findColumns;
 
 import io.willow.columnar.sort.SortColumn;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.FallbackTrigger;
-import io.willow.plan.PlanNode;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.node.FallbackTrigger;
+import io.willow.plan.node.PlanNode;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;

@@ -1,10 +1,10 @@
 package io.willow.sql.physical;
 
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.JoinType;
-import io.willow.plan.PlanNode;
-import io.willow.plan.RangeTable;
-import io.willow.plan.ReadSettings;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.file.RangeTable;
+import io.willow.plan.file.ReadSettings;
+import io.willow.plan.node.JoinType;
+import io.willow.plan.node.PlanNode;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SortKey;

@@ -4,12 +4,12 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createConjunction;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.JoinInequality;
-import io.willow.plan.JoinType;
-import io.willow.plan.PlanNode;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.node.JoinInequality;
+import io.willow.plan.node.JoinType;
+import io.willow.plan.node.PlanNode;
 import io.willow.sql.BroadcastPolicy;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Expressions;

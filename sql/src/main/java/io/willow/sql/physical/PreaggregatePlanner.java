@@ -5,12 +5,12 @@ import static io.willow.sql.logical.Expressions.substitute;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.PhysicalType;
-import io.willow.plan.AggregateFunction;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.PlanNode;
-import io.willow.plan.PlanNode.Aggregate.Step;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.function.AggregateFunction;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.node.PlanNode;
+import io.willow.plan.node.PlanNode.Aggregate.Step;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;

@@ -5,9 +5,9 @@ import static io.willow.sql.logical.Expressions.findColumns;
 
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.sort.SortColumn;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.PlanNode;
-import io.willow.plan.StageOutput;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.node.PlanNode;
+import io.willow.plan.node.StageOutput;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;

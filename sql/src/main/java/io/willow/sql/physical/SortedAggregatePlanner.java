@@ -3,11 +3,11 @@ package io.willow.sql.physical;
 import static io.willow.sql.logical.Expressions.createCall;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.PlanNode;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.function.ScalarFunction;
+import io.willow.plan.node.PlanNode;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;

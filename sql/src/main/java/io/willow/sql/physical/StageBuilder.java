@@ -1,9 +1,9 @@
 package io.willow.sql.physical;
 
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.PlanNode;
-import io.willow.plan.Stage;
-import io.willow.plan.StageOutput;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.node.PlanNode;
+import io.willow.plan.node.Stage;
+import io.willow.plan.node.StageOutput;
 import io.willow.sql.logical.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;

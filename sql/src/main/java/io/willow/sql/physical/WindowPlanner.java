@@ -2,10 +2,10 @@ package io.willow.sql.physical;
 
 import static io.willow.sql.logical.Expressions.findColumns;
 
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.PlanNode;
-import io.willow.plan.WindowCall;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.WindowCall;
+import io.willow.plan.node.PlanNode;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.RankLimit;
 import io.willow.sql.logical.Relation;

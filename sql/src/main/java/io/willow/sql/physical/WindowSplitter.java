@@ -1,7 +1,7 @@
 package io.willow.sql.physical;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;

@@ -7,7 +7,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
-import io.willow.plan.Expression.Literal;
+import io.willow.plan.expression.Expression.Literal;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.CatalogEntry;

@@ -4,8 +4,8 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
-import io.willow.plan.Expression;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.function.ScalarFunction;
 import io.willow.spi.PartitionField;
 import java.util.List;
 

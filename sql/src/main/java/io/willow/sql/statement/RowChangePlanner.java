@@ -5,8 +5,8 @@ import static io.willow.sql.logical.Expressions.createString;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.Field;
-import io.willow.plan.JobPlan;
-import io.willow.plan.MetadataColumns;
+import io.willow.plan.file.MetadataColumns;
+import io.willow.plan.node.JobPlan;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;

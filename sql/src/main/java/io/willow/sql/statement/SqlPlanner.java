@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.plan.JobPlan;
+import io.willow.plan.node.JobPlan;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableSpec;
 import io.willow.sql.PlannedStatement;

@@ -2,7 +2,7 @@ package io.willow.sql.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.willow.plan.JobPlan;
+import io.willow.plan.node.JobPlan;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.parser.ParsedQuery;

@@ -2,7 +2,7 @@ package io.willow.sql.syntax;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
-import io.willow.plan.Expression.Literal;
+import io.willow.plan.expression.Expression.Literal;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -136,7 +136,7 @@ public sealed interface ExpressionNode extends Node {
     }
   }
 
-  /** One of {@link io.willow.plan.MetadataColumns}. */
+  /** One of {@link io.willow.plan.file.MetadataColumns}. */
   record MetadataColumn(Span span, Field field) implements ExpressionNode {}
 
   /** With an {@code operand}, the conditions are values to compare it with. */

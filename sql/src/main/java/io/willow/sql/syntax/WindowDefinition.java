@@ -1,6 +1,6 @@
 package io.willow.sql.syntax;
 
-import io.willow.plan.WindowCall.BoundKind;
+import io.willow.plan.expression.WindowCall.BoundKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.columnar.WillowException;
-import io.willow.plan.PlanPrinter;
+import io.willow.plan.node.PlanPrinter;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.TestCatalog;

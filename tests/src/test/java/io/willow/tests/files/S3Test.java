@@ -8,7 +8,7 @@ import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.filesystem.OutputFile;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import io.willow.tests.DuckDbOracle;
 import io.willow.tests.TestCluster;
 import java.io.ByteArrayInputStream;

@@ -39,8 +39,8 @@ class CommitCrashTest {
           "worker.disk.DataDisk#syncDirectory",
           "worker.store.BlockStore#serveWrite",
           "worker.store.BlockOutputFile#awaitCopies",
-          "coordinator.driver.TaskOutputs#onTaskSucceeded",
-          "coordinator.driver.JobCommit#proposeEnd",
+          "coordinator.driver.task.TaskOutputs#onTaskSucceeded",
+          "coordinator.driver.commit.JobCommit#proposeEnd",
           "coordinator.state.Catalog#applyChange",
           "coordinator.state.JobTable#endJob",
           "worker.store.BlockDirectory#deleteBlock");
@@ -49,16 +49,18 @@ class CommitCrashTest {
   private static final List<String> OUTSIDE_STEPS =
       List.of(
           "worker.task.DirectoryOutputFactory#create",
-          "coordinator.driver.ExternalCommit#commitFiles",
+          "coordinator.driver.commit.ExternalCommit#commitFiles",
           "coordinator.state.Catalog#setPendingCommit",
           "connector.iceberg.FencedOperations#addMark",
           "connector.iceberg.FencedOperations#commit",
           "connector.iceberg.IcebergTransaction#deleteAbandonedFiles",
-          "coordinator.driver.JobCommit#proposeEnd");
+          "coordinator.driver.commit.JobCommit#proposeEnd");
 
   /** The steps of a commit to an Iceberg table in Willow's catalog. */
   private static final List<String> RECORD_STEPS =
-      List.of("coordinator.driver.DriverLog#trySwapRecord", "coordinator.state.Catalog#swapRecord");
+      List.of(
+          "coordinator.driver.preparation.DriverLog#trySwapRecord",
+          "coordinator.state.Catalog#swapRecord");
 
   /** Committing this twice, or for some partitions only, shows in the versions. */
   private static final String INCREMENT =

@@ -2,7 +2,7 @@ package io.willow.worker.shuffle;
 
 import io.willow.memory.MemoryManager;
 import io.willow.memory.Reservation;
-import io.willow.plan.ShuffleMinimums;
+import io.willow.plan.sizing.ShuffleMinimums;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

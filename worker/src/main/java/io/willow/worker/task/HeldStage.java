@@ -2,8 +2,8 @@ package io.willow.worker.task;
 
 import io.willow.exec.StageResources;
 import io.willow.memory.TaskStatistics;
-import io.willow.plan.InputCoverage;
-import io.willow.plan.Stage;
+import io.willow.plan.node.InputCoverage;
+import io.willow.plan.node.Stage;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.codec.RecordCodec;
 import io.willow.rpc.control.WorkerCommand;

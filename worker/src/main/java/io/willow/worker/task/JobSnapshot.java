@@ -1,6 +1,6 @@
 package io.willow.worker.task;
 
-import io.willow.plan.InputRange;
+import io.willow.plan.node.InputRange;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.WorkerCommand;

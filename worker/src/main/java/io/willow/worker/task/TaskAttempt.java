@@ -7,7 +7,7 @@ import io.willow.memory.Page;
 import io.willow.memory.TaskHandle;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskStatistics;
-import io.willow.plan.InputRange;
+import io.willow.plan.node.InputRange;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.TaskAssignment;

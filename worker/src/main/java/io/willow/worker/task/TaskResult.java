@@ -1,6 +1,6 @@
 package io.willow.worker.task;
 
-import io.willow.plan.InputCoverage;
+import io.willow.plan.node.InputCoverage;
 import io.willow.rpc.control.HotKey;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.worker.shuffle.TaskOutput;

@@ -8,7 +8,7 @@ import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
 import io.willow.memory.TaskSpec;
-import io.willow.plan.ShuffleMinimums;
+import io.willow.plan.sizing.ShuffleMinimums;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.MapLocations;

@@ -8,7 +8,7 @@ import io.willow.memory.MemoryCurve;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.TaskState;
 import io.willow.memory.TaskStatistics;
-import io.willow.plan.InputCoverage;
+import io.willow.plan.node.InputCoverage;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;

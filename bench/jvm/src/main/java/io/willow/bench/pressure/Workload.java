@@ -9,11 +9,11 @@ import io.willow.exec.stage.OperatorFactory;
 import io.willow.filesystem.InputFile;
 import io.willow.memory.MemoryManager;
 import io.willow.memory.TaskSpec;
-import io.willow.plan.DataFile;
-import io.willow.plan.JoinType;
-import io.willow.plan.MemoryMinimums;
-import io.willow.plan.PlanNode;
-import io.willow.plan.ScanSplit;
+import io.willow.plan.file.DataFile;
+import io.willow.plan.file.ScanSplit;
+import io.willow.plan.node.JoinType;
+import io.willow.plan.node.PlanNode;
+import io.willow.plan.sizing.MemoryMinimums;
 import java.util.List;
 
 /** Plans of production operators that hold their whole input and emit it unchanged. */

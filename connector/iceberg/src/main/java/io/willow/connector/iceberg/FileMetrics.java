@@ -2,8 +2,8 @@ package io.willow.connector.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.willow.plan.ColumnMetrics;
-import io.willow.plan.WrittenFile;
+import io.willow.plan.file.ColumnMetrics;
+import io.willow.plan.file.WrittenFile;
 import java.nio.ByteBuffer;
 import java.util.AbstractMap;
 import java.util.AbstractSet;

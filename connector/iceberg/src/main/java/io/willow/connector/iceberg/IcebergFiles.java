@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.Schema;
 import io.willow.format.table.TableFile;
-import io.willow.plan.FieldMapping;
-import io.willow.plan.FileFormat;
-import io.willow.plan.MetadataColumns;
+import io.willow.plan.file.FieldMapping;
+import io.willow.plan.file.FileFormat;
+import io.willow.plan.file.MetadataColumns;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Schema;
 import io.willow.format.ColumnStatistics;
-import io.willow.plan.Expression.Call;
-import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
-import io.willow.plan.FieldMapping;
-import io.willow.plan.ScalarFunction;
+import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.file.FieldMapping;
+import io.willow.plan.function.ScalarFunction;
 import io.willow.spi.ScanRequest;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +65,7 @@ final class IcebergFilters {
     return Expressions.alwaysTrue();
   }
 
-  private Expression convert(io.willow.plan.Expression predicate, boolean isNegated) {
+  private Expression convert(io.willow.plan.expression.Expression predicate, boolean isNegated) {
     if (!(predicate instanceof Call(ScalarFunction function, var arguments, _))) {
       return compare(Operation.EQ, predicate, new Literal(!isNegated, DataType.BOOLEAN));
     }
@@ -114,7 +114,9 @@ final class IcebergFilters {
   }
 
   private Expression compare(
-      Operation operation, io.willow.plan.Expression column, io.willow.plan.Expression constant) {
+      Operation operation,
+      io.willow.plan.expression.Expression column,
+      io.willow.plan.expression.Expression constant) {
     Types.NestedField field = findField(column);
     // Iceberg orders -0.0 before 0.0, and SQL does not.
     if (field == null
@@ -143,7 +145,7 @@ final class IcebergFilters {
         : comparison;
   }
 
-  private Types.@Nullable NestedField findField(io.willow.plan.Expression expression) {
+  private Types.@Nullable NestedField findField(io.willow.plan.expression.Expression expression) {
     if (expression instanceof Call call
         && call.function() == ScalarFunction.CAST
         && call.type().equals(DataType.BIGINT)

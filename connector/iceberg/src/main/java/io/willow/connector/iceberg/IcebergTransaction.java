@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
-import io.willow.plan.TableTarget;
-import io.willow.plan.WrittenFile;
+import io.willow.plan.file.TableTarget;
+import io.willow.plan.file.WrittenFile;
 import io.willow.spi.CommitLog;
 import io.willow.spi.ExternalTransaction;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.willow.connector.iceberg;
 
-import io.willow.plan.TableTarget;
-import io.willow.plan.WrittenFile;
+import io.willow.plan.file.TableTarget;
+import io.willow.plan.file.WrittenFile;
 import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableSpec;

@@ -7,7 +7,7 @@ import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import io.willow.format.parquet.ColumnMapping;
 import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.FooterReader;
 import io.willow.format.parquet.RowGroupMetadata;
-import io.willow.plan.ScanSplit;
+import io.willow.plan.file.ScanSplit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -12,7 +12,7 @@ import io.willow.format.parquet.Thrift;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.PageCache;
-import io.willow.plan.DataFile;
+import io.willow.plan.file.DataFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.LongConsumer;

@@ -8,8 +8,8 @@ import io.willow.format.codec.Decompressor;
 import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
-import io.willow.plan.DataFile;
-import io.willow.plan.ReadSettings;
+import io.willow.plan.file.DataFile;
+import io.willow.plan.file.ReadSettings;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,7 +3,7 @@ package io.willow.format.parquet.read;
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.Scratch;
-import io.willow.plan.MetadataColumns;
+import io.willow.plan.file.MetadataColumns;
 
 /**
  * Produces {@link MetadataColumns#ROW_ID} by counting from a multiple of the row group's offset.

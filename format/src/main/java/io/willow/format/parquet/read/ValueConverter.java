@@ -13,7 +13,7 @@ import io.willow.format.MalformedDataException;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
-import io.willow.plan.ReadSettings;
+import io.willow.plan.file.ReadSettings;
 import java.util.function.LongUnaryOperator;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.willow.format.parquet.write;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
-import io.willow.plan.FieldMapping;
+import io.willow.plan.file.FieldMapping;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -4,7 +4,7 @@ import io.willow.columnar.Hashing;
 import io.willow.columnar.StringView;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
-import io.willow.plan.ShuffleMinimums;
+import io.willow.plan.sizing.ShuffleMinimums;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;

@@ -11,7 +11,7 @@ import io.willow.memory.RangeChecksum;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
-import io.willow.plan.ShuffleMinimums;
+import io.willow.plan.sizing.ShuffleMinimums;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskInput;

@@ -9,7 +9,7 @@ import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
-import io.willow.plan.ShuffleMinimums;
+import io.willow.plan.sizing.ShuffleMinimums;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.shuffle.SpoolWriter;

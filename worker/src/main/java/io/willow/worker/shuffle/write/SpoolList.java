@@ -2,7 +2,7 @@ package io.willow.worker.shuffle.write;
 
 import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
-import io.willow.plan.ShuffleMinimums;
+import io.willow.plan.sizing.ShuffleMinimums;
 import io.willow.worker.shuffle.PagePinner;
 import io.willow.worker.shuffle.PageSlice;
 import io.willow.worker.shuffle.ShuffleSpool;

@@ -1,0 +1,274 @@
+package io.willow.connector.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileStore;
+import io.willow.format.FileOptions;
+import io.willow.format.table.FileCatalog;
+import io.willow.format.text.CsvTableDialect;
+import io.willow.format.text.TextSplitter;
+import io.willow.spi.CommitLog;
+import io.willow.spi.Connector;
+import io.willow.spi.JobContext;
+import io.willow.spi.PartitionField;
+import io.willow.spi.RecordSwap;
+import io.willow.spi.TableRecord;
+import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
+import io.willow.spi.Transaction;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Directories of Parquet, CSV and JSON files. */
+public final class DirectoryConnector implements Connector {
+  public static final String NAME = "hive";
+
+  /** The format of a {@link TableSpec} whose properties are the options of {@code table attach}. */
+  public static final String ATTACHED_FORMAT = "$attached";
+
+  /** A property of an earlier release's entry, whose columns come from CREATE TABLE. */
+  private static final String OLD_DECLARED_SCHEMA = "schema";
+
+  private final FileStore store;
+  private final FileCatalog catalog;
+
+  public DirectoryConnector(FileStore store, FileCatalog catalog) {
+    this.store = store;
+    this.catalog = catalog;
+  }
+
+  /** Returns the files of {@code spec} as a table without a catalog entry. */
+  public TableSnapshot loadFiles(TableSpec spec, JobContext job, DirectorySnapshot snapshot) {
+    DirectoryDefinition given = toDefinition(spec);
+    boolean isQuick = given.options().isSparkDialect() && given.options().isParquet();
+    return createTable(
+        inferTable(
+            given, isQuick ? TableSample.Budget.QUERY : TableSample.Budget.THOROUGH, snapshot),
+        job);
+  }
+
+  private DirectoryTable createTable(TableInference.Result inferred, JobContext job) {
+    return new DirectoryTable(
+        store, catalog, job, inferred.definition(), inferred.directory(), inferred.record());
+  }
+
+  private TableInference.Result inferTable(
+      DirectoryDefinition given, TableSample.Budget budget, DirectorySnapshot snapshot) {
+    TableInference.Result result =
+        ConcurrentIo.callUnchecked(
+            () -> new TableInference(store, catalog, budget, snapshot).inferTable(given));
+    if (!result.definition().options().isParquet()) {
+      TextSplitter.checkTable(result.definition().options(), result.definition().getDataColumns());
+    }
+    return result;
+  }
+
+  private DirectoryDefinition toDefinition(TableSpec spec) {
+    List<String> partitionColumns = PartitionField.listIdentityColumns(spec.partitionFields());
+    if (partitionColumns.size() < spec.partitionFields().size()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED, "Partition transforms need a table USING iceberg");
+    }
+    Map<String, String> properties = new TreeMap<>(spec.properties());
+    FileOptions options;
+    if (spec.format().equals(ATTACHED_FORMAT)) {
+      options = FileOptions.parseAttachOptions(properties);
+    } else {
+      Map<String, String> withFormat = new TreeMap<>(properties);
+      withFormat.put(FileOptions.FORMAT, spec.format().isEmpty() ? "parquet" : spec.format());
+      options = FileOptions.parseSparkOptions(withFormat);
+    }
+    if (!partitionColumns.isEmpty()) {
+      options = options.withDefaults(Map.of(DirectoryDefinition.DECLARED_PARTITIONS, "true"));
+    }
+    if (spec.hasQuery()) {
+      options = options.withDefaults(Map.of(DirectoryDefinition.DECLARED_COLUMNS, "true"));
+    }
+    return new DirectoryDefinition(
+        store.normalizeLocation(requireNonNull(spec.location())),
+        spec.schema(),
+        partitionColumns,
+        options,
+        properties,
+        Map.of());
+  }
+
+  @Override
+  public TableSnapshot loadTable(String name, @Nullable TableRecord record, JobContext job) {
+    return loadTable(name, requireNonNull(record), job, new DirectorySnapshot());
+  }
+
+  /** Loads one of the tables that share {@code snapshot}. */
+  public TableSnapshot loadTable(
+      String name, TableRecord record, JobContext job, DirectorySnapshot snapshot) {
+    DirectoryDefinition table = DirectoryDefinition.fromRecord(record);
+    if (table == null) {
+      return loadOldTable(record, job, snapshot);
+    }
+    TableDirectory directory =
+        ConcurrentIo.callUnchecked(
+            () -> new TableDirectory(store, table.location(), table.options(), snapshot));
+    if (directory.getRoots().isEmpty()
+        && !table.options().has(DirectoryDefinition.DECLARED_COLUMNS)) {
+      throw new WillowException(
+          ErrorCode.FILE_NOT_FOUND, "Path " + table.location() + " does not exist");
+    }
+    DirectoryDefinition identified = table.withDefaultId(name);
+    return ConcurrentIo.callUnchecked(
+        () -> {
+          if (directory.getVersion() > 0
+              && new DefinitionFiles(store, table.location())
+                      .findSuccessor(identified.getId(), directory.getVersion())
+                  instanceof TableRecord successor) {
+            return loadTable(name, successor, job, snapshot);
+          }
+          TableInference.checkOnlySubdirectory(store, table);
+          return new DirectoryTable(store, catalog, job, identified, directory, record);
+        });
+  }
+
+  /** Such an entry lacks the format and the dialect, so they are inferred again. */
+  private TableSnapshot loadOldTable(
+      TableRecord record, JobContext job, DirectorySnapshot snapshot) {
+    Map<String, String> options = new HashMap<>(record.properties());
+    String location = requireNonNull(options.remove(TableRecord.LOCATION));
+    boolean isDeclared = options.remove(OLD_DECLARED_SCHEMA) != null;
+    DirectoryDefinition given = toAttachedDefinition(location, options);
+    Schema dataColumns =
+        new Schema(
+            record.schema().fields().stream()
+                .filter(field -> !record.partitionColumns().contains(field.name()))
+                .toList());
+    TableInference.Result inferred =
+        inferTable(
+            given.withDefaultOptions(
+                CsvTableDialect.markEarlierRelease(given.options(), dataColumns).values()),
+            TableSample.Budget.QUERY,
+            snapshot);
+    DirectoryDefinition table = inferred.definition();
+    DirectoryDefinition fixed =
+        new DirectoryDefinition(
+            table.location(),
+            record.schema(),
+            record.partitionColumns(),
+            table
+                .options()
+                .withDefaults(
+                    isDeclared ? Map.of(DirectoryDefinition.DECLARED_COLUMNS, "true") : Map.of()),
+            options,
+            Map.of());
+    return new DirectoryTable(store, catalog, job, fixed, inferred.directory(), record);
+  }
+
+  /** Returns the files, directories and globs of a table of this connector; none for another's. */
+  public static List<String> listLocations(TableRecord record) {
+    return record.properties().entrySet().stream()
+        .filter(
+            entry ->
+                record.connector().equals(NAME)
+                    && (entry.getKey().equals(TableRecord.LOCATION)
+                        || entry.getKey().startsWith(DirectoryDefinition.PARTITION_PREFIX)))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Returns true only if an overwrite keeps the plain subdirectories of the table's partitions. */
+  public static boolean keepsSubdirectories(TableRecord record) {
+    return record.connector().equals(NAME)
+        && DirectoryDefinition.fromRecord(record) instanceof DirectoryDefinition table
+        && table.options().has(DirectoryDefinition.DECLARED_PARTITIONS)
+        && !table.options().has("recursivefilelookup");
+  }
+
+  /** Describes the columns of a table that may be meant as another type. */
+  public static List<String> listWarnings(TableRecord record) {
+    return DirectoryDefinition.fromRecord(record) instanceof DirectoryDefinition table
+        ? table.options().get(DirectoryDefinition.WARNINGS).orElse("").lines().toList()
+        : List.of();
+  }
+
+  /** Returns the warnings that attaching {@code location} would give. */
+  public List<String> listWarnings(String location, Map<String, String> options) {
+    return listWarnings(
+        inferTable(
+                toAttachedDefinition(location, options),
+                TableSample.Budget.THOROUGH,
+                new DirectorySnapshot())
+            .record());
+  }
+
+  private DirectoryDefinition toAttachedDefinition(String location, Map<String, String> options) {
+    return toDefinition(
+        new TableSpec(Schema.of(), List.of(), ATTACHED_FORMAT, location, options, false));
+  }
+
+  @Override
+  public Transaction beginCreate(String name, TableSpec spec, boolean mayReplace, JobContext job) {
+    return beginReplace(name, spec, null, job);
+  }
+
+  /**
+   * Like {@link #beginCreate}, but deletes the files that {@code replaced} has at the same
+   * location.
+   */
+  public Transaction beginReplace(
+      String name, TableSpec spec, @Nullable TableRecord replaced, JobContext job) {
+    DirectoryDefinition given =
+        toDefinition(spec).withDefaultOptions(Map.of(DirectoryDefinition.ID, job.id()));
+    if (spec.hasQuery()) {
+      DirectoryDefinition owner =
+          replaced != null
+                  && replaced.connector().equals(NAME)
+                  && DirectoryDefinition.fromRecord(replaced) instanceof DirectoryDefinition table
+                  && store
+                      .resolveLocation(table.location())
+                      .equals(store.resolveLocation(given.location()))
+              ? table.withDefaultId(name)
+              : null;
+      return beginFill(given, DirectoryWrite.Kind.CREATE_TABLE, owner, job);
+    }
+    TableInference.Result inferred =
+        inferTable(given, TableSample.Budget.THOROUGH, new DirectorySnapshot());
+    return new RecordSwap(
+        inferred.record().rowCount() > 0
+            ? inferred.record()
+            : createTable(inferred, job).toRecord());
+  }
+
+  /** Begins INSERT OVERWRITE DIRECTORY. */
+  public Transaction beginDirectoryWrite(TableSpec spec, JobContext job) {
+    return beginFill(toDefinition(spec), DirectoryWrite.Kind.OVERWRITE_DIRECTORY, null, job);
+  }
+
+  /** Begins an export to a directory that is new or empty. */
+  public Transaction beginExport(TableSpec spec, JobContext job) {
+    return beginFill(toDefinition(spec), DirectoryWrite.Kind.EXPORT, null, job);
+  }
+
+  private Transaction beginFill(
+      DirectoryDefinition table,
+      DirectoryWrite.Kind kind,
+      @Nullable DirectoryDefinition replaced,
+      JobContext job) {
+    return ConcurrentIo.callUnchecked(
+        () -> DirectoryWrite.beginFill(store, table, kind, replaced, job));
+  }
+
+  /** As for Spark's external tables, the files stay. */
+  @Override
+  public Transaction beginDrop(String name, JobContext job) {
+    return new RecordSwap(null);
+  }
+
+  @Override
+  public boolean recoverCommit(Map<String, String> intent, JobContext job, CommitLog log) {
+    return ConcurrentIo.callUnchecked(() -> DirectoryWrite.recoverCommit(store, intent, job, log));
+  }
+}

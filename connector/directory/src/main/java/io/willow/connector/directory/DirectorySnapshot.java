@@ -1,0 +1,178 @@
+package io.willow.connector.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.Schema;
+import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.FileStore;
+import io.willow.format.InferredSchema;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all directory tables of one job have read: a version of each log, and the entries of each
+ * scanned directory. A later driver of the job restores the entries. Thread-safe.
+ */
+public final class DirectorySnapshot {
+  /** Bounds a running job's share of the replicated state to about 100 KB. */
+  private static final int MAX_ENCODED_VALUE_COUNT = 10_000;
+
+  private static final String SKETCH_PREFIX = "sketch:";
+
+  private static final long MAX_SCHEMA_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  private final Map<String, PinnedLog> logs = new ConcurrentHashMap<>();
+  private final Map<Long, PinnedListing> listings = new ConcurrentHashMap<>();
+  private final List<PinnedListing> restoredListings = new ArrayList<>();
+
+  /** The hashes of listed files that belong to later commits. */
+  private final Set<Long> omittedHashes = ConcurrentHashMap.newKeySet();
+
+  private final AtomicLong schemaBytes = new AtomicLong();
+
+  /** The {@link ListingSketch} of an earlier driver's listings, if they were too large to log. */
+  private long @Nullable [] restoredSketch;
+
+  /** {@code text} is a result of {@link #encodeListings}. */
+  public static DirectorySnapshot decodeListings(String text) {
+    DirectorySnapshot snapshot = new DirectorySnapshot();
+    LongBuffer values =
+        ByteBuffer.wrap(Base64.getDecoder().decode(text.replace(SKETCH_PREFIX, ""))).asLongBuffer();
+    if (text.startsWith(SKETCH_PREFIX)) {
+      snapshot.restoredSketch = new long[values.remaining()];
+      values.get(snapshot.restoredSketch);
+    }
+    while (values.hasRemaining()) {
+      long key = values.get();
+      long[] hashes = new long[Math.toIntExact(values.get())];
+      values.get(hashes);
+      snapshot.restoreListing(key, hashes);
+    }
+    return snapshot;
+  }
+
+  private void restoreListing(long key, long[] sortedHashes) {
+    PinnedListing listing = new PinnedListing(sortedHashes);
+    listings.put(key, listing);
+    restoredListings.add(listing);
+  }
+
+  /**
+   * Returns the key, size and hashes of each listing, or their sketch if they are too many. The
+   * text is stored in the log.
+   */
+  public String encodeListings() {
+    long[] values =
+        streamPinnedKeys()
+            .flatMap(
+                key ->
+                    LongStream.concat(
+                        LongStream.of(key, streamHashes(key).count()), streamHashes(key)))
+            .limit(MAX_ENCODED_VALUE_COUNT + 1)
+            .toArray();
+    return values.length > MAX_ENCODED_VALUE_COUNT
+        ? SKETCH_PREFIX + encodeValues(ListingSketch.createSketch(streamSketchedHashes()))
+        : encodeValues(values);
+  }
+
+  private static String encodeValues(long[] values) {
+    ByteBuffer bytes = ByteBuffer.allocate(values.length * Long.BYTES);
+    bytes.asLongBuffer().put(values);
+    return Base64.getEncoder().encodeToString(bytes.array());
+  }
+
+  private LongStream streamPinnedKeys() {
+    return listings.entrySet().stream()
+        .filter(entry -> entry.getValue().isPinned())
+        .mapToLong(Map.Entry::getKey);
+  }
+
+  private LongStream streamHashes(long key) {
+    return requireNonNull(listings.get(key))
+        .streamHashes()
+        .filter(hash -> !omittedHashes.contains(hash));
+  }
+
+  /** Adds the key, because several listings may have the same entry. */
+  private LongStream streamSketchedHashes() {
+    return streamPinnedKeys().flatMap(key -> streamHashes(key).map(hash -> key + hash));
+  }
+
+  /**
+   * Once the job is planned, returns these listings without the entries that an earlier driver's
+   * sketch lacks. The result is empty if there are none or too many, or if an entry has changed or
+   * gone.
+   */
+  public Optional<DirectorySnapshot> findSketchedSnapshot() {
+    Set<Long> difference =
+        Optional.ofNullable(restoredSketch)
+            .flatMap(sketch -> ListingSketch.findDifference(sketch, streamSketchedHashes()))
+            .orElse(Set.of());
+    if (difference.isEmpty()
+        || streamSketchedHashes().filter(difference::contains).count() < difference.size()) {
+      return Optional.empty();
+    }
+    DirectorySnapshot snapshot = new DirectorySnapshot();
+    streamPinnedKeys()
+        .forEach(
+            key ->
+                snapshot.restoreListing(
+                    key,
+                    streamHashes(key).filter(hash -> !difference.contains(key + hash)).toArray()));
+    return Optional.of(snapshot);
+  }
+
+  /** Returns whether an entry that an earlier driver has listed has changed or gone. */
+  public boolean isOutdated() {
+    return restoredListings.stream().anyMatch(PinnedListing::isOutdated);
+  }
+
+  /** The first call for a directory completes an interrupted commit. */
+  PinnedLog pinLog(FileStore store, String directory, boolean isKnownEmpty) throws IOException {
+    String key = store.resolveLocation(directory);
+    if (logs.get(key) instanceof PinnedLog pinned) {
+      return pinned;
+    }
+    DirectoryLog log = new DirectoryLog(store, directory);
+    long startNanos = System.nanoTime();
+    FileEntry latest = isKnownEmpty ? null : log.applyLatestEntry().orElse(null);
+    return logs.computeIfAbsent(key, _ -> new PinnedLog(log, latest, startNanos));
+  }
+
+  /**
+   * Returns whether the job may read a commit to another directory that has followed {@code
+   * change}.
+   */
+  boolean hasCommitAfter(PinnedLog log, PinnedLog.Change change) {
+    return logs.values().stream()
+        .anyMatch(other -> !other.equals(log) && other.mayFollow(log, change));
+  }
+
+  PinnedListing getListing(String... keyParts) {
+    return listings.computeIfAbsent(
+        ForeignLogs.hashName(String.join("\0", keyParts)), _ -> new PinnedListing(null));
+  }
+
+  void omitFile(FileEntry file) {
+    omittedHashes.add(PinnedListing.hashEntry(file));
+  }
+
+  /** Accounts for an inferred schema that the job keeps while it is planned. */
+  void addSchema(Schema schema) {
+    if (schemaBytes.addAndGet(InferredSchema.estimateHeapBytes(schema.fields()))
+        > MAX_SCHEMA_BYTES) {
+      throw InferredSchema.newSizeError("the columns of the job's files", MAX_SCHEMA_BYTES);
+    }
+  }
+}

@@ -1,0 +1,324 @@
+package io.willow.connector.directory;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.connector.directory.DirectoryWalker.Node;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileStore;
+import io.willow.format.FileOptions;
+import io.willow.format.InferredSchema;
+import io.willow.format.table.FileCatalog;
+import io.willow.format.table.SplitPlanner;
+import io.willow.format.table.TableFile;
+import io.willow.format.text.CsvTableDialect;
+import io.willow.format.text.TextSplitter;
+import io.willow.plan.file.ColumnProfile;
+import io.willow.plan.file.FieldMapping;
+import io.willow.plan.file.FileFormat;
+import io.willow.plan.file.ScanSplit;
+import io.willow.spi.JobContext;
+import io.willow.spi.PartitionField;
+import io.willow.spi.RecordSwap;
+import io.willow.spi.ScanRequest;
+import io.willow.spi.TableChange;
+import io.willow.spi.TableRecord;
+import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
+import io.willow.spi.Transaction;
+import io.willow.spi.WriteMode;
+import java.time.ZoneId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One job's view of a directory table. Only a scan lists all of its partitions' files. */
+final class DirectoryTable implements TableSnapshot {
+  /** For a table none of whose sampled files can be read. */
+  private static final double DEFAULT_ROWS_PER_BYTE = 0.01;
+
+  /** Of the text files that inference has seen already, this many give the size of a row. */
+  private static final int MEASURED_TEXT_FILE_COUNT = 2;
+
+  /** Inferring the columns of each may take 1/32 of the heap. */
+  private static final int CONCURRENT_TEXT_FILE_COUNT = 8;
+
+  private final FileStore store;
+  private final FileCatalog catalog;
+  private final SplitPlanner splitPlanner;
+  private final JobContext job;
+  private final ZoneId zone;
+  private final DirectoryDefinition definition;
+
+  /** The definition's options, with the dialect that an earlier release did not record. */
+  private final FileOptions readOptions;
+
+  private final TableDirectory directory;
+  private final long sizeBytes;
+  private final long fileCount;
+  private final double rowsPerByte;
+
+  /** The sampled files that are readable. */
+  private final Map<Node, InferredSchema> inspectedFiles = new LinkedHashMap<>();
+
+  /** {@code record} has the size of the table when it was last listed thoroughly. */
+  DirectoryTable(
+      FileStore store,
+      FileCatalog catalog,
+      JobContext job,
+      DirectoryDefinition fixed,
+      TableDirectory directory,
+      TableRecord record) {
+    this.store = store;
+    this.catalog = catalog;
+    this.job = job;
+    zone = fixed.getPartitionZone(job);
+    this.directory = directory;
+    splitPlanner = new SplitPlanner(catalog);
+    PartitionSelector selector = new PartitionSelector(fixed, zone);
+    TableSample sample =
+        new TableSample(
+            directory.getWalker(),
+            Stream.concat(directory.getRoots().stream(), selector.streamAddedPartitions()).toList(),
+            selector::isTableData,
+            TableSample.Budget.REFRESH);
+    readOptions =
+        CsvTableDialect.isFromEarlierRelease(fixed.options())
+            ? catalog.addCsvDialect(
+                sample.getDataFiles(),
+                CsvTableDialect.markEarlierRelease(fixed.options(), fixed.getDataColumns()))
+            : fixed.options();
+    inspectFiles(fixed, sample);
+    definition =
+        fixed.hasFixedColumns()
+            ? fixed
+            : fixed.withSchema(
+                TableInference.evolveSchema(
+                    fixed,
+                    sample,
+                    inspectedFiles.entrySet().stream()
+                        .filter(
+                            entry -> fixed.options().isParquet() || isNew(fixed, entry.getKey()))
+                        .map(entry -> entry.getValue().schema())));
+    sizeBytes = Math.max(sample.getSizeBytes(), sample.isTruncated() ? record.sizeBytes() : 0);
+    fileCount = Math.max(sample.getFileCount(), sample.isTruncated() ? record.fileCount() : 0);
+    long inspectedBytes =
+        inspectedFiles.keySet().stream().mapToLong(file -> file.entry().length()).sum();
+    rowsPerByte =
+        inspectedBytes == 0
+            ? DEFAULT_ROWS_PER_BYTE
+            : inspectedFiles.values().stream().mapToDouble(InferredSchema::rowCount).sum()
+                / inspectedBytes;
+  }
+
+  private static boolean isNew(DirectoryDefinition table, Node file) {
+    return file.entry().modifiedMillis()
+        > table
+            .options()
+            .get(DirectoryDefinition.INFERRED_UNTIL)
+            .map(Long::valueOf)
+            .orElse(Long.MAX_VALUE);
+  }
+
+  private void inspectFiles(DirectoryDefinition table, TableSample sample) {
+    List<Node> files = sample.getFiles();
+    Stream<Node> selected =
+        IntStream.range(0, files.size())
+            .filter(
+                index ->
+                    table.options().isParquet()
+                        || index >= files.size() - MEASURED_TEXT_FILE_COUNT
+                        || isNew(table, files.get(index)))
+            .mapToObj(files::get);
+    boolean isParquet = table.options().isParquet();
+    selected
+        .gather(
+            Gatherers.mapConcurrent(
+                isParquet ? TableSample.Budget.REFRESH.fileCount() : CONCURRENT_TEXT_FILE_COUNT,
+                file -> Map.entry(file, tryInspectFile(catalog, file, readOptions))))
+        .forEachOrdered(
+            entry ->
+                entry
+                    .getValue()
+                    .ifPresent(
+                        inferred -> {
+                          // The columns of a Parquet file share the heap of its cached footer.
+                          if (!isParquet) {
+                            directory.getSnapshot().addSchema(inferred.schema());
+                          }
+                          inspectedFiles.put(entry.getKey(), inferred);
+                        }));
+  }
+
+  /** A file fails only the queries that read it. */
+  private static Optional<InferredSchema> tryInspectFile(
+      FileCatalog catalog, Node file, FileOptions options) {
+    try {
+      return Optional.of(catalog.inspectFile(file.entry().toDataFile(), options));
+    } catch (WillowException _) {
+      return Optional.empty();
+    }
+  }
+
+  TableRecord toRecord() {
+    return definition.toRecord(getMetadata().rowCount(), sizeBytes, fileCount);
+  }
+
+  @Override
+  public Metadata getMetadata() {
+    Map<String, String> properties = new TreeMap<>(definition.properties());
+    definition
+        .options()
+        .values()
+        .forEach(
+            (key, type) -> {
+              if (key.startsWith(FileOptions.STRING_TYPE_PREFIX)) {
+                properties.putIfAbsent(
+                    TableSpec.formatColumnProperty(
+                        key.substring(FileOptions.STRING_TYPE_PREFIX.length()), "type"),
+                    type);
+              }
+            });
+    properties.put(TableRecord.LOCATION, definition.location());
+    properties.put("provider", definition.options().getFormat());
+    return new Metadata(
+        definition.schema(),
+        definition.partitionColumns().stream().map(PartitionField::ofColumn).toList(),
+        Math.round(sizeBytes * rowsPerByte),
+        sizeBytes,
+        definition.options().isParquet(),
+        properties,
+        definition.options().getFormat(),
+        !definition.options().isSparkDialect());
+  }
+
+  private List<String> listColumnsWithDefault(Schema columns) {
+    return columns.names().stream()
+        .map(path -> path.split(FieldMapping.PATH_SEPARATOR, -1)[0])
+        .filter(name -> !definition.getInitialDefault(name).strip().equalsIgnoreCase("NULL"))
+        .filter(name -> !definition.partitionColumns().contains(name))
+        .toList();
+  }
+
+  private Stream<TableFile> rejectMissingColumns(Stream<TableFile> files, List<String> names) {
+    return names.isEmpty()
+        ? files
+        : ConcurrentIo.map(
+            files,
+            file -> {
+              Schema schema = catalog.inspectFile(file.file(), definition.options()).schema();
+              for (String name : names) {
+                if (schema.indexOf(name) < 0) {
+                  throw FileOptions.newMissingDefaultError(name);
+                }
+              }
+              return file;
+            });
+  }
+
+  @Override
+  public Stream<ScanSplit> openSplits(ScanRequest request) {
+    PartitionSelector selector = new PartitionSelector(definition, zone);
+    Predicate<List<PartitionNames.Segment>> mayMatch =
+        segments ->
+            request
+                .partitionFilter()
+                .test(selector.getKnownValues(segments, request::hasEqualityFilter));
+    Stream<TableFile> files =
+        directory
+            .omitLaterFiles(selector.listFiles(directory, mayMatch), mayMatch)
+            .filter(file -> request.fileFilter().test(file.entry().location()))
+            .map(file -> toTableFile(file, selector));
+    return Stream.concat(
+        planSplits(files, request),
+        Stream.of(selector).mapMulti((finished, _) -> rejectSkippedSubdirectory(finished)));
+  }
+
+  private void rejectSkippedSubdirectory(PartitionSelector selector) {
+    if (selector.findSkippedSubdirectory() instanceof String path
+        && job.readsHiveSubdirectories().getAsBoolean()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "Reading the subdirectory %s through Hive's setting input.dir.recursive is not supported. Move its files up, or define the table without PARTITIONED BY and with the option recursiveFileLookup"
+              .formatted(path));
+    }
+  }
+
+  private Stream<ScanSplit> planSplits(Stream<TableFile> files, ScanRequest request) {
+    List<String> columnsWithDefault = listColumnsWithDefault(request.columns());
+    if (definition.options().isParquet()) {
+      return splitPlanner.planSplits(
+          UnsampledColumns.checkFiles(
+              rejectMissingColumns(files, columnsWithDefault),
+              definition,
+              request.columns(),
+              catalog),
+          request.columns(),
+          request.filters(),
+          request.targetSplitBytes());
+    }
+    FileOptions options =
+        readOptions
+            .without(DirectoryDefinition.WARNINGS)
+            .without(DirectoryDefinition.ID)
+            .without(DirectoryDefinition.INFERRED_UNTIL);
+    if (!columnsWithDefault.isEmpty()) {
+      options =
+          options.withDefaults(
+              Map.of(FileOptions.COLUMNS_WITH_DEFAULT, String.join("\n", columnsWithDefault)));
+    }
+    TextSplitter splitter =
+        new TextSplitter(options, definition.getRecordFields(), request.columns(), rowsPerByte);
+    return files.flatMap(file -> splitter.splitFile(file.file(), file.partitionValues()).stream());
+  }
+
+  /** The row count is an estimate, and at least 1, so that the file is read. */
+  private TableFile toTableFile(Node file, PartitionSelector selector) {
+    DirectoryLog.rejectMarker(file.entry());
+    return new TableFile(
+        file.entry().toDataFile(),
+        FileFormat.PARQUET,
+        selector.getFileValues(file),
+        Math.max(1, Math.round(file.entry().length() * rowsPerByte)));
+  }
+
+  @Override
+  public ColumnProfile getColumnProfile(Field column) {
+    PartitionSelector selector = new PartitionSelector(definition, zone);
+    long rowCount = getMetadata().rowCount();
+    try {
+      return splitPlanner.profileColumn(
+          inspectedFiles.keySet().stream()
+              .filter(_ -> definition.options().isParquet())
+              .map(file -> toTableFile(file, selector))
+              .toList(),
+          column,
+          rowCount);
+    } catch (WillowException _) {
+      // The query may prune the file whose column or partition value does not fit.
+      return ColumnProfile.createUnknown((double) rowCount);
+    }
+  }
+
+  @Override
+  public Transaction beginWrite(WriteMode mode) {
+    if (directory.hasStreamingLog()) {
+      throw ForeignLogs.newStreamingOutputError(definition.location());
+    }
+    return DirectoryWrite.beginInsert(store, definition, mode, job);
+  }
+
+  @Override
+  public Transaction beginChange(TableChange change) {
+    return new RecordSwap(
+        DefinitionChanges.applyChange(store, definition, change, zone)
+            .toRecord(getMetadata().rowCount(), sizeBytes, fileCount));
+  }
+}

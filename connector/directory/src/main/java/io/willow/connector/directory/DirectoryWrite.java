@@ -1,0 +1,493 @@
+package io.willow.connector.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.WillowException;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.FileStore;
+import io.willow.format.HivePartitions;
+import io.willow.format.parquet.write.ParquetWriter;
+import io.willow.format.text.TextWriter;
+import io.willow.plan.file.DataFile;
+import io.willow.plan.file.TableTarget;
+import io.willow.plan.file.WrittenFile;
+import io.willow.spi.CommitLog;
+import io.willow.spi.ExternalTransaction;
+import io.willow.spi.JobContext;
+import io.willow.spi.RecordSwap;
+import io.willow.spi.TableRecord;
+import io.willow.spi.WriteMode;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.time.ZoneId;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One job's write to a directory. Tasks write to the job's staging directory, and the commit gives
+ * the files of the accepted attempts their names through the {@link DirectoryLog}.
+ */
+final class DirectoryWrite implements ExternalTransaction {
+  private static final String LOCATION = "location";
+  private static final String KIND = "kind";
+  private static final String DEFINITION = "definition";
+
+  /** Lists the files that a commit replaces, or throws if the commit is not allowed. */
+  @FunctionalInterface
+  private interface ReplacedFiles {
+    /** {@code writtenPartitions} are relative paths that end with a slash. */
+    Stream<FileEntry> list(Set<String> writtenPartitions) throws IOException;
+  }
+
+  private final FileStore store;
+  private final DirectoryDefinition table;
+  private final JobContext job;
+  private final DirectoryLog log;
+  private final ReplacedFiles replacedFiles;
+  private final Kind kind;
+
+  /**
+   * The {@link DirectoryDefinition#getId} of the table whose files and definition this write
+   * replaces.
+   */
+  private String replacedId = "none";
+
+  /** What a write does besides adding files. */
+  enum Kind {
+    INSERT,
+    /** Also creates the catalog entry. */
+    CREATE_TABLE,
+    /** Leaves at least one file. */
+    OVERWRITE_DIRECTORY,
+    /** Like OVERWRITE_DIRECTORY, with consecutive file numbers. It needs an empty directory. */
+    EXPORT
+  }
+
+  private DirectoryWrite(
+      FileStore store,
+      DirectoryDefinition table,
+      JobContext job,
+      Kind kind,
+      ReplacedFiles replacedFiles) {
+    this.store = store;
+    this.table = table;
+    this.job = job;
+    this.kind = kind;
+    this.replacedFiles = replacedFiles;
+    log = new DirectoryLog(store, table.location());
+    String problem = findProblem();
+    if (problem != null) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED, "Cannot write to " + table.location() + ": " + problem);
+    }
+  }
+
+  private @Nullable String findProblem() {
+    FileEntry root =
+        ConcurrentIo.callUnchecked(() -> Optional.ofNullable(store.findEntry(table.location())))
+            .orElse(null);
+    if (!table.options().isSparkDialect()) {
+      return "an attached table is read-only. Import it, or define it with CREATE TABLE ... LOCATION";
+    }
+    if (table.options().has("skip.header.line.count")
+        && !table.options().get("skip.header.line.count").equals(Optional.of("0"))) {
+      return "readers would skip the first rows of each file for skip.header.line.count";
+    }
+    if (!table
+            .schema()
+            .names()
+            .subList(table.getDataColumns().size(), table.schema().size())
+            .equals(table.partitionColumns())
+        && !table.options().isParquet()) {
+      return "its partition columns are not its last columns";
+    }
+    if (root == null
+        ? PathGlobs.isPattern(table.location())
+        : !root.isDirectory() || table.options().has("basepath")) {
+      return "the table's location is not its directory";
+    }
+    return table.getDataColumns().size() == 0 ? "all columns are partition columns" : null;
+  }
+
+  static DirectoryWrite beginInsert(
+      FileStore store, DirectoryDefinition table, WriteMode mode, JobContext job) {
+    if (mode instanceof WriteMode.ReplaceFiles) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "DELETE, UPDATE and MERGE need a managed table or one USING iceberg, not a directory table");
+    }
+    return new DirectoryWrite(
+        store,
+        table,
+        job,
+        Kind.INSERT,
+        written -> listReplacedFiles(store, table, mode, written, table.getPartitionZone(job)));
+  }
+
+  private static Stream<FileEntry> listReplacedFiles(
+      FileStore store, DirectoryDefinition table, WriteMode mode, Set<String> written, ZoneId zone)
+      throws IOException {
+    PartitionSelector selector = new PartitionSelector(table, zone);
+    List<Field> columns = table.getPartitionFields();
+    Set<String> writtenPrefixes = new HashSet<>();
+    for (String path : written) {
+      for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 2) + 1) {
+        writtenPrefixes.add(path.substring(0, end));
+      }
+      writtenPrefixes.add("");
+    }
+    // Both a constant and a written partition select by equality.
+    Predicate<Field> isSelected =
+        column ->
+            !(mode instanceof WriteMode.Overwrite overwrite)
+                || overwrite.partitionValues().containsKey(HivePartitions.toKey(column.name()));
+    Predicate<List<PartitionNames.Segment>> isReplaced =
+        segments -> {
+          Map<String, String> values = selector.getKnownValues(segments, isSelected);
+          return switch (mode) {
+            case WriteMode.Overwrite overwrite ->
+                values.entrySet().stream()
+                    .allMatch(
+                        entry ->
+                            overwrite
+                                .partitionValues()
+                                .getOrDefault(entry.getKey(), entry.getValue())
+                                .equals(entry.getValue()));
+            case WriteMode.OverwriteWrittenPartitions _ ->
+                columns.isEmpty()
+                    || writtenPrefixes.contains(
+                        HivePartitions.formatPath(columns.subList(0, values.size()), values, zone));
+            default -> false;
+          };
+        };
+    for (String path : table.partitionLocations().keySet()) {
+      if (written.contains(path) || isReplaced.test(PartitionNames.parsePath(path))) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "Partition %s has its own location, which only INSERT OVERWRITE DIRECTORY can write"
+                .formatted(path));
+      }
+    }
+    if (mode instanceof WriteMode.Append) {
+      return Stream.of();
+    }
+    // A file in a directory that is no valid partition fails the commit instead of being deleted.
+    return selector
+        .listFiles(new TableDirectory(store, table.location(), table.options()), isReplaced)
+        .map(
+            file -> {
+              var _ = selector.getFileValues(file);
+              return file.entry();
+            });
+  }
+
+  /**
+   * Begins a write whose files become the only ones in the directory. Except for {@link
+   * Kind#OVERWRITE_DIRECTORY}, the directory may have only the files of {@code replaced}.
+   *
+   * @param replaced a table at the same location, with an id
+   */
+  static DirectoryWrite beginFill(
+      FileStore store,
+      DirectoryDefinition table,
+      Kind kind,
+      @Nullable DirectoryDefinition replaced,
+      JobContext job)
+      throws IOException {
+    DirectoryWrite write =
+        new DirectoryWrite(
+            store,
+            table,
+            job,
+            kind,
+            _ ->
+                Stream.concat(
+                    kind == Kind.OVERWRITE_DIRECTORY
+                        ? DirectoryWalker.listAllFiles(store, table.location())
+                        : listOwnedFiles(store, table.location(), replaced, job),
+                    kind == Kind.OVERWRITE_DIRECTORY || replaced != null
+                        ? listSummaries(store, table.location())
+                        : Stream.of()));
+    if (replaced != null) {
+      write.replacedId = replaced.getId();
+    }
+    if (ForeignLogs.hasStreamingLog(store, table.location())) {
+      throw ForeignLogs.newStreamingOutputError(table.location());
+    }
+    if (kind == Kind.OVERWRITE_DIRECTORY
+        || write.log.applyLatestCommit() == 0
+        || !write.log.isAppliedAfter(0, job.id())) {
+      // Fails before any task has run.
+      var _ = write.replacedFiles.list(Set.of()).findAny();
+    }
+    return write;
+  }
+
+  /** These hidden files have the schema of the replaced Parquet files, and Spark prefers them. */
+  private static Stream<FileEntry> listSummaries(FileStore store, String directory) {
+    return ConcurrentIo.map(
+            Stream.of("_common_metadata", "_metadata"),
+            name -> Stream.ofNullable(store.findEntry(directory + "/" + name)))
+        .flatMap(entries -> entries.filter(entry -> !entry.isDirectory()));
+  }
+
+  private static Stream<FileEntry> listOwnedFiles(
+      FileStore store, String directory, @Nullable DirectoryDefinition owner, JobContext job)
+      throws IOException {
+    Set<String> ownedPaths =
+        owner == null
+            ? Set.of()
+            : new PartitionSelector(owner, owner.getPartitionZone(job))
+                .listFiles(new TableDirectory(store, owner.location(), owner.options()), _ -> true)
+                .map(file -> file.entry().location())
+                .filter(location -> location.startsWith(owner.location() + "/"))
+                .map(location -> location.substring(owner.location().length()))
+                .collect(Collectors.toSet());
+    return DirectoryWalker.listAllFiles(store, directory)
+        .map(
+            file -> {
+              if (!ownedPaths.contains(file.location().substring(directory.length()))) {
+                throw new WillowException(
+                    ErrorCode.TABLE_ALREADY_EXISTS,
+                    "The directory %s is not empty: it has %s%s"
+                        .formatted(
+                            directory,
+                            file.location(),
+                            owner == null ? "" : ", which is not a file of the replaced table"));
+              }
+              return file;
+            });
+  }
+
+  @Override
+  public TableTarget getTarget() {
+    // Without an extension, a reader's recursive pattern does not match a staged file.
+    return new TableTarget(
+        new TableTarget.Directory(
+            log.getStagingDirectory(job.id()),
+            "",
+            kind == Kind.EXPORT ? null : createPublication()),
+        true,
+        List.of(),
+        table.options().isParquet() ? null : TextWriter.createFormat(table.options()));
+  }
+
+  private TableTarget.Publication createPublication() {
+    return new TableTarget.Publication(
+        table.location(),
+        table.getPartitionFields(),
+        table.getPartitionZone(job).getId(),
+        "-" + job.id() + getSuffix());
+  }
+
+  @Override
+  public void commit(List<WrittenFile> files, CommitLog commitLog) {
+    TableRecord definition =
+        kind == Kind.CREATE_TABLE
+            ? table.toRecord(
+                files.stream().mapToLong(WrittenFile::rowCount).sum(),
+                files.stream().mapToLong(WrittenFile::sizeBytes).sum(),
+                files.size())
+            : null;
+    try {
+      // A creation whose logged intent has no definition is repeated after its files' commit.
+      boolean mayHaveCommitted = kind == Kind.CREATE_TABLE || job.mayBeRestored();
+      long version = log.applyLatestCommit();
+      if (!mayHaveCommitted || version == 0 || !log.isAppliedAfter(0, job.id())) {
+        commitFiles(version, nameFiles(files), definition, commitLog);
+      }
+      finishCommit(store, table.location(), job, kind != Kind.EXPORT);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+    if (definition != null) {
+      new RecordSwap(definition).commit(List.of(), commitLog);
+    }
+  }
+
+  private String getSuffix() {
+    return table.options().isParquet() ? ".parquet" : TextWriter.getSuffix(table.options());
+  }
+
+  /**
+   * S3 cannot fence a delayed deletion from a later object with the same key and content, so no key
+   * is used twice. The names of an export lack the job's id, which makes {@link DirectoryLog}
+   * publish its first file last.
+   */
+  private String createNameSuffix() {
+    if (kind != Kind.EXPORT) {
+      return "-" + job.id();
+    }
+    return ExternalStorage.isS3Location(table.location()) ? "-" + UUID.randomUUID() : "";
+  }
+
+  /** Returns the staged files by their final paths. Name order is row order. */
+  private SequencedMap<String, String> nameFiles(List<WrittenFile> files) throws IOException {
+    int digitCount = Math.max(5, Integer.toString(files.size()).length());
+    String pattern = "part-%0" + digitCount + "d" + createNameSuffix() + getSuffix();
+    List<Field> columns = table.getPartitionFields();
+    ZoneId zone = table.getPartitionZone(job);
+    SequencedMap<String, String> paths = new LinkedHashMap<>();
+    // The name of a pending upload is fixed, so the others must sort like it.
+    boolean keepsNames =
+        files.stream().anyMatch(file -> file.location().endsWith(FileStore.PENDING_SUFFIX));
+    TableTarget.Publication publication = createPublication();
+    for (WrittenFile file : files) {
+      String name =
+          file.location()
+              .substring(file.location().lastIndexOf('/') + 1)
+              .replace(FileStore.PENDING_SUFFIX, "");
+      paths.put(
+          keepsNames
+              ? HivePartitions.formatPublishedPath(publication, file.partitionValues(), name)
+              : HivePartitions.formatPath(columns, file.partitionValues(), zone)
+                  + pattern.formatted(paths.size()),
+          file.location());
+    }
+    if (paths.isEmpty() && kind != Kind.INSERT && (columns.isEmpty() || kind == Kind.EXPORT)) {
+      String location = log.getStagingDirectory(job.id()) + "/" + UUID.randomUUID();
+      byte[] content =
+          table.options().isParquet()
+              ? ParquetWriter.encodeEmptyFile(table.schema())
+              : TextWriter.encodeEmptyFile(table.options(), table.getDataColumns().names());
+      String path = pattern.formatted(0);
+      paths.put(path, store.writeStagedFile(location, table.location() + "/" + path, content));
+    }
+    return paths;
+  }
+
+  private void commitFiles(
+      long firstVersion,
+      SequencedMap<String, String> added,
+      @Nullable TableRecord definition,
+      CommitLog commitLog)
+      throws IOException {
+    Set<String> partitions =
+        added.keySet().stream()
+            .map(path -> path.substring(0, path.lastIndexOf('/') + 1))
+            .collect(Collectors.toSet());
+    Map<String, String> intent =
+        new TreeMap<>(Map.of(LOCATION, table.location(), KIND, kind.name()));
+    CommitValidation validation =
+        new CommitValidation(store, table.location(), log.getStagingDirectory(job.id()));
+    DefinitionFiles definitions = new DefinitionFiles(store, table.location());
+    checkReadable(added.keySet());
+    validation.checkAdditions(added);
+    if (kind == Kind.EXPORT) {
+      // Its tasks did not know the final names.
+      ConcurrentIo.map(
+              added.entrySet().stream(),
+              file ->
+                  Map.entry(
+                      file.getKey(),
+                      store.restageFile(file.getValue(), table.location() + "/" + file.getKey())))
+          .toList()
+          .forEach(file -> added.put(file.getKey(), file.getValue()));
+    }
+    for (long version = firstVersion; ; version = applyLaterCommit(version)) {
+      List<DataFile> removed = replacedFiles.list(partitions).map(FileEntry::toDataFile).toList();
+      validation.checkDirectories(added.keySet(), removed);
+      String definitionLocation = definitions.getLocation(replacedId, version + 1, job.id());
+      if (definition != null) {
+        intent.put(DEFINITION, definitionLocation);
+      }
+      // A later driver takes the next version before it goes on, so this attempt cannot follow it.
+      commitLog.beginAttempt(DirectoryConnector.NAME, new TreeMap<>(intent));
+      if (definition != null) {
+        definitions.writeDefinition(definitionLocation, definition);
+      }
+      if (!removed.isEmpty()) {
+        // Running jobs may have listed these files.
+        commitLog.excludeReaders();
+        if (commitLog.isCancelled()) {
+          throw new InterruptedIOException("The job was cancelled before its commit");
+        }
+      }
+      if (log.tryCommit(version, job.id(), added, removed)) {
+        return;
+      }
+    }
+  }
+
+  private long applyLaterCommit(long version) throws IOException {
+    long latestVersion = log.applyLatestCommit();
+    if (latestVersion <= version) {
+      throw new IOException(
+          "The listing of %s lacks the commit record of version %d"
+              .formatted(table.location(), version + 1));
+    }
+    return latestVersion;
+  }
+
+  /** Refuses files that the table's own scans would skip. */
+  private void checkReadable(Set<String> paths) {
+    DirectoryWalker walker = new DirectoryWalker(store, table.options());
+    for (String path : paths) {
+      if (!walker.isListed(path)) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "Readers of %s would skip the new file %s, because it has a hidden directory or does not match the option pathGlobFilter"
+                .formatted(table.location(), path));
+      }
+    }
+  }
+
+  /** Schedulers wait for Hadoop's {@code _SUCCESS}. */
+  private static void finishCommit(
+      FileStore store, String location, JobContext job, boolean marksSuccess) throws IOException {
+    ConcurrentIo.runAll(
+        () ->
+            store.deleteDirectory(new DirectoryLog(store, location).getStagingDirectory(job.id())),
+        () -> {
+          if (marksSuccess) {
+            store.writeIfAbsent(location + "/_SUCCESS", new byte[0]);
+          }
+        });
+  }
+
+  /** Implements {@link Connector#recoverCommit} by taking the version that an old attempt needs. */
+  static boolean recoverCommit(
+      FileStore store, Map<String, String> intent, JobContext job, CommitLog commitLog)
+      throws IOException {
+    String location = requireNonNull(intent.get(LOCATION));
+    Kind kind = Kind.valueOf(requireNonNull(intent.get(KIND)));
+    DirectoryLog log = new DirectoryLog(store, location);
+    log.fenceAttempts(job.id());
+    String definitionLocation = intent.get(DEFINITION);
+    if ((kind == Kind.CREATE_TABLE && definitionLocation == null)
+        || !log.isAppliedAfter(0, job.id())) {
+      return false;
+    }
+    finishCommit(store, location, job, kind != Kind.EXPORT);
+    if (definitionLocation != null) {
+      new RecordSwap(new DefinitionFiles(store, location).readDefinition(definitionLocation))
+          .commit(List.of(), commitLog);
+    }
+    return true;
+  }
+
+  @Override
+  public void deleteWrittenFiles() {
+    try {
+      store.deleteDirectory(log.getStagingDirectory(job.id()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package io.willow.connector.directory;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.connector.directory.DirectoryWalker.Node;
+import io.willow.connector.directory.PartitionNames.Segment;
+import io.willow.filesystem.FileEntry;
+import io.willow.format.FileOptions;
+import io.willow.format.HivePartitions;
+import io.willow.format.text.TextSplitter;
+import io.willow.plan.file.ScanSplit;
+import java.time.ZoneId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which files and directories belong to a table, and to which of its partitions. */
+final class PartitionSelector {
+  private final List<Field> columns;
+  private final ZoneId zone;
+  private final boolean isDeclared;
+  private final boolean isRecursive;
+  private final boolean isHiveText;
+  private final boolean isMatchedByPosition;
+
+  /** The declared columns of a table without partition columns; otherwise empty. */
+  private final Schema unpartitionedColumns;
+
+  private final Map<String, String> partitionLocations;
+
+  /** The files of a directory are adjacent and share their list of segments. */
+  private List<Segment> lastSegments = List.of();
+
+  private Map<String, String> lastValues = Map.of();
+  private volatile @Nullable String skippedSubdirectory;
+
+  PartitionSelector(DirectoryDefinition table, ZoneId zone) {
+    this.zone = zone;
+    columns = table.getPartitionFields();
+    isDeclared = table.options().has(DirectoryDefinition.DECLARED_PARTITIONS);
+    isRecursive = table.options().getFlag("recursivefilelookup", false);
+    isHiveText = table.options().get(FileOptions.FORMAT).orElse("").matches("textfile|opencsv");
+    isMatchedByPosition =
+        isHiveText || table.options().get(FileOptions.FORMAT).orElse("").equals("csv");
+    unpartitionedColumns =
+        columns.isEmpty() && table.options().has(DirectoryDefinition.DECLARED_COLUMNS)
+            ? TextSplitter.removeCorruptColumn(table.options(), table.schema())
+            : Schema.of();
+    partitionLocations = table.partitionLocations();
+  }
+
+  /**
+   * Follows Spark: a declared partition has only the files directly in its directory, an inferred
+   * one all beneath it, and other subdirectories are ignored. Thread-safe.
+   */
+  boolean isTableData(Node node) {
+    List<Segment> segments = node.segments();
+    if (isHiveText && !isRecursive && node.plainDepth() > 0 && segments.size() == columns.size()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "The Hive text table has the subdirectory %s. Move it away, or set the option recursiveFileLookup=true on a table without partitions"
+              .formatted(node.entry().location()));
+    }
+    if (columns.isEmpty()) {
+      return isRecursive || node.plainDepth() == 0;
+    }
+    if (segments.isEmpty()) {
+      return node.isDirectory() && node.plainDepth() == 0;
+    }
+    return !isDeclared
+        || (node.plainDepth() == 0
+            && countMatchingSegments(segments) == segments.size()
+            && (node.isDirectory() || segments.size() == columns.size()));
+  }
+
+  private int countMatchingSegments(List<Segment> segments) {
+    int count = 0;
+    while (count < Math.min(segments.size(), columns.size())
+        && segments.get(count).column().equalsIgnoreCase(columns.get(count).name())) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Returns the directories that ADD PARTITION has named. */
+  Stream<Node> streamAddedPartitions() {
+    return partitionLocations.entrySet().stream()
+        .map(
+            entry ->
+                Node.ofRoot(
+                    FileEntry.ofDirectory(entry.getValue()),
+                    PartitionNames.parsePath(entry.getKey())));
+  }
+
+  /** Returns the table's files, without listing a directory that {@code mayMatch} rejects. */
+  Stream<Node> listFiles(TableDirectory directory, Predicate<List<Segment>> mayMatch) {
+    Stream<Node> roots = Stream.concat(directory.getRoots().stream(), streamAddedPartitions());
+    return directory
+        .getWalker()
+        .listFiles(
+            roots.filter(root -> mayMatch.test(root.segments())),
+            node -> {
+              boolean isData = isTableData(node);
+              if (!isData && node.isDirectory() && node.segments().size() == columns.size()) {
+                skippedSubdirectory = node.entry().location();
+              }
+              return isData
+                  && (!node.isDirectory() || (!isReplaced(node) && mayMatch.test(node.segments())));
+            });
+  }
+
+  /** Returns a subdirectory of a partition that {@link #listFiles} has skipped, or null. */
+  @Nullable String findSkippedSubdirectory() {
+    return skippedSubdirectory;
+  }
+
+  /**
+   * Returns whether {@code node} is a partition that {@link #streamAddedPartitions} lists instead.
+   */
+  private boolean isReplaced(Node node) {
+    return !partitionLocations.isEmpty()
+        && countMatchingSegments(node.segments()) == columns.size()
+        && partitionLocations.get(
+                HivePartitions.formatPath(columns, getKnownValues(node.segments()), zone))
+            instanceof String location
+        && !(location.equals(node.entry().location()) && location.equals(node.basePath()));
+  }
+
+  Map<String, String> getKnownValues(List<Segment> segments) {
+    return getKnownValues(segments, _ -> false);
+  }
+
+  /**
+   * Returns the values for pruning. A name such as {@code day=tmp} is no partition of a declared
+   * table, and equals no constant, like NULL. Any other filter may match it, so it is left out, as
+   * is a number that overflows its column.
+   */
+  Map<String, String> getKnownValues(List<Segment> segments, Predicate<Field> hasEqualityFilter) {
+    Map<String, String> values = new LinkedHashMap<>();
+    for (int index = 0; index < countMatchingSegments(segments); index++) {
+      Field column = columns.get(index);
+      String text = segments.get(index).text();
+      String value = PartitionNames.toSplitValue(column.type(), text, zone);
+      if (value != null
+          || isDeclared
+          || (hasEqualityFilter.test(column) && !PartitionNames.inferType(text).isNumeric())) {
+        values.put(
+            HivePartitions.toKey(column.name()),
+            requireNonNullElse(value, ScanSplit.NULL_PARTITION_VALUE));
+      }
+    }
+    return values;
+  }
+
+  /** Returns the values of a file that a scan reads. */
+  Map<String, String> getFileValues(Node file) {
+    List<Segment> segments = file.segments();
+    if (segments.equals(lastSegments) && !lastValues.isEmpty()) {
+      return lastValues;
+    }
+    if (countMatchingSegments(segments) < columns.size()) {
+      throw new WillowException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "%s is not in directories of the partition columns %s"
+              .formatted(file.entry().location(), columns));
+    }
+    Map<String, String> values = new LinkedHashMap<>();
+    for (int index = 0; index < segments.size(); index++) {
+      Field column =
+          index < columns.size() ? columns.get(index) : findUnpartitionedColumn(file, index);
+      if (column == null) {
+        continue;
+      }
+      String text = segments.get(index).text();
+      String value = PartitionNames.toSplitValue(column.type(), text, zone);
+      if (value == null) {
+        throw new WillowException(
+            ErrorCode.SCHEMA_MISMATCH,
+            "'%s' in %s is not a value of partition column %s; rename the directory, or define the table again"
+                .formatted(text, file.entry().location(), column));
+      }
+      values.put(HivePartitions.toKey(column.name()), value);
+    }
+    lastSegments = segments;
+    lastValues = values;
+    return values;
+  }
+
+  /**
+   * A table that was declared over an empty directory has no partition columns, but a later
+   * directory such as {@code day=7} still holds the value of its column.
+   */
+  private @Nullable Field findUnpartitionedColumn(Node file, int segmentIndex) {
+    int index = unpartitionedColumns.indexOf(file.segments().get(segmentIndex).column());
+    if (index < 0) {
+      return null;
+    }
+    long namedColumnCount =
+        file.segments().stream()
+            .filter(segment -> unpartitionedColumns.indexOf(segment.column()) >= 0)
+            .count();
+    if (isMatchedByPosition && index < unpartitionedColumns.size() - namedColumnCount) {
+      throw new WillowException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "%s is partitioned by %s, but the table is not; define the table again"
+              .formatted(file.entry().location(), unpartitionedColumns.field(index).name()));
+    }
+    return unpartitionedColumns.field(index);
+  }
+}

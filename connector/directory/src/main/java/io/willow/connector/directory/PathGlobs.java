@@ -1,0 +1,104 @@
+package io.willow.connector.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.FileStore;
+import java.io.IOException;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Hadoop's patterns in a table's path: {@code *}, {@code ?}, {@code [a-z]} and alternatives. */
+public final class PathGlobs {
+  private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
+  private static final int MAX_MATCH_COUNT = 100_000;
+  private static final int MAX_FILE_NAME_BYTES = 255;
+  private static final int MAX_S3_KEY_BYTES = 1_024;
+
+  private PathGlobs() {}
+
+  static boolean isPattern(String location) {
+    return WILDCARD.matcher(location).find();
+  }
+
+  /** Returns the directory above the first wildcard, or null if there is no wildcard. */
+  private static @Nullable String findBaseDirectory(String location) {
+    Matcher wildcard = WILDCARD.matcher(location);
+    return wildcard.find()
+        ? location.substring(0, location.lastIndexOf('/', wildcard.start()))
+        : null;
+  }
+
+  /** A store answers the lookup of a pattern that exceeds its limit for names with an error. */
+  private static boolean mayBeLiteral(String location) {
+    if (!isPattern(location)) {
+      return true;
+    }
+    return ExternalStorage.isS3Location(location)
+        ? location.replaceFirst("^\\w+://[^/]*/", "").getBytes(UTF_8).length < MAX_S3_KEY_BYTES
+        : Stream.of(location.split("/", -1))
+            .allMatch(name -> name.getBytes(UTF_8).length <= MAX_FILE_NAME_BYTES);
+  }
+
+  /** Returns the entry at {@code location}, or else those that match it, in name order. */
+  static List<FileEntry> expandLocation(
+      FileStore store, String location, ConcurrentIo.Mapper<String, Stream<FileEntry>> lister)
+      throws IOException {
+    if (mayBeLiteral(location) && store.findEntry(location) instanceof FileEntry entry) {
+      return List.of(entry);
+    }
+    if (!(findBaseDirectory(location) instanceof String base)) {
+      return List.of();
+    }
+    Stream<FileEntry> matches = Stream.of(FileEntry.ofDirectory(base));
+    for (String segment : location.substring(base.length() + 1).split("/", -1)) {
+      Predicate<String> pattern = compilePattern(segment);
+      matches =
+          ConcurrentIo.map(
+                  matches.filter(FileEntry::isDirectory),
+                  parent ->
+                      lister
+                          .apply(parent.location())
+                          .peek(DirectoryLog::rejectMarker)
+                          .filter(child -> pattern.test(child.getName()))
+                          .filter(child -> !DirectoryWalker.isHidden(child.getName()))
+                          .limit(MAX_MATCH_COUNT + 1)
+                          .toList())
+              .flatMap(List::stream);
+    }
+    List<FileEntry> entries = matches.limit(MAX_MATCH_COUNT + 1).toList();
+    if (entries.size() > MAX_MATCH_COUNT) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "%s matches more than %,d paths; name the directory, with option pathGlobFilter"
+              .formatted(location, MAX_MATCH_COUNT));
+    }
+    return entries;
+  }
+
+  /** Returns the test of a single name. */
+  public static Predicate<String> compilePattern(String glob) {
+    try {
+      PathMatcher matcher =
+          FileSystems.getDefault().getPathMatcher("glob:" + glob.replace("[^", "[!"));
+      return name -> matcher.matches(Path.of(name));
+    } catch (PatternSyntaxException e) {
+      throw new WillowException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Invalid path pattern " + glob + ": " + e.getDescription(),
+          e);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Commits a job's output, and releases the files that it does not commit. */
+package io.willow.coordinator.driver.commit;

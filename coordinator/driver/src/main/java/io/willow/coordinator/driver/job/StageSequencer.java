@@ -1,0 +1,192 @@
+package io.willow.coordinator.driver.job;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.coordinator.driver.preparation.PreparationAttempts;
+import io.willow.coordinator.driver.preparation.PreparedJob;
+import io.willow.coordinator.driver.stage.PendingTasks;
+import io.willow.coordinator.driver.stage.StageExecution;
+import io.willow.coordinator.driver.stage.StageGraph;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.runtime.Offloader;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.runtime.ThreadEventLoop;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.StageLayout;
+import io.willow.scheduler.ClusterCapacity;
+import io.willow.scheduler.DemandPredictor;
+import io.willow.scheduler.PushMergePolicy;
+import io.willow.scheduler.QueueShares;
+import io.willow.scheduler.ShuffleBudget;
+import io.willow.scheduler.SizingOptions;
+import io.willow.scheduler.StageShape;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides which stages of one job can run, fixes their layouts, and switches to fallback plans. */
+public final class StageSequencer {
+  private static final Logger LOG = LoggerFactory.getLogger(StageSequencer.class);
+
+  private record ComputedLayout(
+      StageLayout layout, PendingTasks tasks, Proposer.SizedCommand command) {}
+
+  private final Map<StageExecution, CompletableFuture<ComputedLayout>> pendingLayouts =
+      new HashMap<>();
+  private final Offloader offloader;
+  private final Runnable changeListener;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final WorkerRegistry workers;
+  private final SizingOptions sizingOptions;
+  private final PushMergePolicy pushMergePolicy;
+  private final DemandPredictor predictor;
+  private final Job job;
+  private final QueueShares.Share<?> share;
+  private final long planFingerprint;
+  private final JobExecution execution;
+  private final StageGraph graph;
+  private final long epoch;
+
+  public StageSequencer(
+      Offloader offloader,
+      ClusterState state,
+      Proposer proposer,
+      WorkerRegistry workers,
+      SizingOptions sizingOptions,
+      PushMergePolicy pushMergePolicy,
+      DemandPredictor predictor,
+      Job job,
+      QueueShares.Share<?> share,
+      long planFingerprint,
+      JobExecution execution,
+      Runnable changeListener) {
+    this.offloader = offloader;
+    this.changeListener = changeListener;
+    this.state = state;
+    this.proposer = proposer;
+    this.workers = workers;
+    this.sizingOptions = sizingOptions;
+    this.pushMergePolicy = pushMergePolicy;
+    this.predictor = predictor;
+    this.job = job;
+    this.share = share;
+    this.planFingerprint = planFingerprint;
+    this.execution = execution;
+    graph = execution.getGraph();
+    epoch = requireNonNull(job.execution()).epoch();
+  }
+
+  /** Returns the stages that have a task to start now. */
+  public List<StageExecution> advanceStages() {
+    ClusterCapacity capacity = workers.getCapacity().getJobShare(countCompetingJobs());
+    for (StageExecution stage : graph.findStagesWithNewHotKey()) {
+      if (capacity.workerCount() > 0 && trySwitchPlan(stage)) {
+        break;
+      }
+    }
+    graph.getStages().forEach(execution.getRetention()::startNextPassIfDue);
+
+    List<StageExecution> runnableStages =
+        capacity.workerCount() == 0 ? List.of() : graph.findRunnableStages();
+    for (StageExecution stage : runnableStages) {
+      if (!stage.hasLayout()) {
+        if (!pendingLayouts.containsKey(stage)) {
+          if (trySwitchPlan(stage)) {
+            return advanceStages();
+          }
+          pendingLayouts.put(stage, computeLayout(stage, capacity));
+        }
+        if (!requireNonNull(pendingLayouts.get(stage)).isDone()) {
+          continue;
+        }
+        fixLayout(
+            stage,
+            ThreadEventLoop.joinUnwrapped(requireNonNull(pendingLayouts.remove(stage))),
+            capacity);
+        if (!stage.hasUnstartedTasks()) { // Every task waits for another pass.
+          return advanceStages();
+        }
+      }
+    }
+    return runnableStages.stream()
+        .filter(StageExecution::hasLayout)
+        .filter(execution.getIsolation()::mayStartTask)
+        .filter(execution.getMerges()::prepareInputs)
+        .filter(stage -> !execution.shouldHoldBack(stage))
+        .toList();
+  }
+
+  /** Returns the number of equal parts of the cluster of which this job gets one. */
+  private int countCompetingJobs() {
+    int queueJobCount =
+        state
+            .getJobs()
+            .getQueues()
+            .getQueue(state.getJobs().getRun(job).spec().scheduling().queue())
+            .runningJobCount();
+    return Math.min(
+        state.getJobs().getRunningJobCount(),
+        (int) Math.ceil(queueJobCount / share.getClusterFraction()));
+  }
+
+  private boolean trySwitchPlan(StageExecution stage) {
+    // The decision is final, so a worker that is briefly suspected must not change it.
+    ClusterCapacity capacity = workers.getTopology().getMemberCapacity();
+    int jobCoreCount = capacity.getJobShare(state.getJobs().getRunningJobCount()).coreCount();
+    PreparedJob.Fallback fallback =
+        graph.findFallback(stage, jobCoreCount, capacity.coreCount()).orElse(null);
+    if (fallback == null
+        || PreparationAttempts.findRefusal(workers.listUnremovedWorkers(), fallback.stages())
+            != null) {
+      return false;
+    }
+    LOG.info(
+        "Job {} switches plans: stage {} has a {}", job.id(), stage.plan.id(), fallback.trigger());
+    graph.getStages().forEach(execution.getRetention()::releaseIfTrimmed);
+    graph.switchPlan(fallback).forEach(execution::releaseReplacedStage);
+    graph.predictWork(predictor, state.getProfiles());
+    return true;
+  }
+
+  private CompletableFuture<ComputedLayout> computeLayout(
+      StageExecution stage, ClusterCapacity capacity) {
+    ShuffleBudget budget = workers.getShuffleBudget().getShare(capacity);
+    Supplier<StageShape> shape =
+        graph.prepareShape(stage, stage.createSizing(sizingOptions, budget));
+    long deferredBytes = sizingOptions.getDeferredTaskBytes(workers.getShuffleBudget());
+    return offloader.compute(
+        StageGraph.countInputs(stage),
+        () -> {
+          StageLayout layout = new StageLayout(epoch, shape.get());
+          return new ComputedLayout(
+              layout,
+              new PendingTasks(layout.shape().tasks(), deferredBytes),
+              proposer.measureCommand(
+                  new Command.FixLayout(job.id(), planFingerprint, stage.plan.id(), layout)));
+        },
+        changeListener);
+  }
+
+  private void fixLayout(StageExecution stage, ComputedLayout computed, ClusterCapacity capacity) {
+    stage.setLayout(computed.layout(), computed.tasks());
+    stage.isOutputLarge =
+        workers.getShuffleBudget().getShare(capacity).shouldCompress(stage.predictOutputBytes());
+    stage.mayBePushed =
+        pushMergePolicy.mayPush(
+            stage.getLayout().shape(), execution.getAffinity().getWorkerCount(), capacity);
+    // Among several jobs, some use the network while others use the cores.
+    if (capacity.equals(workers.getCapacity())) {
+      stage.forwardTargets = execution.getForwarding().chooseTargets(stage);
+    }
+    // Tasks start without waiting for the log. If the layout is never committed, the next
+    // driver discards their output.
+    proposer.proposeLazily(computed.command());
+  }
+}

@@ -1,0 +1,2 @@
+/** Sequences a job's stages, retries them, and adopts running tasks after a failover. */
+package io.willow.coordinator.driver.job;

@@ -1,0 +1,76 @@
+package io.willow.coordinator.driver.preparation;
+
+import io.willow.scheduler.TaskSlice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Moves the bounds of scan tasks to those of stored files, so that a task has a local replica. */
+final class BlockAlignment {
+  /**
+   * A file with this many decoded bytes is worth a task of its own, however large the others are.
+   */
+  private static final long MIN_SEPARATE_BYTES = 16 << 20;
+
+  /** A task may exceed the usual size by this much instead of becoming two. */
+  private static final double MAX_EXCESS_FRACTION = 0.4;
+
+  private BlockAlignment() {}
+
+  /**
+   * Returns the scan tasks cut at each large file, and evenly within it, followed by the others.
+   *
+   * @param costBytes by split group
+   * @param blockStarts the groups in which a stored file starts
+   */
+  static List<TaskSlice> alignSlices(List<TaskSlice> slices, long[] costBytes, BitSet blockStarts) {
+    long taskBytes =
+        TaskSlice.getMeanInputBytes(
+            slices.stream().filter(TaskSlice.Splits.class::isInstance).toList());
+    BitSet cuts = findCuts(costBytes, blockStarts, Math.min(MIN_SEPARATE_BYTES, taskBytes / 2));
+    if (cuts.isEmpty()) {
+      return slices;
+    }
+    List<TaskSlice> aligned = new ArrayList<>();
+    cuts.set(costBytes.length);
+    for (int first = 0, end; first < costBytes.length; first = end) {
+      end = cuts.nextSetBit(first + 1);
+      divideEvenly(costBytes, first, end, taskBytes, aligned);
+    }
+    slices.stream().filter(slice -> !(slice instanceof TaskSlice.Splits)).forEach(aligned::add);
+    return aligned;
+  }
+
+  private static BitSet findCuts(long[] costBytes, BitSet blockStarts, long minBlockBytes) {
+    BitSet cuts = new BitSet();
+    for (int start = blockStarts.nextSetBit(1), next; start >= 0; start = next) {
+      next = blockStarts.nextSetBit(start + 1);
+      cuts.set(
+          start, sumCosts(costBytes, start, next < 0 ? costBytes.length : next) >= minBlockBytes);
+    }
+    return cuts;
+  }
+
+  private static void divideEvenly(
+      long[] costBytes, int first, int end, long taskBytes, List<TaskSlice> slices) {
+    long remainingBytes = sumCosts(costBytes, first, end);
+    long partCount =
+        (long) Math.ceil((double) remainingBytes / Math.max(1, taskBytes) - MAX_EXCESS_FRACTION);
+    while (first < end) {
+      long targetBytes = partCount <= 1 ? Long.MAX_VALUE : remainingBytes / partCount--;
+      long bytes = costBytes[first];
+      int partEnd = first + 1;
+      while (partEnd < end && bytes + costBytes[partEnd] / 2 <= targetBytes) {
+        bytes += costBytes[partEnd++];
+      }
+      slices.add(new TaskSlice.Splits(first, partEnd, bytes));
+      remainingBytes -= bytes;
+      first = partEnd;
+    }
+  }
+
+  private static long sumCosts(long[] costBytes, int first, int end) {
+    return Arrays.stream(costBytes, first, end).sum();
+  }
+}

@@ -1,0 +1,56 @@
+package io.willow.coordinator.driver.preparation;
+
+import io.willow.columnar.Schema;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.PendingCommit;
+import io.willow.coordinator.state.RunSpec;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.sql.parser.CacheHistory;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Plans jobs off the event loop. The result depends only on the request and on attached files. */
+public interface JobPreparer {
+  /**
+   * @param tables the job's snapshot, by lower-case name
+   * @param workerCount counts the registered workers, whether they are up or not
+   * @param statementStartMillis the value of {@code now()}, which all jobs of a multi-insert share
+   */
+  record Request(
+      Job job,
+      RunSpec run,
+      Map<String, TableVersion> tables,
+      int workerCount,
+      long minPoolBytes,
+      long statementStartMillis,
+      Map<String, Schema> formerSchemas,
+      CacheHistory cacheHistory) {}
+
+  /** No worker with a copy of an input file is reachable now. The driver tries again later. */
+  final class InputUnavailableException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    public InputUnavailableException(String message, @Nullable Throwable cause) {
+      super(message, cause);
+    }
+  }
+
+  /**
+   * The result may complete on any thread; a {@link WillowException} is a user error. Cancelling it
+   * frees the planner.
+   */
+  CompletableFuture<PreparedJob> prepareJob(Request request);
+
+  /** See {@link io.willow.spi.Connector#recoverCommit}. */
+  CompletableFuture<Boolean> recoverCommit(Job job, PendingCommit commit, DriverLog log);
+
+  /** Returns whether the job has effects that a restore of the cluster does not undo. */
+  default boolean writesOutsideCluster(JobSpec spec) {
+    return false;
+  }
+
+  /** Starts to delete the output {@code directory} of a job that has ended without a commit. */
+  default void deleteOutput(Job job, String directory) {}
+}

@@ -1,0 +1,106 @@
+package io.willow.coordinator.driver.preparation;
+
+import io.willow.rpc.control.WorkerInfo;
+import io.willow.scheduler.AdaptiveSlicing;
+import io.willow.scheduler.TaskSlice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * What a driver needs to know about a stage. The operator tree is opaque to it.
+ *
+ * @param phaseInputs for each phase of a divided task, the indexes of those that it reads
+ * @param minimumBytes a task's minimum reservation as a function of the worker's page size
+ */
+public record PreparedStage(
+    int id,
+    byte[] encodedStage,
+    String description,
+    Output output,
+    List<Scan> scans,
+    List<Exchange> exchanges,
+    List<List<Integer>> phaseInputs,
+    IntToLongFunction minimumBytes) {
+  /** Bounds the splits in a task's message and on its worker's heap. */
+  private static final long MAX_ASSIGNMENT_BYTES = 48 << 10;
+
+  /** Where a stage's rows go. */
+  public enum Output {
+    /** Hash or range partitions. */
+    PARTITIONED,
+    /** One partition: a gather, a broadcast or a query result. */
+    SINGLE,
+    /** Blocks of the replicated store. */
+    TABLE
+  }
+
+  /** A scan leaf, whose splits are divided among the tasks. */
+  public record Scan(int nodeId, SplitList splits) {}
+
+  /** A leaf that reads the output of stage {@code stageId}. */
+  public record Exchange(
+      int nodeId, int stageId, boolean isBroadcast, AdaptiveSlicing.Divisibility divisibility) {}
+
+  public long getMinimumBytes(WorkerInfo worker) {
+    return minimumBytes.applyAsLong(worker.pageBytes());
+  }
+
+  public boolean fitsWorker(WorkerInfo worker) {
+    return getMinimumBytes(worker) <= worker.maxMinimumBytes();
+  }
+
+  /** Returns the estimated decoded size of all splits. */
+  public long getScanBytes() {
+    return scans.stream().mapToLong(scan -> scan.splits().getDecodedBytes()).sum();
+  }
+
+  /** Returns the {@link SplitList#getCostBytes} of each group of splits, scan after scan. */
+  public long[] listGroupCosts() {
+    return mapGroups(splits -> splits::getCostBytes);
+  }
+
+  private long[] mapGroups(Function<SplitList, IntToLongFunction> measure) {
+    return scans.stream()
+        .map(Scan::splits)
+        .flatMapToLong(
+            splits -> IntStream.range(0, splits.getGroupCount()).mapToLong(measure.apply(splits)))
+        .toArray();
+  }
+
+  /**
+   * Aligns {@code slices} with the stored files, and divides those that have too many splits for
+   * one assignment.
+   */
+  public List<TaskSlice> limitAssignments(List<TaskSlice> slices) {
+    long[] costBytes = listGroupCosts();
+    long[] encodedBytes = mapGroups(splits -> splits::getEncodedBytes);
+    long[] startFlags = mapGroups(splits -> group -> splits.startsLargeBlock(group) ? 1 : 0);
+    BitSet blockStarts = new BitSet();
+    IntStream.range(0, startFlags.length)
+        .filter(group -> startFlags[group] != 0)
+        .forEach(blockStarts::set);
+    List<TaskSlice> limited = new ArrayList<>();
+    for (TaskSlice slice : BlockAlignment.alignSlices(slices, costBytes, blockStarts)) {
+      if (!(slice instanceof TaskSlice.Splits(int first, int end, long _)) || first == end) {
+        limited.add(slice);
+        continue;
+      }
+      long totalBytes = Arrays.stream(encodedBytes, first, end).sum();
+      long partBytes = Math.ceilDiv(totalBytes, Math.ceilDiv(totalBytes, MAX_ASSIGNMENT_BYTES));
+      for (int partFirst = first, partEnd = first; partEnd < end; partFirst = partEnd) {
+        for (long bytes = 0; partEnd < end && bytes < partBytes; partEnd++) {
+          bytes += encodedBytes[partEnd];
+        }
+        limited.add(
+            new TaskSlice.Splits(
+                partFirst, partEnd, Arrays.stream(costBytes, partFirst, partEnd).sum()));
+      }
+    }
+    return limited;
+  }
+}

@@ -1,0 +1,302 @@
+package io.willow.coordinator.driver.preparation;
+
+import io.willow.coordinator.runtime.Fingerprints;
+import io.willow.plan.file.ScanSplit;
+import io.willow.plan.sizing.WideRowMinimum;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.control.SplitPages;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The splits of one scan, in a form that takes little heap for any file count. Pages of splits are
+ * compressed, and beyond a small size they live in a mapped temporary file. Tasks are sized from a
+ * summary of <em>groups</em> of adjacent splits. Immutable.
+ */
+public final class SplitList {
+  private static final int PAGE_SPLIT_COUNT = 16;
+  private static final int MAX_HEAP_BYTES = 64 << 10;
+
+  /** Above this count, groups double in size until each is one page. */
+  private static final int MAX_GROUP_COUNT = 16_384;
+
+  // What opening a file and reading its footer costs, as the decoded bytes that take as long.
+  private static final long LOCAL_OPEN_BYTES = 128 << 10;
+  private static final long REMOTE_OPEN_BYTES = 1 << 20;
+
+  /** A smaller stored file is not worth a task boundary. */
+  private static final long MIN_LARGE_BLOCK_BYTES = 2 << 20;
+
+  private final MemorySegment content;
+  private final boolean hasStoredFiles;
+  private final long[] pageEndOffsets;
+  private final int[] pageEncodedBytes;
+  private final int splitCount;
+  private final int groupSize;
+  private final long[] groupCostBytes;
+  private final BitSet largeBlockStarts;
+  private final long decodedBytes;
+  private final long rowCount;
+  private final List<ScanSplit> summary;
+  private final long fingerprint;
+
+  private SplitList(Builder builder, MemorySegment content) {
+    this.content = content;
+    hasStoredFiles = builder.hasStoredFiles;
+    pageEndOffsets = builder.pageEndOffsets.build().toArray();
+    pageEncodedBytes = builder.pageEncodedBytes.build().toArray();
+    splitCount = builder.splitCount;
+    groupSize = builder.groupSize;
+    largeBlockStarts = builder.largeBlockStarts;
+    groupCostBytes = Arrays.copyOf(builder.groupCostBytes, Math.ceilDiv(splitCount, groupSize));
+    decodedBytes = builder.decodedBytes;
+    rowCount = builder.rowCount;
+    summary = builder.summarizeSplits();
+    fingerprint = builder.fingerprint;
+  }
+
+  /** Consumes {@code splits}. May write a file, so it must not be called on an event loop. */
+  public static SplitList collect(Iterator<ScanSplit> splits) {
+    try (Builder builder = new Builder()) {
+      List<ScanSplit> page = new ArrayList<>();
+      while (splits.hasNext()) {
+        page.add(splits.next());
+        if (page.size() == PAGE_SPLIT_COUNT || !splits.hasNext()) {
+          builder.addPage(page);
+          page.clear();
+        }
+      }
+      return new SplitList(builder, builder.finishContent());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public int size() {
+    return splitCount;
+  }
+
+  public ScanSplit readSplit(int index) {
+    return getPages(index, index + 1).decodeSplits().getFirst();
+  }
+
+  private SplitPages getPages(int first, int end) {
+    return new SplitPages(
+        first == end
+            ? List.of()
+            : IntStream.range(first / PAGE_SPLIT_COUNT, Math.ceilDiv(end, PAGE_SPLIT_COUNT))
+                .mapToObj(this::readPage)
+                .toList(),
+        first % PAGE_SPLIT_COUNT,
+        end - first);
+  }
+
+  private byte[] readPage(int pageIndex) {
+    long offset = pageIndex == 0 ? 0 : pageEndOffsets[pageIndex - 1];
+    return content
+        .asSlice(offset, pageEndOffsets[pageIndex] - offset)
+        .toArray(ValueLayout.JAVA_BYTE);
+  }
+
+  /** Returns whether any split is in the workers' store, whose replicas a task must be told. */
+  public boolean hasStoredFiles() {
+    return hasStoredFiles;
+  }
+
+  /** Returns a hash that is equal for equal lists in every process. */
+  public long getFingerprint() {
+    return fingerprint;
+  }
+
+  /**
+   * Returns, for admission, the split with the widest rows, and one with the totals of the others
+   * and the largest workspace.
+   */
+  public List<ScanSplit> getSummary() {
+    return summary;
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  long getDecodedBytes() {
+    return decodedBytes;
+  }
+
+  public int getGroupCount() {
+    return groupCostBytes.length;
+  }
+
+  /** Returns the decoded size of the group's splits plus the cost of opening their files. */
+  long getCostBytes(int groupIndex) {
+    return groupCostBytes[groupIndex];
+  }
+
+  /**
+   * Returns whether a large stored file starts in the group, and so other workers hold the rest.
+   */
+  boolean startsLargeBlock(int groupIndex) {
+    return !largeBlockStarts.get(groupIndex * groupSize, (groupIndex + 1) * groupSize).isEmpty();
+  }
+
+  /** Returns about how much the group adds to a task's assignment. */
+  long getEncodedBytes(int groupIndex) {
+    int pageIndex = groupIndex * groupSize / PAGE_SPLIT_COUNT;
+    return (long) pageEncodedBytes[pageIndex]
+        * groupSize
+        / Math.min(PAGE_SPLIT_COUNT, splitCount - pageIndex * PAGE_SPLIT_COUNT);
+  }
+
+  /** Returns the splits of those groups in {@code [firstGroup, endGroup)} that exist. */
+  public SplitPages readGroups(int firstGroup, int endGroup) {
+    int first = Math.clamp((long) firstGroup * groupSize, 0, splitCount);
+    int end = Math.clamp((long) endGroup * groupSize, 0, splitCount);
+    return getPages(first, end);
+  }
+
+  private static final class Builder implements AutoCloseable {
+    private final Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    private final LongStream.Builder pageEndOffsets = LongStream.builder();
+    private final IntStream.Builder pageEncodedBytes = IntStream.builder();
+    private @Nullable FileChannel file;
+    private long fileBytes;
+    private long[] groupCostBytes = new long[PAGE_SPLIT_COUNT];
+    private final BitSet largeBlockStarts = new BitSet();
+    private boolean hasStoredFiles;
+    private int groupSize = 1;
+    private int splitCount;
+    private long decodedBytes;
+    private long rowCount;
+    private @Nullable ScanSplit largestWorkspace;
+    private @Nullable ScanSplit widestRows;
+    private long fingerprint;
+    private String lastLocation = "";
+
+    void addPage(List<ScanSplit> splits) throws IOException {
+      splits.forEach(this::addCost);
+      byte[] encoded = SplitPages.encodePage(splits);
+      fingerprint =
+          Long.rotateLeft(fingerprint, 1) * 31
+              + Fingerprints.computeFingerprint(Stream.of(encoded));
+      deflater.reset();
+      try (DeflaterOutputStream output = new DeflaterOutputStream(buffer, deflater)) {
+        output.write(encoded);
+      }
+      pageEncodedBytes.add(encoded.length);
+      pageEndOffsets.add(fileBytes + buffer.size());
+      if (buffer.size() > MAX_HEAP_BYTES) {
+        flushBuffer();
+      }
+    }
+
+    private void addCost(ScanSplit split) {
+      if (splitCount / groupSize == groupCostBytes.length) {
+        makeRoomForGroups();
+      }
+      String location = split.file().location();
+      boolean isStored = BlockId.parseLocation(location) != null;
+      hasStoredFiles |= isStored;
+      if (isStored
+          && !location.equals(lastLocation)
+          && split.file().length() >= MIN_LARGE_BLOCK_BYTES) {
+        largeBlockStarts.set(splitCount);
+      }
+      long openBytes = location.contains("://") ? REMOTE_OPEN_BYTES : LOCAL_OPEN_BYTES;
+      groupCostBytes[splitCount++ / groupSize] +=
+          split.estimatedBytes() + (location.equals(lastLocation) ? 0 : openBytes);
+      lastLocation = location;
+      decodedBytes += split.estimatedBytes();
+      rowCount += split.estimatedRowCount();
+      if (widestRows == null
+          || WideRowMinimum.getMeanRowBytes(split) > WideRowMinimum.getMeanRowBytes(widestRows)) {
+        widestRows = split;
+      }
+      if (largestWorkspace == null || split.workspaceBytes() > largestWorkspace.workspaceBytes()) {
+        largestWorkspace = split;
+      }
+    }
+
+    List<ScanSplit> summarizeSplits() {
+      if (largestWorkspace == null || widestRows == null) {
+        return List.of();
+      }
+      return List.of(
+          widestRows,
+          new ScanSplit(
+              largestWorkspace.file(),
+              largestWorkspace.format(),
+              0,
+              0,
+              Map.of(),
+              rowCount - widestRows.estimatedRowCount(),
+              decodedBytes - widestRows.estimatedBytes(),
+              largestWorkspace.workspaceBytes()));
+    }
+
+    private void makeRoomForGroups() {
+      long[] previous = groupCostBytes;
+      if (previous.length < MAX_GROUP_COUNT || groupSize == PAGE_SPLIT_COUNT) {
+        groupCostBytes = Arrays.copyOf(previous, 2 * previous.length);
+        return;
+      }
+      groupCostBytes = new long[previous.length];
+      for (int index = 0; index < previous.length; index++) {
+        groupCostBytes[index / 2] += previous[index];
+      }
+      groupSize *= 2;
+    }
+
+    private void flushBuffer() throws IOException {
+      if (file == null) {
+        file =
+            FileChannel.open(
+                Files.createTempFile("splits", null),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+      }
+      buffer.writeTo(Channels.newOutputStream(file));
+      fileBytes += buffer.size();
+      buffer.reset();
+    }
+
+    /** The mapping outlives the deleted file, until the list is garbage. */
+    MemorySegment finishContent() throws IOException {
+      if (file == null) {
+        return MemorySegment.ofArray(buffer.toByteArray());
+      }
+      flushBuffer();
+      return file.map(FileChannel.MapMode.READ_ONLY, 0, fileBytes, Arena.ofAuto());
+    }
+
+    @Override
+    public void close() throws IOException {
+      deflater.close();
+      if (file != null) {
+        file.close();
+      }
+    }
+  }
+}

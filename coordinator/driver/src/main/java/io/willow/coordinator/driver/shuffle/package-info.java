@@ -1,0 +1,2 @@
+/** Forwards, merges, replicates and frees shuffle output. */
+package io.willow.coordinator.driver.shuffle;

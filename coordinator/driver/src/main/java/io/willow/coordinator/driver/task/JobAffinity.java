@@ -1,0 +1,85 @@
+package io.willow.coordinator.driver.task;
+
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.membership.WorkerTopology;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.memory.TaskDemand;
+import io.willow.scheduler.TaskPlacement;
+import io.willow.scheduler.WorkerSlots;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a small job on a busy cluster in the worker group of its first task, so that its shuffles
+ * cost the same at any cluster size. It never leaves a core idle. See journal/job-affinity.md.
+ */
+public final class JobAffinity {
+  /** With fewer running jobs per group, each job spreads over the whole cluster. */
+  public static final int MIN_JOBS_PER_GROUP = 2;
+
+  /** Some seconds of work, which bounds the delay that affinity can cause a job. */
+  private static final long MAX_SCAN_BYTES_PER_CORE = 256L << 20;
+
+  private final ClusterState state;
+  private final WorkerRegistry workers;
+  private final long scanBytes;
+  private final int priority;
+  private @Nullable String firstWorkerId;
+
+  public JobAffinity(ClusterState state, WorkerRegistry workers, long scanBytes, int priority) {
+    this.state = state;
+    this.workers = workers;
+    this.scanBytes = scanBytes;
+    this.priority = priority;
+  }
+
+  private boolean isEnabled() {
+    int groupCount = workers.getTopology().getGroupCount();
+    return groupCount > 1
+        && priority <= 0
+        && state.getJobs().getRunningJobCount() >= MIN_JOBS_PER_GROUP * groupCount
+        && scanBytes <= MAX_SCAN_BYTES_PER_CORE * workers.getCapacity().coreCount() / groupCount;
+  }
+
+  /** Returns about how many workers a wide stage of the job would use. */
+  public int getWorkerCount() {
+    return workers.getCapacity().workerCount()
+        / (isEnabled() ? workers.getTopology().getGroupCount() : 1);
+  }
+
+  /** Returns false if the job prefers another group than that of {@code worker}. */
+  public boolean acceptsWorker(WorkerSlots worker) {
+    WorkerTopology topology = workers.getTopology();
+    return firstWorkerId == null
+        || !isEnabled()
+        || topology.getGroupIndex(worker.getWorkerId()) == topology.getGroupIndex(firstWorkerId);
+  }
+
+  /** Like {@link TaskPlacement#chooseWorker}; {@code inputWorkers} store the task's input. */
+  @Nullable WorkerSlots chooseWorker(
+      TaskDemand demand, List<WorkerSlots> inputWorkers, Predicate<WorkerSlots> eligible) {
+    TaskPlacement placement = workers.getPlacement();
+    WorkerSlots anyWorker = placement.chooseWorker(demand, inputWorkers, eligible);
+    if (anyWorker == null) {
+      return null;
+    }
+    if (firstWorkerId == null || !isEnabled()) {
+      firstWorkerId = firstWorkerId == null ? anyWorker.getWorkerId() : firstWorkerId;
+      return anyWorker;
+    }
+    if (inputWorkers.contains(anyWorker)) {
+      return anyWorker;
+    }
+    List<WorkerSlots> group = new ArrayList<>();
+    for (WorkerSession worker : workers.getTopology().getGroup(firstWorkerId)) {
+      group.add(worker.getSlots());
+    }
+    WorkerSlots groupWorker = TaskPlacement.chooseWorkerAmong(demand, group, eligible);
+    return groupWorker == null || (anyWorker.hasIdleCore() && !groupWorker.hasIdleCore())
+        ? anyWorker
+        : groupWorker;
+  }
+}

@@ -1,0 +1,81 @@
+package io.willow.coordinator.driver.task;
+
+import io.willow.coordinator.driver.shuffle.Forwarding;
+import io.willow.coordinator.driver.stage.StageExecution;
+import io.willow.coordinator.driver.stage.Task;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.scheduler.ClusterCapacity;
+import io.willow.scheduler.WorkerSlots;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Pairs free workers with the pending tasks of a job's wide stages whose input they hold. */
+final class TaskLocality {
+  private static final int LAST_TASKS_PER_CORE = 6;
+  private static final double LAST_ATTEMPTS_PER_CORE = 1.5;
+
+  record Choice(Task task, WorkerSlots worker) {}
+
+  private final ClusterState state;
+  private final WorkerRegistry workers;
+  private final TaskInputs inputs;
+  private final Forwarding forwarding;
+  private final Map<StageExecution, LocalTasks> localTasks = new HashMap<>();
+
+  TaskLocality(
+      ClusterState state, WorkerRegistry workers, TaskInputs inputs, Forwarding forwarding) {
+    this.state = state;
+    this.workers = workers;
+    this.inputs = inputs;
+    this.forwarding = forwarding;
+  }
+
+  /**
+   * Chooses the worker first, by its load alone, so that locality never unbalances a stage. Returns
+   * null if the next task in order should be placed instead.
+   */
+  @Nullable Choice chooseTask(StageExecution stage, Supplier<@Nullable WorkerSlots> workerChooser) {
+    ClusterCapacity capacity = workers.getCapacity();
+    // Two workers both hold every table file. A task that runs again holds up its readers.
+    if ((capacity.workerCount() <= 2 && !Forwarding.hasForwardedInput(stage))
+        || stage.getTasks().size() < capacity.coreCount()
+        || stage.getNextPendingTask().startCount > 0) {
+      return null;
+    }
+    LocalTasks tasks =
+        localTasks.computeIfAbsent(
+            stage, _ -> new LocalTasks(stage, task -> findHolders(stage, task)));
+    WorkerSlots worker = workerChooser.get();
+    Task task = worker == null ? null : tasks.pollTask(worker.getWorkerId());
+    return task == null || worker == null ? null : new Choice(task, worker);
+  }
+
+  /**
+   * Returns whether the last tasks of a job that runs alone should wait for a core, not only for a
+   * slot. They rarely wait for their local input, and would otherwise queue on the slowest workers.
+   */
+  boolean shouldHoldBack(StageExecution stage, int runningAttemptCount) {
+    LocalTasks tasks = localTasks.get(stage);
+    int coreCount = workers.getCapacity().coreCount();
+    return tasks != null
+        && tasks.hasHolders()
+        && runningAttemptCount >= LAST_ATTEMPTS_PER_CORE * coreCount
+        && stage.getPendingTasks().size() < LAST_TASKS_PER_CORE * coreCount
+        && state.getJobs().getRunningJobCount() == 1;
+  }
+
+  private List<String> findHolders(StageExecution stage, Task task) {
+    String targetId = forwarding.findTargetId(stage, task.slice);
+    return targetId != null
+        ? List.of(targetId)
+        : inputs
+            .findPreferredWorkers(stage, task.slice, inputs.createInputs(stage, task.slice))
+            .stream()
+            .map(WorkerSlots::getWorkerId)
+            .toList();
+  }
+}

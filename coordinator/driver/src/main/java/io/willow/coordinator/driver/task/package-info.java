@@ -1,0 +1,2 @@
+/** Places, launches, splits and completes task attempts. */
+package io.willow.coordinator.driver.task;

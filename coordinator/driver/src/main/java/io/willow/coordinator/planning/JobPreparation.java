@@ -1,0 +1,335 @@
+package io.willow.coordinator.planning;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.connector.directory.DirectoryConnector;
+import io.willow.coordinator.driver.preparation.JobPreparer;
+import io.willow.coordinator.driver.preparation.PreparedJob;
+import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.FormerSchemas;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.plan.node.PlanPrinter;
+import io.willow.spi.TableChange;
+import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
+import io.willow.spi.WriteMode;
+import io.willow.sql.CatalogEntry;
+import io.willow.sql.PlannedStatement;
+import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.ParsedStatement;
+import io.willow.sql.parser.StatementParser;
+import io.willow.sql.parser.TableScope;
+import io.willow.sql.statement.SqlPlanner;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans one job and decides its catalog change. The job holds the write lock of its target, so what
+ * it checks against its snapshot still holds when it commits.
+ */
+final class JobPreparation {
+  /** The name under which an import reads its source files. */
+  private static final String IMPORT_SOURCE = "$import";
+
+  private static final Pattern USE_KEYWORD = Pattern.compile("(?i)\\buse\\b");
+
+  private static final Pattern TEMPORARY_VIEW_KEYWORD =
+      Pattern.compile("(?i)\\b(temp|temporary|cache)\\b");
+
+  private final JobPreparer.Request request;
+  private final SnapshotContext context;
+  private final JobSpec spec;
+  private final @Nullable TableVersion target;
+  private final TableStatements statements;
+
+  JobPreparation(
+      JobPreparer.Request request,
+      SnapshotContext context,
+      Function<PreparedJob, Set<String>> subqueryRunner) {
+    statements = new TableStatements(request, context, subqueryRunner);
+    this.request = request;
+    this.context = context;
+    spec = request.job().spec();
+    target = spec.target() == null ? null : request.tables().get(spec.target());
+  }
+
+  PreparedJob prepareJob() {
+    try {
+      return prepareStatement();
+    } catch (WillowException error) {
+      throw spec.isFromEarlierRelease()
+          ? ParsedQuery.addUpgradeRemedy(
+              error,
+              "accepted this job. Check it against the upgrade notes, and submit it again or retry its run")
+          : error;
+    }
+  }
+
+  private PreparedJob prepareStatement() {
+    return switch (spec.statement()) {
+      case JobSpec.Sql sql -> prepareSql(sql.text());
+      case JobSpec.AddFiles _ when spec.isFromFirstRelease() ->
+          throw new WillowException(
+              ErrorCode.UNSUPPORTED, "The inference of columns from files has changed");
+      case JobSpec.AddFiles files -> prepareAddFiles(files);
+      case JobSpec.Export export -> prepareExport(export.table());
+      case JobSpec.Compact _ -> statements.compactAppends();
+      case JobSpec.Invalid _, JobSpec.Subquery _ ->
+          throw new IllegalStateException("Cannot plan " + spec.statement());
+    };
+  }
+
+  private PreparedJob prepareSql(String sql) {
+    checkCurrentCatalog(sql);
+    context.prefetchTables();
+    new BranchCheck(context, spec.locks().locations()).checkLaterBranches(sql);
+    Map<String, Schema> formerSchemas = findFormerSchemas(sql);
+    return planSql(sql).withFormerSchemas(formerSchemas);
+  }
+
+  private Map<String, Schema> findFormerSchemas(String sql) {
+    // An earlier driver may already have changed a table of an outside catalog.
+    if (request.job().execution() instanceof Job.Execution execution
+        && !execution.externalUse().formerSchemas().isEmpty()) {
+      return execution.externalUse().formerSchemas();
+    }
+    return TEMPORARY_VIEW_KEYWORD.matcher(sql).find()
+            && StatementParser.parseStatement(sql, context.getParameters()).formerSchemaKey()
+                instanceof String key
+        ? FormerSchemas.createEntries(key, request.run().id(), loadTargetSchema())
+        : Map.of();
+  }
+
+  private Schema loadTargetSchema() {
+    try {
+      if (context.findTable(getTargetName()) instanceof TableSnapshot table) {
+        return table.getMetadata().schema();
+      }
+    } catch (WillowException unreadable) {
+      // Such a table can still be dropped or replaced.
+      if (target == null) {
+        throw unreadable;
+      }
+    }
+    return target == null ? Schema.of() : target.definition().schema();
+  }
+
+  private PreparedJob planSql(String sql) {
+    return switch (SqlPlanner.planStatement(sql, context)) {
+      case PlannedStatement.Query query ->
+          statements.prepareQuery(query.plan(), new PreparedJob.Rows(query.plan().schema()));
+      case PlannedStatement.Explain explain ->
+          explain.analyze()
+              ? statements.prepareQuery(explain.plan(), new PreparedJob.Statistics())
+              : PreparedJob.ofResult(
+                  new PreparedJob.PlanText(PlanPrinter.formatPlan(explain.plan())));
+      case PlannedStatement.CreateTable create ->
+          shouldCreate(create.ifExists(), /* isView= */ false)
+              ? prepareCreate(create)
+              : TableStatements.NO_EFFECT;
+      case PlannedStatement.WriteDirectory write ->
+          statements.writeDirectory(write.plan(), write.spec());
+      case PlannedStatement.DeletePartitions delete -> prepareDeletion(delete);
+      case PlannedStatement.AddPartitions add -> prepareAddPartitions(add);
+      case PlannedStatement.RewriteFiles rewrite ->
+          statements.rewriteFiles(rewrite.fileQuery(), rewrite.writePlanner());
+      case PlannedStatement.ChangeTable change -> statements.changeTable(change.change());
+      case PlannedStatement.CompactTable compaction -> statements.compactTable(compaction);
+      case PlannedStatement.CreateView view ->
+          shouldCreate(view.ifExists(), /* isView= */ true)
+              ? prepareView(view)
+              : TableStatements.NO_EFFECT;
+      case PlannedStatement.InsertUnmatched merge ->
+          statements.writeRows(merge.plan(), new WriteMode.ReplaceFiles(Set.of(), true));
+      case PlannedStatement.Insert insert -> prepareInsert(insert);
+      case PlannedStatement.Drop drop -> prepareDrop(drop);
+    };
+  }
+
+  /**
+   * Names are resolved before the catalogs are known, so USE takes a single name for a database.
+   */
+  private void checkCurrentCatalog(String sql) {
+    if (!USE_KEYWORD.matcher(sql).find()) {
+      return;
+    }
+    ParsedStatement parsed = StatementParser.parseStatement(sql, context.getParameters());
+    TableScope scope = parsed.session().getScope();
+    for (String name : scope.usedNames()) {
+      if (context.getConnectors().getIceberg().hasCatalog(name)) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "USE %1$s names a catalog without a database. Write USE %1$s.DATABASE".formatted(name));
+      }
+    }
+    if (scope.hasOtherCatalog()
+        && parsed.statement().target() instanceof String name
+        && !name.contains("/")
+        && !name.equals(spec.target())) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "An earlier release resolved the target %s as %s. Submit the statement again"
+              .formatted(name, spec.target()));
+    }
+  }
+
+  private boolean shouldCreate(PlannedStatement.IfExists ifExists, boolean isView) {
+    if (ifExists == PlannedStatement.IfExists.REPLACE) {
+      checkTargetKind(isView);
+    }
+    boolean exists = statements.hasEntry(getTargetName());
+    if (exists && ifExists == PlannedStatement.IfExists.FAIL) {
+      throw new WillowException(
+          ErrorCode.TABLE_ALREADY_EXISTS,
+          "Table " + spec.target() + " already exists. Replace it or drop it first");
+    }
+    return !exists || ifExists == PlannedStatement.IfExists.REPLACE;
+  }
+
+  private PreparedJob prepareView(PlannedStatement.CreateView view) {
+    List<String> inputs = StatementParser.parseView(view.query()).listTableNames();
+    if (context.expandViews(inputs).contains(spec.target())) {
+      throw new WillowException(
+          ErrorCode.DEPENDENCY_CYCLE, "View " + spec.target() + " refers to itself");
+    }
+    return PreparedJob.ofChange(
+        new CatalogChange.Put(new TableDefinition.View(view.schema(), view.query(), inputs)));
+  }
+
+  private PreparedJob prepareInsert(PlannedStatement.Insert insert) {
+    Map<String, @Nullable String> partition = insert.staticPartition();
+    return statements.writeRows(
+        insert.plan(),
+        !insert.overwrite()
+            ? new WriteMode.Append()
+            : partition == null
+                ? new WriteMode.OverwriteWrittenPartitions()
+                : new WriteMode.Overwrite(normalizeValues(partition)));
+  }
+
+  private PreparedJob prepareDeletion(PlannedStatement.DeletePartitions delete) {
+    if (context.isDirectoryTable(getTargetName())) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "TRUNCATE and DROP PARTITION are not supported for a table with a LOCATION, whose files Spark would keep. INSERT OVERWRITE replaces them");
+    }
+    return statements.writeRows(
+        TableStatements.NO_STAGES, new WriteMode.Overwrite(normalizeValues(delete.values())));
+  }
+
+  private PreparedJob prepareAddPartitions(PlannedStatement.AddPartitions add) {
+    Map<Map<String, String>, String> locations = new LinkedHashMap<>();
+    add.locations().forEach((values, location) -> locations.put(normalizeValues(values), location));
+    return statements.changeTable(new TableChange.AddPartitions(locations, add.ifExists()));
+  }
+
+  private String getTargetName() {
+    return requireNonNull(spec.target());
+  }
+
+  private Map<String, String> normalizeValues(Map<String, @Nullable String> staticPartition) {
+    return context.normalizePartition(getTargetName(), staticPartition);
+  }
+
+  private PreparedJob prepareDrop(PlannedStatement.Drop drop) {
+    if (!statements.hasEntry(getTargetName())) {
+      if (drop.ifExists()) {
+        return TableStatements.NO_EFFECT;
+      }
+      throw createNotFoundError(spec.name());
+    }
+    checkTargetKind(drop.view());
+    return statements.dropEntry();
+  }
+
+  /** Keeps a statement about a view from deleting a table of that name, and the reverse. */
+  private void checkTargetKind(boolean isView) {
+    boolean hasView = target != null && target.definition() instanceof TableDefinition.View;
+    if (isView != hasView && statements.hasEntry(getTargetName())) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          spec.target()
+              + (isView ? " is a table. Use DROP TABLE" : " is a view. Use DROP VIEW")
+              + " to remove it");
+    }
+  }
+
+  private PreparedJob prepareAddFiles(JobSpec.AddFiles source) {
+    shouldCreate(
+        source.replace() ? PlannedStatement.IfExists.REPLACE : PlannedStatement.IfExists.FAIL,
+        /* isView= */ false);
+    TableSpec files =
+        new TableSpec(
+            Schema.of(),
+            List.of(),
+            DirectoryConnector.ATTACHED_FORMAT,
+            source.path(),
+            source.options(),
+            false);
+    if (!source.isImport()) {
+      return statements.createTable(TableStatements.NO_STAGES, files);
+    }
+    context.attachFiles(IMPORT_SOURCE, files);
+    return prepareCreate(planCopy(IMPORT_SOURCE, List.of()));
+  }
+
+  private PreparedJob prepareExport(String name) {
+    if (!statements.hasEntry(name)) {
+      throw createNotFoundError(name);
+    }
+    Map<String, String> parameters = request.run().parameters();
+    List<String> partitionColumns =
+        parameters.containsKey(JobSpec.Export.PARTITIONED)
+                && context.findEntry(name).orElseThrow() instanceof CatalogEntry.Table table
+            ? table.partitionColumns()
+            : List.of();
+    PlannedStatement.CreateTable copy = planCopy(name, partitionColumns);
+    TableSpec files =
+        new TableSpec(
+            copy.spec().schema(),
+            copy.spec().partitionFields(),
+            "parquet",
+            requireNonNull(parameters.get(JobSpec.Export.DIRECTORY)),
+            Map.of(),
+            true);
+    return statements.prepareWrite(
+        requireNonNull(copy.plan()),
+        context.getConnectors().getHive().beginExport(files, context.getJob()));
+  }
+
+  private PlannedStatement.CreateTable planCopy(String table, List<String> partitionColumns) {
+    String partitioning =
+        partitionColumns.isEmpty()
+            ? ""
+            : partitionColumns.stream()
+                .map(TableStatements::quoteName)
+                .collect(Collectors.joining(", ", " PARTITIONED BY (", ")"));
+    String sql =
+        "CREATE TABLE copied"
+            + partitioning
+            + " AS SELECT * FROM "
+            + TableStatements.quoteName(table);
+    return (PlannedStatement.CreateTable) SqlPlanner.planStatement(sql, context);
+  }
+
+  private PreparedJob prepareCreate(PlannedStatement.CreateTable create) {
+    return statements.createTable(
+        create.plan() == null ? TableStatements.NO_STAGES : create.plan(), create.spec());
+  }
+
+  private static WillowException createNotFoundError(String name) {
+    return new WillowException(ErrorCode.TABLE_NOT_FOUND, "Table " + name + " does not exist");
+  }
+}

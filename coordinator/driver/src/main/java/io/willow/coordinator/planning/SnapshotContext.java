@@ -1,0 +1,474 @@
+package io.willow.coordinator.planning;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.connector.directory.DirectoryConnector;
+import io.willow.connector.directory.DirectorySnapshot;
+import io.willow.coordinator.driver.preparation.JobPreparer;
+import io.willow.coordinator.driver.preparation.SplitList;
+import io.willow.coordinator.runtime.ThreadEventLoop;
+import io.willow.coordinator.state.Catalog;
+import io.willow.coordinator.state.ExternalUse;
+import io.willow.coordinator.state.FormerSchemas;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.format.HivePartitions;
+import io.willow.format.SparkValues;
+import io.willow.plan.expression.Expression;
+import io.willow.plan.file.ColumnProfile;
+import io.willow.plan.file.ScanSplit;
+import io.willow.plan.file.TableTarget;
+import io.willow.plan.node.PlanNode;
+import io.willow.spi.JobContext;
+import io.willow.spi.PartitionField;
+import io.willow.spi.ScanRequest;
+import io.willow.spi.SnapshotSelector;
+import io.willow.spi.TableRecord;
+import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
+import io.willow.sql.BroadcastPolicy;
+import io.willow.sql.CatalogEntry;
+import io.willow.sql.PlanningContext;
+import io.willow.sql.parser.SessionSettings;
+import io.willow.sql.parser.StatementParser;
+import io.willow.sql.statement.SqlPlanner;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One job's view of its tables. Each is loaded once, on first use. */
+final class SnapshotContext implements PlanningContext {
+  private static final long MIN_SPLIT_BYTES = 2L << 20;
+
+  /** Splits grow with the table so that their number stays near this. */
+  private static final int MAX_SPLIT_COUNT = 16_384;
+
+  private static final int MAX_CONCURRENT_TABLES = 16;
+
+  /** A long listing on a virtual thread would keep a carrier from heartbeats and Raft. */
+  private static final Executor PREFETCH_EXECUTOR =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("prefetch-", 0).daemon().factory());
+
+  private final JobPreparer.Request request;
+  private final Connectors connectors;
+  private final JobContext job;
+  private final DirectorySnapshot directories;
+  private final PlannerSettings settings;
+  private final Map<String, TableSnapshot> tables = new ConcurrentHashMap<>();
+  private final Map<String, String> outsideVersions = new ConcurrentHashMap<>();
+  private final Map<ScanKey, SplitList> splitsByScan = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<TableSnapshot>> prefetchedTables = new HashMap<>();
+
+  private final Map<String, Set<String>> selectedFiles = new HashMap<>();
+
+  private final Map<TableSpec, String> fileTableNames = new HashMap<>();
+
+  private record ScanKey(String table, List<Field> columns, List<Expression> filters) {}
+
+  SnapshotContext(
+      JobPreparer.Request request,
+      Connectors connectors,
+      PlannerSettings settings,
+      DirectorySnapshot directories) {
+    this.directories = directories;
+    this.request = request;
+    this.connectors = connectors;
+    this.settings = settings;
+    JobContext identity = Connectors.createContext(request.job());
+    job =
+        new JobContext(
+            identity.id(),
+            identity.submissionTime(),
+            identity.startTime(),
+            this::findTimeZone,
+            this::readsHiveSubdirectories);
+    if (request.job().execution() instanceof Job.Execution execution) {
+      outsideVersions.putAll(execution.externalUse().tableVersions());
+    }
+  }
+
+  /** Describes a plan that writes to {@code target}, once all of its tables are loaded. */
+  ExternalUse getExternalUse(TableTarget target) {
+    Map<String, String> versions = new TreeMap<>(outsideVersions);
+    // A query ends with its driver.
+    versions.put(
+        ExternalUse.DIRECTORY_LISTINGS,
+        request.run().hasOwner() ? "" : directories.encodeListings());
+    versions.remove(ExternalUse.DIRECTORY_LISTINGS, "");
+    return new ExternalUse(
+        versions,
+        target.directory() instanceof TableTarget.Directory directory
+            ? directory.location()
+            : null);
+  }
+
+  /** Lists the job's outside tables while its statement is parsed. */
+  void prefetchTables() {
+    request.job().spec().inputs().stream()
+        .filter(
+            name ->
+                request.tables().get(name) instanceof TableVersion table
+                    && table.definition().findRecord() != null)
+        .limit(MAX_CONCURRENT_TABLES)
+        .forEach(
+            name ->
+                prefetchedTables.put(
+                    name,
+                    CompletableFuture.supplyAsync(
+                        () ->
+                            requireNonNull(
+                                connectors.loadTable(
+                                    name, request.tables(), outsideVersions, directories, job)),
+                        PREFETCH_EXECUTOR)));
+  }
+
+  /** Plans the splits of different tables concurrently, ahead of {@link #planSplits}. */
+  void prefetchSplits(List<PlanNode.Scan> scans) {
+    IdentityHashMap<TableSnapshot, List<PlanNode.Scan>> scansByTable = new IdentityHashMap<>();
+    for (PlanNode.Scan scan : scans) {
+      if (tables.get(scan.table()) instanceof TableSnapshot table
+          && scansByTable.size() < MAX_CONCURRENT_TABLES) {
+        scansByTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(scan);
+      }
+    }
+    if (scansByTable.size() > 1) {
+      scansByTable.values().stream()
+          .map(
+              tableScans ->
+                  CompletableFuture.runAsync(
+                      () -> tableScans.forEach(this::planSplits), PREFETCH_EXECUTOR))
+          .toList()
+          .forEach(ThreadEventLoop::joinUnwrapped);
+    }
+  }
+
+  private ZoneId findTimeZone() {
+    String sql =
+        request.job().spec().statement() instanceof JobSpec.Sql text ? text.text() : "SELECT 1";
+    return SparkValues.parseZone(SqlPlanner.findTimeZone(sql, getParameters()));
+  }
+
+  boolean readsHiveSubdirectories() {
+    return request.job().spec().statement() instanceof JobSpec.Sql sql
+        && StatementParser.parseStatement(sql.text(), getParameters())
+            .session()
+            .getSettings()
+            .readsHiveSubdirectories();
+  }
+
+  /** Returns whether {@code name} is a path, or a directory table with inferred partitions. */
+  boolean mayReadPartitionSubdirectories(String name) {
+    return fileTableNames.containsValue(name)
+        || (request.tables().containsKey(name)
+            && request.tables().get(name).definition().findRecord() instanceof TableRecord record
+            && record.connector().equals(DirectoryConnector.NAME)
+            && !getMetadata(name).partitionFields().isEmpty()
+            && !DirectoryConnector.keepsSubdirectories(record));
+  }
+
+  long getSizeFactor() {
+    return settings.sizeFactor();
+  }
+
+  Connectors getConnectors() {
+    return connectors;
+  }
+
+  JobContext getJob() {
+    return job;
+  }
+
+  /** Makes the files of {@code spec} available to this job as the table {@code name}. */
+  void attachFiles(String name, TableSpec spec) {
+    tables.put(name, connectors.getHive().loadFiles(spec, job, directories));
+  }
+
+  /**
+   * Makes the files {@code locations} of the table {@code name} available as a table, and returns
+   * its name.
+   */
+  String selectFiles(String name, Set<String> locations) {
+    String selection = name + "$affected";
+    tables.put(selection, getTable(name));
+    selectedFiles.put(selection, locations);
+    return selection;
+  }
+
+  /** Returns null for a view and for a name that does not exist. */
+  @Nullable TableSnapshot findTable(String name) {
+    return tables.computeIfAbsent(
+        name,
+        _ ->
+            prefetchedTables.get(name) instanceof CompletableFuture<TableSnapshot> table
+                ? ThreadEventLoop.joinUnwrapped(table)
+                : loadTable(name));
+  }
+
+  private @Nullable TableSnapshot loadTable(String name) {
+    if (!request.tables().containsKey(name) && connectors.getIceberg().isOutsideName(name)) {
+      Stream<String> views =
+          request.tables().values().stream()
+              .map(
+                  table ->
+                      table.definition() instanceof TableDefinition.View view ? view.sql() : "");
+      String sql =
+          Stream.of(
+                  Stream.of(request.job().spec().describeStatement()),
+                  request.run().parameters().values().stream(),
+                  views)
+              .flatMap(texts -> texts)
+              .collect(Collectors.joining(" "));
+      connectors.getIceberg().checkSpellings(name, sql);
+    }
+    return connectors.loadTable(name, request.tables(), outsideVersions, directories, job);
+  }
+
+  TableSnapshot getTable(String name) {
+    TableSnapshot table = findTable(name);
+    if (table == null) {
+      throw new WillowException(
+          ErrorCode.TABLE_NOT_FOUND,
+          request.tables().containsKey(name)
+              ? name + " is a view, not a table"
+              : "Table " + name + " does not exist");
+    }
+    return table;
+  }
+
+  /**
+   * Makes an earlier snapshot of the table {@code name} available as a table, and returns its name.
+   */
+  @Override
+  public String findVersion(String name, SnapshotSelector selector) {
+    String version = formatVersionName(name, selector);
+    tables.put(version, getTable(name).getSnapshot(selector));
+    return version;
+  }
+
+  static String formatVersionName(String name, SnapshotSelector selector) {
+    // Names are lower-case, but two tags may differ only in case.
+    return name + "$" + selector.toString().replaceAll("\\p{Lu}", "^$0").toLowerCase(Locale.ROOT);
+  }
+
+  boolean isDirectoryTable(String name) {
+    return request.tables().get(name) instanceof TableVersion table
+        && table.definition().findRecord() instanceof TableRecord record
+        && record.connector().equals(DirectoryConnector.NAME);
+  }
+
+  /**
+   * Returns partition values in the form in which the files of the table {@code name} have them.
+   */
+  Map<String, String> normalizePartition(String name, Map<String, @Nullable String> partition) {
+    Schema schema = getMetadata(name).schema();
+    boolean hasHiveValues =
+        isDirectoryTable(name)
+            || (request.tables().get(name) instanceof TableVersion table
+                && table.definition() instanceof TableDefinition.Managed);
+    Map<String, String> values = new TreeMap<>();
+    for (String column : partition.keySet()) {
+      String text = partition.get(column);
+      Object value =
+          text == null
+              ? null
+              : HivePartitions.parseValue(schema.field(schema.indexOf(column)), text);
+      values.put(
+          HivePartitions.toKey(column),
+          hasHiveValues
+              ? HivePartitions.formatValue(value)
+              : HivePartitions.formatExactValue(value));
+    }
+    return values;
+  }
+
+  @Override
+  public String findFiles(TableSpec files) {
+    String location = requireNonNull(files.location());
+    return fileTableNames.computeIfAbsent(
+        files,
+        _ -> {
+          // One path may be read with several formats or options.
+          String name =
+              tables.containsKey(location) ? location + "$" + fileTableNames.size() : location;
+          attachFiles(name, files);
+          return name;
+        });
+  }
+
+  @Override
+  public TableSnapshot.Metadata getMetadata(String table) {
+    return getTable(table).getMetadata();
+  }
+
+  @Override
+  public TableSnapshot.MetadataRows readMetadataTable(String table, String name) {
+    return getTable(table).readMetadataTable(name);
+  }
+
+  @Override
+  public Map<String, Boolean> listEntries() {
+    Map<String, Boolean> entries = new HashMap<>();
+    request
+        .tables()
+        .forEach(
+            (name, table) -> {
+              // The other keys are those of earlier versions, which may have an earlier name.
+              if (name.equals(table.name())) {
+                entries.put(name, table.definition() instanceof TableDefinition.View);
+              }
+            });
+    return entries;
+  }
+
+  @Override
+  public List<String> listEqualityDeletes(String table) {
+    List<String> names = new ArrayList<>();
+    for (TableSnapshot deletes : getTable(table).listEqualityDeletes()) {
+      names.add(table + "$deletes" + names.size());
+      tables.put(names.getLast(), deletes);
+    }
+    return names;
+  }
+
+  @Override
+  public List<String> listOutsideTables(String database) {
+    connectors.checkCatalogIsConfigured(database);
+    return connectors.getIceberg().isOutsideName(database)
+        ? connectors.getIceberg().listTables(database)
+        : List.of();
+  }
+
+  @Override
+  public List<String> listOutsideDatabases() {
+    return connectors.getIceberg().listDatabases();
+  }
+
+  @Override
+  public Optional<CatalogEntry> findEntry(String name) {
+    if (request.tables().get(name) instanceof TableVersion version
+        && version.definition() instanceof TableDefinition.View view) {
+      return Optional.of(new CatalogEntry.View(view.sql(), view.schema().types()));
+    }
+    return Optional.ofNullable(findTable(name))
+        .map(TableSnapshot::getMetadata)
+        .map(
+            metadata ->
+                new CatalogEntry.Table(
+                    metadata.schema(),
+                    PartitionField.listIdentityColumns(metadata.partitionFields()),
+                    metadata.rowCount() * settings.sizeFactor(),
+                    metadata.sizeBytes() * settings.sizeFactor(),
+                    metadata.isColumnar()));
+  }
+
+  @Override
+  public Map<String, String> getParameters() {
+    JobSpec spec = request.job().spec();
+    Map<String, String> parameters =
+        new HashMap<>(
+            spec.isFromFirstRelease()
+                ? Map.of(SessionSettings.FIRST_RELEASE_VIEW, "true")
+                : request.run().getClusterDefaults(settings.sparkDefaults()));
+    if (spec.isFromEarlierRelease()) {
+      parameters.put(SessionSettings.EARLIER_RELEASE, "true");
+    }
+    parameters.putAll(request.run().removeClusterDefaults().parameters());
+    return parameters;
+  }
+
+  @Override
+  public Optional<Schema> findFormerSchema(String key) {
+    return FormerSchemas.findSchema(request.formerSchemas(), key, request.run().id());
+  }
+
+  @Override
+  public BroadcastPolicy getBroadcastPolicy() {
+    return BroadcastPolicy.forWorkers(request.workerCount(), request.minPoolBytes());
+  }
+
+  @Override
+  public long getRandomSeed() {
+    return UUID.fromString(job.id()).getLeastSignificantBits();
+  }
+
+  @Override
+  public Collection<String> expandViews(List<String> names) {
+    return Catalog.expandViews(names, this::listViewInputs);
+  }
+
+  List<String> listViewInputs(String name) {
+    return request.tables().get(name) instanceof TableVersion table
+            && table.definition() instanceof TableDefinition.View view
+        ? view.referencedTables()
+        : List.of();
+  }
+
+  @Override
+  public String formatCacheHistory() {
+    return request.cacheHistory().formatStatement();
+  }
+
+  @Override
+  public Instant getStartTime() {
+    return Instant.ofEpochMilli(request.statementStartMillis());
+  }
+
+  @Override
+  public double estimateScannedFraction(PlanNode.Scan scan) {
+    long scannedRows = planSplits(scan).getRowCount();
+    return (double) scannedRows / Math.max(1, getTable(scan.table()).getMetadata().rowCount());
+  }
+
+  @Override
+  public ColumnProfile getColumnProfile(String table, Field column) {
+    return getTable(table).getColumnProfile(column);
+  }
+
+  /** The splits do not depend on the cluster's size, so every driver of the job gets the same. */
+  SplitList planSplits(PlanNode.Scan scan) {
+    ScanKey key = new ScanKey(scan.table(), scan.columns(), scan.filters());
+    // Unlike computeIfAbsent, this holds no lock during I/O.
+    if (splitsByScan.get(key) instanceof SplitList planned) {
+      return planned;
+    }
+    try (Stream<ScanSplit> splits = getTable(scan.table()).openSplits(createScanRequest(scan))) {
+      SplitList planned = SplitList.collect(splits.iterator());
+      splitsByScan.put(key, planned);
+      return planned;
+    }
+  }
+
+  ScanRequest createScanRequest(PlanNode.Scan scan) {
+    TableSnapshot table = getTable(scan.table());
+    Set<String> locations = selectedFiles.get(scan.table());
+    return new ScanRequest(
+        new Schema(scan.columns()),
+        scan.filters(),
+        PartitionPruner.createFilter(scan),
+        locations == null ? ScanRequest.ALL_FILES : locations::contains,
+        Math.max(MIN_SPLIT_BYTES, table.getMetadata().sizeBytes() / MAX_SPLIT_COUNT));
+  }
+}

@@ -1,0 +1,199 @@
+package io.willow.coordinator.planning;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.driver.preparation.JobPreparer;
+import io.willow.coordinator.driver.preparation.PreparedJob;
+import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.plan.node.JobPlan;
+import io.willow.plan.node.PlanNode;
+import io.willow.spi.ScanRequest;
+import io.willow.spi.TableChange;
+import io.willow.spi.TableRecord;
+import io.willow.spi.TableSpec;
+import io.willow.spi.Transaction;
+import io.willow.spi.WriteMode;
+import io.willow.sql.PlannedStatement;
+import io.willow.sql.statement.SqlPlanner;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Prepares the statements that change a job's target, in the same way for every connector. */
+final class TableStatements {
+  static final JobPlan NO_STAGES = new JobPlan(List.of(), Map.of(), Schema.of());
+  static final PreparedJob NO_EFFECT = PreparedJob.ofChange(new CatalogChange.None());
+
+  private final JobPreparer.Request request;
+  private final SnapshotContext context;
+  private final Function<PreparedJob, Set<String>> subqueryRunner;
+
+  TableStatements(
+      JobPreparer.Request request,
+      SnapshotContext context,
+      Function<PreparedJob, Set<String>> subqueryRunner) {
+    this.request = request;
+    this.context = context;
+    this.subqueryRunner = subqueryRunner;
+  }
+
+  private String getTargetName() {
+    return requireNonNull(request.job().spec().target());
+  }
+
+  /** Returns whether {@code name} is a table or a view, without reading its files. */
+  boolean hasEntry(String name) {
+    return request.tables().containsKey(name)
+        || (context.getConnectors().getIceberg().isOutsideName(name)
+            && context.findTable(name) != null);
+  }
+
+  /** Creates or replaces the target. {@code plan} writes its rows, or is {@link #NO_STAGES}. */
+  PreparedJob createTable(JobPlan plan, TableSpec spec) {
+    String name = getTargetName();
+    return prepareWrite(
+        plan,
+        context
+            .getConnectors()
+            .beginCreate(name, spec, hasEntry(name), request.tables().get(name), context.getJob()));
+  }
+
+  /** Drops a table or a view that exists. */
+  PreparedJob dropEntry() {
+    String name = getTargetName();
+    TableVersion version = request.tables().get(name);
+    if (version == null) {
+      return prepareWrite(
+          NO_STAGES, context.getConnectors().getIceberg().beginDrop(name, context.getJob()));
+    }
+    return version.definition().findRecord() instanceof TableRecord record
+        ? prepareWrite(
+            NO_STAGES,
+            context
+                .getConnectors()
+                .getConnector(record.connector())
+                .beginDrop(name, context.getJob()))
+        : PreparedJob.ofChange(new CatalogChange.Drop());
+  }
+
+  PreparedJob writeRows(JobPlan plan, WriteMode mode) {
+    return prepareWrite(plan, context.getTable(getTargetName()).beginWrite(mode));
+  }
+
+  PreparedJob writeDirectory(JobPlan plan, TableSpec spec) {
+    return prepareWrite(
+        plan, context.getConnectors().getHive().beginDirectoryWrite(spec, context.getJob()));
+  }
+
+  PreparedJob changeTable(TableChange change) {
+    if (change instanceof TableChange.Rename rename) {
+      if (!rename.name().equals(request.job().spec().locks().secondTarget())) {
+        throw new IllegalStateException("The job has not locked the new name " + rename.name());
+      }
+      if (hasEntry(rename.name())) {
+        throw new WillowException(
+            ErrorCode.TABLE_ALREADY_EXISTS, "Table " + rename.name() + " already exists");
+      }
+      if (request.tables().containsKey(getTargetName())) {
+        if (context.getConnectors().getIceberg().isOutsideName(rename.name())) {
+          throw new WillowException(
+              ErrorCode.UNSUPPORTED,
+              "Cannot move table " + getTargetName() + " to another catalog as " + rename.name());
+        }
+        return PreparedJob.ofChange(new CatalogChange.Rename(rename.name()));
+      }
+    }
+    return prepareWrite(NO_STAGES, context.getTable(getTargetName()).beginChange(change));
+  }
+
+  /**
+   * Prepares a copy-on-write DELETE, UPDATE or MERGE. It first runs {@code fileQuery}, whose rows
+   * are the names of the files with affected rows. {@code writePlanner} gets the name of a table
+   * with only those files, and plans the write of the rows that replace them.
+   */
+  PreparedJob rewriteFiles(JobPlan fileQuery, Function<String, JobPlan> writePlanner) {
+    // Fails before the query runs if the table cannot be changed.
+    context.getTable(getTargetName()).beginWrite(new WriteMode.ReplaceFiles(Set.of(), true));
+    Set<String> locations =
+        subqueryRunner.apply(prepareQuery(fileQuery, new PreparedJob.Rows(fileQuery.schema())));
+    return writeRows(
+        writePlanner.apply(context.selectFiles(getTargetName(), locations)),
+        new WriteMode.ReplaceFiles(locations, true));
+  }
+
+  /** Merges the target's small files, and applies its delete files. */
+  PreparedJob compactTable(PlannedStatement.CompactTable compaction) {
+    String name = getTargetName();
+    Stream<ScanRequest> requests =
+        compaction.filter() instanceof JobPlan filter
+            ? filter.stages().stream()
+                .flatMap(stage -> stage.findNodes(PlanNode.Scan.class).stream())
+                .filter(scan -> scan.table().equals(name))
+                .map(context::createScanRequest)
+            : Stream.of(
+                new ScanRequest(Schema.of(), List.of(), _ -> true, ScanRequest.ALL_FILES, 1));
+    return compactFiles(
+        requests
+            .flatMap(
+                scan ->
+                    context
+                        .getTable(name)
+                        .selectFilesToCompact(scan, compaction.options())
+                        .stream())
+            .collect(Collectors.toSet()),
+        compaction.order());
+  }
+
+  /** The table may have been dropped or replaced since the job was submitted. */
+  PreparedJob compactAppends() {
+    if (!(request.tables().get(getTargetName()) instanceof TableVersion version
+        && version.definition() instanceof TableDefinition.Managed)) {
+      return NO_EFFECT;
+    }
+    ManagedTable table = (ManagedTable) context.getTable(getTargetName());
+    Set<String> locations = table.selectSmallAppends();
+    return locations.isEmpty()
+        ? NO_EFFECT
+        : prepareWrite(planCompaction(locations, ""), table.beginMerge(locations));
+  }
+
+  private PreparedJob compactFiles(Set<String> locations, String order) {
+    return locations.isEmpty()
+        ? NO_EFFECT
+        : writeRows(planCompaction(locations, order), new WriteMode.ReplaceFiles(locations, false));
+  }
+
+  private JobPlan planCompaction(Set<String> locations, String order) {
+    return SqlPlanner.planCompaction(
+        getTargetName(), context.selectFiles(getTargetName(), locations), order, context);
+  }
+
+  static String quoteName(String name) {
+    return "`" + name.replace("`", "``") + "`";
+  }
+
+  PreparedJob prepareWrite(JobPlan plan, Transaction transaction) {
+    return prepareStages(plan, transaction, new PreparedJob.NoResult());
+  }
+
+  PreparedJob prepareQuery(JobPlan plan, PreparedJob.Result result) {
+    return prepareStages(plan, new ManagedTransaction(new CatalogChange.None()), result);
+  }
+
+  private PreparedJob prepareStages(
+      JobPlan plan, Transaction transaction, PreparedJob.Result result) {
+    context.prefetchSplits(
+        plan.stages().stream()
+            .flatMap(stage -> stage.findNodes(PlanNode.Scan.class).stream())
+            .toList());
+    return StagePreparation.prepareJob(plan, context, transaction, result);
+  }
+}

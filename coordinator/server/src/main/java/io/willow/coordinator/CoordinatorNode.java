@@ -1,0 +1,504 @@
+package io.willow.coordinator;
+
+import io.willow.api.CoordinatorApi;
+import io.willow.coordinator.driver.JobProgress;
+import io.willow.coordinator.history.HistoryStore;
+import io.willow.coordinator.history.HistoryWriter;
+import io.willow.coordinator.history.JobHistory;
+import io.willow.coordinator.http.HttpEndpoint;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.peer.PeerCatalogs;
+import io.willow.coordinator.peer.PeerNetwork;
+import io.willow.coordinator.peer.PeerReply;
+import io.willow.coordinator.peer.PeerRequest;
+import io.willow.coordinator.planning.Connectors;
+import io.willow.coordinator.planning.PlannerSettings;
+import io.willow.coordinator.planning.PlanningCrashes;
+import io.willow.coordinator.planning.SqlJobPreparer;
+import io.willow.coordinator.raft.LogConsumer;
+import io.willow.coordinator.raft.RaftNode;
+import io.willow.coordinator.runtime.Offloader;
+import io.willow.coordinator.runtime.ReplicatedLog;
+import io.willow.coordinator.runtime.S3CredentialSource;
+import io.willow.coordinator.runtime.ThreadEventLoop;
+import io.willow.coordinator.service.BlockFile;
+import io.willow.coordinator.service.ClusterReporter;
+import io.willow.coordinator.service.CoordinatorService;
+import io.willow.coordinator.service.DefinitionLoader;
+import io.willow.coordinator.service.EventLoopClient;
+import io.willow.coordinator.service.HistoryRecorder;
+import io.willow.coordinator.service.JobSubmitter;
+import io.willow.coordinator.service.SubquerySession;
+import io.willow.coordinator.service.TaskInspector;
+import io.willow.coordinator.service.WorkerTelemetry;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.LogEntry;
+import io.willow.coordinator.state.Members;
+import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.StateCodec;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.InputFile;
+import io.willow.format.table.FileCatalog;
+import io.willow.plan.file.DataFile;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.CoordinatorAddress;
+import io.willow.rpc.NodeConfig;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.data.DataClient;
+import io.willow.rpc.transport.BatchingSender;
+import io.willow.rpc.transport.Connection;
+import io.willow.rpc.transport.MessageChannel;
+import io.willow.rpc.transport.TlsContexts;
+import io.willow.rpc.transport.Transport;
+import io.willow.scheduler.DemandPredictor;
+import io.willow.scheduler.Packing;
+import io.willow.scheduler.PushMergePolicy;
+import io.willow.scheduler.SizingOptions;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a {@link ControlPlane} to real time, Raft, the network, the planner and HTTP. */
+public final class CoordinatorNode implements AutoCloseable {
+  private static final long DEFAULT_SNAPSHOT_INTERVAL = 8_192;
+  private static final long DEFAULT_UNSHARDED_JOBS = 64;
+  private static final long DEFAULT_HISTORY_DAYS = 30;
+  private static final long DEFAULT_HISTORY_BYTES = 2L << 30;
+
+  /**
+   * A short job logs its layouts with its commit. A failover repeats at most this much of a stage.
+   */
+  private static final long LAZY_PROPOSAL_MILLIS = 500;
+
+  /** A layout of this many splits or partitions takes a few milliseconds. */
+  private static final long MAX_INLINE_SIZE = 2_048;
+
+  /** A worker's reader blocks beyond this backlog, which pushes back through TCP. */
+  private static final int MAX_QUEUED_EVENTS_PER_WORKER = 256;
+
+  private final long sessionId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  private final NodeConfig config;
+  private final ThreadEventLoop loop;
+  private final Transport transport;
+  private final PeerNetwork peers;
+  private final RaftNode raft;
+  private final ControlPlane controlPlane;
+  private final EventLoopClient access;
+  private final JobSubmitter submitter;
+  private final WorkerTelemetry telemetry;
+  private final HistoryStore history;
+  private final HistoryWriter historyWriter;
+  private final HistoryRecorder recorder;
+  private final TaskInspector inspector;
+  private final DataClient dataClient;
+  private final ExternalStorage storage;
+  private final S3CredentialSource credentials;
+  private final FileCatalog files;
+  private final Connectors connectors;
+  private final PeerCatalogs peerCatalogs;
+  private final SqlJobPreparer preparer;
+  private final BatchingSender commandSender = new BatchingSender();
+  private final Deque<AutoCloseable> servers = new ArrayDeque<>();
+  private volatile boolean isServing;
+
+  /** {@code failureHandler} receives errors after which the node must not continue. */
+  public CoordinatorNode(NodeConfig config, Consumer<Throwable> failureHandler) throws IOException {
+    this.config = config;
+    loop = new ThreadEventLoop(failureHandler);
+    transport = Transport.create(config);
+    dataClient = new DataClient(transport);
+    storage = new ExternalStorage(config.toProperties());
+    credentials = new S3CredentialSource(config.toProperties(), storage);
+    peers =
+        new PeerNetwork(
+            transport,
+            config.coordinators().stream()
+                .filter(address -> !address.id().equals(config.nodeId()))
+                .toList());
+    history =
+        new HistoryStore(
+            config.dataDirectory().resolve("history.mv"),
+            new HistoryStore.Limits(
+                Duration.ofDays(config.getLong("history.max-days", DEFAULT_HISTORY_DAYS)),
+                config.getLong("history.max-bytes", DEFAULT_HISTORY_BYTES)),
+            loop::getWallClockMillis);
+    historyWriter =
+        new HistoryWriter(
+            history,
+            jobs ->
+                peers.broadcastRequest(
+                    new PeerRequest.StoreJobs(jobs), PeerReply.StoredJobs.class));
+    telemetry = new WorkerTelemetry(loop, historyWriter::addSamples);
+    files = new FileCatalog(this::openFile);
+    connectors = new Connectors(storage, files, config.properties(), this::findCatalogCoordinator);
+    peerCatalogs = new PeerCatalogs(peers, config.nodeId(), connectors.listOutsideCatalogs());
+    preparer =
+        new SqlJobPreparer(
+            connectors,
+            this::runSubquery,
+            PlannerSettings.readConfig(config),
+            new PlanningCrashes(
+                Path.of(
+                    config
+                        .toProperties()
+                        .getProperty("node.directory", config.dataDirectory().toString()))));
+    RaftBridge bridge = new RaftBridge();
+    raft =
+        new RaftNode(
+            new RaftNode.Options(
+                config.nodeId(),
+                config.coordinators().stream().map(CoordinatorAddress::id).toList(),
+                config.dataDirectory().resolve("raft"),
+                Math.toIntExact(
+                    config.getLong("coordinator.snapshot-interval", DEFAULT_SNAPSHOT_INTERVAL)),
+                getStartMode(config)),
+            peers,
+            bridge);
+    Members.Coordinator self =
+        new Members.Coordinator(
+            config.nodeId(),
+            sessionId,
+            ProcessHandle.current().pid(),
+            config.dataDirectory().toString());
+    int unshardedJobCount =
+        Math.toIntExact(config.getLong("coordinator.unsharded-jobs", DEFAULT_UNSHARDED_JOBS));
+    controlPlane =
+        new ControlPlane(
+            self,
+            new ControlPlane.Environment(
+                loop,
+                new Offloader(loop, Thread::startVirtualThread, MAX_INLINE_SIZE),
+                new SplittableRandom(),
+                bridge,
+                LAZY_PROPOSAL_MILLIS,
+                preparer,
+                config.allowedPaths(),
+                new ServiceObserver()),
+            unshardedJobCount,
+            new SizingOptions(
+                config.getLong("coordinator.max-task-bytes", Long.MAX_VALUE),
+                config.getLong("scheduler.partition-size-percent", 100),
+                Packing.parseList(
+                    config
+                        .toProperties()
+                        .getProperty(
+                            "scheduler.packing",
+                            config.memoryPolicy().equals("elastic")
+                                ? "free,admit,size,passes"
+                                : ""))),
+            new PushMergePolicy(
+                Math.toIntExact(
+                    config.getLong(
+                        "coordinator.push-merge-min-sources",
+                        PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT)),
+                Math.toIntExact(
+                    config.getLong(
+                        "coordinator.forwarding-min-hosts",
+                        PushMergePolicy.DEFAULT_MIN_FORWARDING_HOST_COUNT))),
+            new DemandPredictor(
+                config.memoryPolicy().equals("peak"),
+                config.getLong("scheduler.history-nights", 1) > 0,
+                config.getLong("scheduler.prediction-percent", 100) / 100.0));
+    access = new EventLoopClient(loop, controlPlane.getProposer(), controlPlane::findLeaderId);
+    submitter =
+        new JobSubmitter(
+            access,
+            sessionId,
+            controlPlane.getState(),
+            controlPlane.getProposer(),
+            new DefinitionLoader(access, controlPlane.getState(), storage),
+            unshardedJobCount,
+            PlannerSettings.readConfig(config).sparkDefaults());
+    inspector = new TaskInspector(access, loop, controlPlane.getWorkers());
+    recorder =
+        new HistoryRecorder(
+            controlPlane.getState().getJobs(),
+            controlPlane.getWorkers(),
+            controlPlane.getBackground(),
+            telemetry,
+            historyWriter);
+  }
+
+  private static RaftNode.StartMode getStartMode(NodeConfig config) {
+    if (config.getBoolean("force-rejoin")) {
+      return RaftNode.StartMode.FORCE_REJOIN;
+    }
+    if (config.getBoolean("bootstrap")) {
+      return RaftNode.StartMode.BOOTSTRAP;
+    }
+    return config.getBoolean("restored") ? RaftNode.StartMode.RESTORED : RaftNode.StartMode.REJOIN;
+  }
+
+  public void start() throws IOException {
+    CoordinatorAddress self =
+        config.coordinators().stream()
+            .filter(address -> address.id().equals(config.nodeId()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "coordinators does not list node.id " + config.nodeId()));
+    CompletableFuture<Void> warmUp = preparer.warmUp();
+    servers.push(peers.listen(config.host(), self.raftPort(), this::handlePeerRequest));
+    Thread.startVirtualThread(peerCatalogs::exchangeNames);
+    raft.start();
+    loop.execute(controlPlane::start);
+    servers.push(transport.listen(config.host(), config.rpcPort(), this::serveWorker));
+    warmUp.join();
+    String token = config.readToken();
+    Path keystore = config.tlsKeystore();
+    CoordinatorApi service =
+        new CoordinatorService(
+            new ClusterReporter(
+                access,
+                controlPlane.getState(),
+                controlPlane.getWorkers(),
+                peers,
+                config,
+                this::getReadiness),
+            access,
+            submitter,
+            controlPlane.getState(),
+            controlPlane.getProposer(),
+            controlPlane.getWorkers(),
+            controlPlane.getDrivers(),
+            telemetry,
+            inspector,
+            history,
+            peers,
+            dataClient,
+            storage,
+            files);
+    servers.push(
+        HttpEndpoint.start(
+            new InetSocketAddress(config.host(), self.httpPort()),
+            token,
+            keystore == null ? null : TlsContexts.loadContext(keystore, token),
+            service));
+    isServing = true;
+  }
+
+  /** Returns true once the Raft server has failed for good. */
+  public boolean hasFailed() {
+    return raft.hasStopped();
+  }
+
+  private Set<String> runSubquery(JobSpec.Subquery subquery) {
+    return new SubquerySession(
+            access,
+            submitter,
+            controlPlane.getState(),
+            controlPlane.getProposer(),
+            controlPlane.getDrivers(),
+            dataClient)
+        .runSubquery(subquery);
+  }
+
+  private InputFile openFile(DataFile file) throws IOException {
+    BlockId blockId = BlockId.parseLocation(file.location());
+    return blockId == null
+        ? storage.open(file)
+        : new BlockFile(access, controlPlane.getLocator(), dataClient, blockId);
+  }
+
+  private void serveWorker(Connection connection) {
+    var channel = new MessageChannel<>(connection, WorkerEvent.class, WorkerCommand.class);
+    Consumer<WorkerCommand> sender = command -> commandSender.send(channel, command);
+    WorkerConnection worker = new WorkerConnection(controlPlane, sender, channel::close);
+    credentials.addWorker(sender);
+    Semaphore backlog = new Semaphore(MAX_QUEUED_EVENTS_PER_WORKER);
+    try {
+      channel.receiveUntilClosed(
+          event -> {
+            backlog.acquireUninterruptibly();
+            loop.execute(
+                () -> {
+                  backlog.release();
+                  worker.onEvent(event);
+                });
+          });
+    } finally {
+      credentials.removeWorker(sender);
+      loop.execute(worker::onClosed);
+    }
+  }
+
+  private PeerReply.Readiness getReadiness() {
+    String waitReason = isServing ? raft.getRejoinWaitReason() : "Starting";
+    if (waitReason == null && loop.call(() -> controlPlane.findLeaderId() == null)) {
+      waitReason =
+          raft.getLeaderId() == null
+              ? "Waiting for a majority of coordinators to elect a leader"
+              : "Catching up with the leader's log";
+    }
+    return new PeerReply.Readiness(config.nodeId(), waitReason);
+  }
+
+  private Optional<String> findCatalogCoordinator(String catalog) {
+    return peerCatalogs.findCoordinator(catalog);
+  }
+
+  private PeerReply handlePeerRequest(PeerRequest request) throws IOException {
+    return switch (request) {
+      case PeerRequest.Raft call -> new PeerReply.Raft(raft.handleRequest(call.request()));
+      case PeerRequest.FindStoredJob find ->
+          new PeerReply.StoredJobs(
+              new JobHistory(history)
+                  .findJob(find.jobId()).map(JobHistory.EncodedJob::of).stream().toList());
+      case PeerRequest.StoreJobs store -> {
+        historyWriter.addJobsOfPeer(store.jobs());
+        yield new PeerReply.StoredJobs(List.of());
+      }
+      case PeerRequest.ExchangeCatalogs exchange -> peerCatalogs.handleExchange(exchange);
+      case PeerRequest.CheckReady _ -> getReadiness();
+      case PeerRequest.ListProgress _ ->
+          new PeerReply.Progress(loop.call(() -> controlPlane.getDrivers().listProgress()));
+      case PeerRequest.GetProgress get ->
+          new PeerReply.Progress(
+              loop.call(
+                  () ->
+                      Stream.ofNullable(controlPlane.getDrivers().findProgress(get.jobId()))
+                          .toList()));
+    };
+  }
+
+  @Override
+  public void close() throws Exception {
+    while (!servers.isEmpty()) {
+      servers.pop().close();
+    }
+    raft.close();
+    historyWriter.close();
+    transport.close();
+    credentials.close();
+    commandSender.close();
+    preparer.close();
+    loop.close();
+  }
+
+  /** Moves entries and snapshots between Ratis's threads and the event loop. */
+  private final class RaftBridge implements ReplicatedLog, LogConsumer {
+    @Override
+    public void append(LogEntry entry) {
+      // Compression would block the loop for up to 30 ms. The state ignores a late duplicate.
+      raft.append(() -> StateCodec.ENTRY.encode(entry));
+    }
+
+    @Override
+    public @Nullable String getLeaderId() {
+      return raft.getLeaderId();
+    }
+
+    @Override
+    public boolean isResponsive(String coordinatorId) {
+      return raft.isResponsive(coordinatorId);
+    }
+
+    @Override
+    public void resignLeadership() {
+      raft.resignLeadership();
+    }
+
+    @Override
+    public void applyEntry(byte[] bytes) {
+      LogEntry entry = StateCodec.ENTRY.decode(bytes);
+      applyOnLoop(bytes, () -> controlPlane.applyEntry(entry));
+    }
+
+    private void applyOnLoop(byte[] bytes, Runnable change) {
+      int formatVersion = StateCodec.readVersion(bytes);
+      loop.execute(
+          () -> {
+            change.run();
+            controlPlane.getState().observeFormatVersion(formatVersion);
+          });
+    }
+
+    @Override
+    public Supplier<byte[]> captureSnapshot() {
+      ClusterState.Snapshot snapshot = loop.call(controlPlane.getState()::createSnapshot);
+      return () -> StateCodec.SNAPSHOT.encode(snapshot);
+    }
+
+    @Override
+    public void restoreSnapshot(byte[] bytes) {
+      ClusterState.Snapshot snapshot = StateCodec.SNAPSHOT.decode(bytes);
+      applyOnLoop(bytes, () -> controlPlane.restoreSnapshot(snapshot));
+    }
+
+    @Override
+    public boolean isSnapshotIntact(byte[] bytes) {
+      return StateCodec.SNAPSHOT.canDecode(bytes);
+    }
+
+    @Override
+    public void onLeaderChanged() {
+      loop.execute(controlPlane::onLeaderChanged);
+    }
+
+    @Override
+    public void onBackupApplied(Runnable onHandled) {
+      loop.execute(() -> controlPlane.failRestoredJobs(connectors::isOutsideName, onHandled));
+    }
+  }
+
+  private final class ServiceObserver implements ControlPlane.Observer {
+    @Override
+    public void onProgress() {
+      access.onProgress();
+    }
+
+    @Override
+    public void onTaskList(WorkerSession worker, WorkerEvent.TaskList tasks) {
+      inspector.onTaskList(worker.getId(), tasks, loop.getElapsedMillis());
+    }
+
+    @Override
+    public void onRunSubmitted(Run run) {
+      telemetry.onRunSubmitted(run);
+    }
+
+    @Override
+    public void onRunFinished(Run run) {
+      telemetry.onRunFinished(run);
+      recorder.onRunFinished(run);
+    }
+
+    @Override
+    public void onFinishedRunChanged(Run run) {
+      recorder.recordRunLater(run.spec().id());
+    }
+
+    @Override
+    public void onJobEnded(JobProgress progress) {
+      recorder.onJobEnded(progress);
+    }
+
+    @Override
+    public void onSnapshotRestored() {
+      telemetry.resetRuns(controlPlane.getState().getJobs().listUnfinishedRuns());
+      recorder.onSnapshotRestored();
+    }
+
+    @Override
+    public void onHeartbeat(WorkerSession worker, WorkerEvent.Heartbeat heartbeat) {
+      telemetry.onHeartbeat(worker.getInfo(), heartbeat);
+    }
+  }
+}

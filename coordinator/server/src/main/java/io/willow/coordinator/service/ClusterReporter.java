@@ -1,0 +1,205 @@
+package io.willow.coordinator.service;
+
+import io.willow.api.ClusterStatus;
+import io.willow.api.DiskStatus;
+import io.willow.api.NodeStatus;
+import io.willow.api.WorkerLoad;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.peer.PeerNetwork;
+import io.willow.coordinator.peer.PeerReply;
+import io.willow.coordinator.peer.PeerRequest;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Members;
+import io.willow.rpc.CoordinatorAddress;
+import io.willow.rpc.NodeConfig;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WorkerInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reports the state of every node as this coordinator sees it. */
+public final class ClusterReporter {
+  private static final String FAILED_DISK_REASON =
+      "Its drain waits, because its failed disk may hold files that lack copies. Repair the disk, or"
+          + " drop the tables that lack files and cancel the jobs that read them";
+
+  private final EventLoopClient access;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
+  private final PeerNetwork peers;
+  private final NodeConfig config;
+  private final Supplier<PeerReply.Readiness> localReadiness;
+
+  public ClusterReporter(
+      EventLoopClient access,
+      ClusterState state,
+      WorkerRegistry workers,
+      PeerNetwork peers,
+      NodeConfig config,
+      Supplier<PeerReply.Readiness> localReadiness) {
+    this.state = state;
+    this.workers = workers;
+    this.access = access;
+    this.peers = peers;
+    this.config = config;
+    this.localReadiness = localReadiness;
+  }
+
+  /** Answers even without a quorum, because that is when an operator needs it most. */
+  ClusterStatus getClusterStatus() {
+    Map<String, PeerReply.Readiness> replies = new HashMap<>();
+    peers
+        .broadcastRequest(new PeerRequest.CheckReady(), PeerReply.Readiness.class)
+        .forEach(reply -> replies.put(reply.coordinatorId(), reply));
+    replies.put(config.nodeId(), localReadiness.get());
+    boolean hasLeader = access.callOnLoop(access::findLeaderId) != null;
+    // The census may miss a drain or a commit during it, so only workers that are idle before it
+    // can be reported as drained. Without a leader, the local catalog may lack files.
+    Set<String> drainingIds =
+        hasLeader ? access.callOnLoop(this::listIdleDrainingWorkers) : Set.of();
+    UnderReplicatedFiles census = UnderReplicatedFiles.collect(access, state, workers);
+    Long underReplicatedCount = hasLeader ? census.getBlockCount() : null;
+    return access.callOnLoop(
+        () -> {
+          List<NodeStatus> nodes = new ArrayList<>();
+          config
+              .coordinators()
+              .forEach(
+                  address -> nodes.add(describeCoordinator(address, replies.get(address.id()))));
+          Map<String, WorkerInfo> known = new HashMap<>();
+          workers
+              .getRefusals()
+              .forEach(refusal -> known.put(refusal.worker().id(), refusal.worker()));
+          state.getMembers().getWorkers().forEach(worker -> known.put(worker.id(), worker));
+          known.values().stream()
+              .sorted(
+                  Comparator.<WorkerInfo>comparingInt(worker -> worker.id().length())
+                      .thenComparing(WorkerInfo::id))
+              .forEach(
+                  worker ->
+                      nodes.add(
+                          describeWorker(
+                              worker,
+                              drainingIds.contains(worker.id())
+                                  && !census.hasBlockOnWorker(state, worker.id()),
+                              census)));
+          return new ClusterStatus(nodes, underReplicatedCount);
+        });
+  }
+
+  private Set<String> listIdleDrainingWorkers() {
+    return workers.listAvailable().stream()
+        .filter(worker -> !worker.holdsUnfinishedWork())
+        .map(WorkerSession::getId)
+        .filter(state.getMembers()::isDraining)
+        .collect(Collectors.toSet());
+  }
+
+  private NodeStatus describeCoordinator(
+      CoordinatorAddress address, PeerReply.@Nullable Readiness readiness) {
+    String leaderId = access.findLeaderId();
+    Members.Coordinator process = state.getMembers().findCoordinator(address.id());
+    boolean isUp = readiness != null && readiness.waitReason() == null;
+    return new NodeStatus(
+        address.id(),
+        NodeStatus.Role.COORDINATOR,
+        toState(isUp),
+        isUp && address.id().equals(leaderId),
+        address.host(),
+        process == null ? 0 : process.pid(),
+        process == null ? "" : process.dataDirectory(),
+        (config.tlsKeystore() == null ? "http://" : "https://")
+            + address.host()
+            + ":"
+            + address.httpPort(),
+        null,
+        readiness == null ? null : readiness.waitReason());
+  }
+
+  private NodeStatus describeWorker(
+      WorkerInfo registered, boolean areBlocksCopied, UnderReplicatedFiles census) {
+    WorkerSession session = workers.findAvailable(registered.id());
+    WorkerInfo info = session == null ? registered : session.getInfo();
+    WorkerEvent.Heartbeat heartbeat = session == null ? null : session.getHeartbeat();
+    return new NodeStatus(
+        info.id(),
+        NodeStatus.Role.WORKER,
+        toState(session != null),
+        false,
+        info.address().host(),
+        info.pid(),
+        info.dataDirectory(),
+        "tcp://" + info.address().host() + ":" + info.address().port(),
+        heartbeat == null ? null : describeLoad(info, heartbeat, areBlocksCopied),
+        workers.getRefusals().stream()
+            .filter(refusal -> refusal.worker().id().equals(info.id()))
+            .map(refusal -> NodeStatus.formatRefusal(refusal.worker().pid()) + refusal.reason())
+            .reduce((first, second) -> first + ". " + second)
+            .orElse(session == null ? null : findDrainWaitReason(session, census)));
+  }
+
+  private @Nullable String findDrainWaitReason(WorkerSession worker, UnderReplicatedFiles census) {
+    if (census.needsFailedDisk(worker)) {
+      return FAILED_DISK_REASON;
+    }
+    if (!state.getMembers().isDraining(worker.getId())
+        || !census.hasBlockOnWorker(state, worker.getId())) {
+      return null;
+    }
+    List<String> fullIds = workers.listWorkersWithoutDiskSpace();
+    return fullIds.isEmpty()
+        ? null
+        : "Its files cannot be copied to "
+            + String.join(", ", fullIds)
+            + " for lack of disk space. If the drain does not end, add space or undrain it";
+  }
+
+  private WorkerLoad describeLoad(
+      WorkerInfo info, WorkerEvent.Heartbeat heartbeat, boolean areBlocksCopied) {
+    var memory = heartbeat.memory();
+    var tasks = memory.tasks();
+    boolean isDraining = state.getMembers().isDraining(info.id());
+
+    boolean isDrained = isDraining && !heartbeat.hasTaskState() && areBlocksCopied;
+    return new WorkerLoad(
+        info.cores(),
+        info.poolBytes(),
+        memory.grants().budgetBytes(),
+        memory.grants().grantedBytes(),
+        tasks.admittedCount() - tasks.pausedCount(),
+        tasks.queuedCount(),
+        tasks.pausedCount(),
+        memory.spill().spilledBytes(),
+        tasks.pauseCount(),
+        tasks.watchdogReportCount(),
+        memory.pages().liveCount(),
+        memory.spill().usedBytes(),
+        memory.grants().revocationCount(),
+        memory.latencies().safePoint().p99Nanos() / 1000,
+        memory.latencies().firstFreedBytes().p99Nanos() / 1000,
+        isDraining,
+        isDrained,
+        heartbeat.disks().stream()
+            .map(
+                disk ->
+                    new DiskStatus(
+                        disk.directory(),
+                        disk.isUsable(),
+                        disk.freeBytes(),
+                        disk.faultCount(),
+                        disk.lastFault()))
+            .toList());
+  }
+
+  private static NodeStatus.State toState(boolean isUp) {
+    return isUp ? NodeStatus.State.UP : NodeStatus.State.DOWN;
+  }
+}

@@ -1,0 +1,418 @@
+package io.willow.coordinator.service;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.api.ApiException;
+import io.willow.api.ClusterStatus;
+import io.willow.api.ColumnInfo;
+import io.willow.api.CoordinatorApi;
+import io.willow.api.ExportRequest;
+import io.willow.api.JobDetail;
+import io.willow.api.JobStatus;
+import io.willow.api.MemoryBudget;
+import io.willow.api.MemorySample;
+import io.willow.api.QueryRequest;
+import io.willow.api.QueryResult;
+import io.willow.api.QueueStatus;
+import io.willow.api.RunAnalysis;
+import io.willow.api.RunReport;
+import io.willow.api.RunRequest;
+import io.willow.api.RunSummary;
+import io.willow.api.SessionState;
+import io.willow.api.TableInfo;
+import io.willow.api.TableSource;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.connector.directory.DirectoryConnector;
+import io.willow.coordinator.driver.DriverManager;
+import io.willow.coordinator.history.HistoryStore;
+import io.willow.coordinator.history.JobHistory;
+import io.willow.coordinator.history.RunHistory;
+import io.willow.coordinator.history.TimelineHistory;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.peer.PeerNetwork;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.format.table.FileCatalog;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.data.DataClient;
+import io.willow.spi.JobContext;
+import io.willow.spi.TableRecord;
+import io.willow.sql.TargetFiles;
+import io.willow.sql.parser.TableScope;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+
+/** The {@link CoordinatorApi} of one coordinator. Followers serve it just as the leader does. */
+public final class CoordinatorService implements CoordinatorApi {
+  private static final Pattern TABLE_NAME =
+      Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]{0,127}");
+
+  private final EventLoopClient access;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
+  private final WorkerTelemetry telemetry;
+  private final DirectoryConnector hive;
+  private final JobSubmitter submitter;
+  private final JobReporter jobReporter;
+  private final RunReporter runReporter;
+  private final TimelineHistory timelines;
+  private final ClusterReporter clusterReporter;
+  private final QueryRunner queryRunner;
+
+  public CoordinatorService(
+      ClusterReporter clusterReporter,
+      EventLoopClient access,
+      JobSubmitter submitter,
+      ClusterState state,
+      Proposer proposer,
+      WorkerRegistry workers,
+      DriverManager drivers,
+      WorkerTelemetry telemetry,
+      TaskInspector inspector,
+      HistoryStore history,
+      PeerNetwork peers,
+      DataClient dataClient,
+      ExternalStorage storage,
+      FileCatalog files) {
+    this.state = state;
+    this.workers = workers;
+    hive = new DirectoryConnector(storage, files);
+    this.access = access;
+    this.telemetry = telemetry;
+    this.submitter = submitter;
+    ProgressCollector collector = new ProgressCollector(access, state, workers, drivers, peers);
+    jobReporter =
+        new JobReporter(access, state, peers, collector, inspector, new JobHistory(history));
+    runReporter = new RunReporter(access, state, collector, telemetry, new RunHistory(history));
+    timelines = new TimelineHistory(history);
+    this.clusterReporter = clusterReporter;
+    queryRunner = new QueryRunner(access, state, proposer, drivers, submitter, dataClient);
+  }
+
+  @Override
+  public ClusterStatus getClusterStatus() {
+    return clusterReporter.getClusterStatus();
+  }
+
+  @Override
+  public List<MemorySample> getMemoryTimeline(String workerId, int minutes) {
+    checkWorkerExists(workerId);
+    long nowMillis = System.currentTimeMillis();
+    return timelines.loadSamples(
+        workerId,
+        nowMillis - TimeUnit.MINUTES.toMillis(minutes),
+        nowMillis,
+        access.callOnLoop(() -> telemetry.getTimeline(workerId)));
+  }
+
+  @Override
+  public void setDraining(String workerId, boolean draining) {
+    changeDraining(
+        workerId,
+        draining ? new Command.TryDrain(workerId) : new Command.SetDraining(workerId, false));
+    if (draining && !access.callOnLoop(() -> state.getMembers().isDraining(workerId))) {
+      String reason =
+          access.callOnLoop(
+              () ->
+                  Objects.requireNonNullElse(
+                      state.getMembers().findDrainRefusal(workerId),
+                      "too few workers remained during another drain"));
+      throw new ApiException(
+          ApiException.Kind.CONFLICT,
+          "Cannot drain %s: %s. Add or undrain a worker first, or accept that with 'cluster drain --force'"
+              .formatted(workerId, reason));
+    }
+  }
+
+  @Override
+  public void forceDrain(String workerId) {
+    changeDraining(workerId, new Command.SetDraining(workerId, true));
+  }
+
+  private void changeDraining(String workerId, Command change) {
+    new RequestFence(access, state, "drain/" + workerId)
+        .applyOnce(
+            () -> {
+              checkWorkerExists(workerId);
+              return List.of(change);
+            });
+  }
+
+  @Override
+  public void setMemoryBudget(String workerId, MemoryBudget budget) {
+    new RequestFence(access, state, "memory-budget/" + workerId)
+        .applyOnce(
+            () -> {
+              sendMemoryBudget(workerId, budget);
+              return List.of();
+            });
+  }
+
+  private void sendMemoryBudget(String workerId, MemoryBudget budget) {
+    checkWorkerExists(workerId);
+    access.callOnLoop(
+        () -> {
+          WorkerSession worker = workers.findAvailable(workerId);
+          if (worker == null) {
+            throw new ApiException(ApiException.Kind.UNAVAILABLE, workerId + " is down");
+          }
+          worker.send(new WorkerCommand.SetMemoryBudget(budget.bytes()));
+          return true;
+        });
+  }
+
+  private void checkWorkerExists(String workerId) {
+    if (access.readLatest(() -> state.getMembers().findWorker(workerId) == null)) {
+      throw new ApiException(ApiException.Kind.NOT_FOUND, "No worker has the id " + workerId);
+    }
+  }
+
+  @Override
+  public void submitRun(RunRequest request) {
+    submitter.submitRun(request);
+  }
+
+  @Override
+  public RunReport getRun(String runId, long waitMillis) {
+    return runReporter.getRun(runId, waitMillis);
+  }
+
+  @Override
+  public List<RunSummary> listRuns(int limit, long beforeMillis) {
+    return runReporter.listRuns(limit, beforeMillis);
+  }
+
+  @Override
+  public RunAnalysis analyzeRun(String runId) {
+    return runReporter.analyzeRun(runId);
+  }
+
+  @Override
+  public void cancelRun(String runId) {
+    submitter.cancelRun(runId);
+  }
+
+  @Override
+  public List<QueueStatus> listQueues() {
+    return access.readLatest(() -> state.getJobs().getQueues().listQueues());
+  }
+
+  @Override
+  public void setQueueWeight(String queue, QueueStatus.Weight weight) {
+    QueueStatus.checkName(queue);
+    new RequestFence(access, state, "queue/" + queue)
+        .applyOnce(() -> List.of(new Command.SetQueueWeight(queue, weight.weight())));
+  }
+
+  @Override
+  public List<JobStatus> listJobs(int limit) {
+    return jobReporter.listJobs(limit);
+  }
+
+  @Override
+  public JobDetail getJob(String idOrName) {
+    return jobReporter.getJob(idOrName);
+  }
+
+  @Override
+  public JobStatus cancelJob(String idOrName) {
+    return jobReporter.cancelJob(idOrName);
+  }
+
+  @Override
+  public QueryResult executeQuery(QueryRequest request) {
+    return queryRunner.executeQuery(request);
+  }
+
+  @Override
+  public SessionState resolveSession(QueryRequest request) {
+    return queryRunner.resolveSession(request);
+  }
+
+  @Override
+  public List<TableInfo> listTables() {
+    return access.readLatest(() -> state.getCatalog().listTables()).stream()
+        .map(table -> describeTable(table, List.of()))
+        .toList();
+  }
+
+  @Override
+  public TableInfo getTable(String name) {
+    TableVersion table = findTable(name);
+    TableInfo info = describeTable(table, List.of());
+    if (!(table.definition().findRecord() instanceof TableRecord record)
+        || !record.connector().equals(DirectoryConnector.NAME)) {
+      return info;
+    }
+    try {
+      // Newer files may have added or widened columns.
+      Schema schema =
+          hive.loadTable(name, record, new JobContext("", Instant.now())).getMetadata().schema();
+      return new TableInfo(
+          info.name(),
+          info.kind(),
+          QueryRunner.describeColumns(schema),
+          info.partitionColumns(),
+          info.rowCount(),
+          info.sizeBytes(),
+          info.fileCount(),
+          info.definition(),
+          info.warnings());
+    } catch (UncheckedIOException | WillowException _) {
+      return info;
+    }
+  }
+
+  /** Returns the catalog entry that {@code name} denotes in SQL. */
+  private static String resolveName(String name) {
+    return new TableScope("", Map.of(), Set.of()).resolveName(List.of(name.split("\\.", -1)));
+  }
+
+  private TableVersion findTable(String name) {
+    return access
+        .readLatest(() -> Optional.ofNullable(state.getCatalog().findTable(resolveName(name))))
+        .orElseThrow(
+            () ->
+                new ApiException(ApiException.Kind.NOT_FOUND, "Table " + name + " does not exist"));
+  }
+
+  private static TableInfo describeTable(TableVersion table, List<String> warnings) {
+    List<ColumnInfo> columns = QueryRunner.describeColumns(table.definition().schema());
+    return switch (table.definition()) {
+      case TableDefinition.Managed stored ->
+          new TableInfo(
+              table.name(),
+              TableInfo.Kind.STORED,
+              columns,
+              stored.partitionColumns(),
+              table.getRowCount(),
+              table.getSizeBytes(),
+              Math.clamp(table.totals().fileCount(), 0, Integer.MAX_VALUE),
+              null,
+              warnings);
+      case TableDefinition.Attached _, TableDefinition.External _ -> {
+        TableRecord record = requireNonNull(table.definition().findRecord());
+        yield new TableInfo(
+            table.name(),
+            TableInfo.Kind.ATTACHED,
+            columns,
+            record.partitionColumns(),
+            record.rowCount(),
+            record.sizeBytes(),
+            Math.clamp(record.fileCount(), 0, Integer.MAX_VALUE),
+            record.properties().get(TableRecord.LOCATION),
+            warnings);
+      }
+      case TableDefinition.View view ->
+          new TableInfo(
+              table.name(), TableInfo.Kind.VIEW, columns, List.of(), 0, 0, 0, view.sql(), warnings);
+    };
+  }
+
+  @Override
+  public TableInfo attachTable(TableSource source) {
+    return addFiles(source, false);
+  }
+
+  @Override
+  public TableInfo importTable(TableSource source) {
+    return addFiles(source, true);
+  }
+
+  private TableInfo addFiles(TableSource source, boolean isImport) {
+    String name = resolveName(source.name());
+    if (!TABLE_NAME.matcher(name).matches()) {
+      throw new ApiException(
+          ApiException.Kind.INVALID_REQUEST,
+          "Table name '"
+              + source.name()
+              + "' must have 1 to 128 letters, digits, underscores, dots or hyphens");
+    }
+    JobSpec.Statement statement =
+        new JobSpec.AddFiles(source.path(), source.options(), isImport, source.replace());
+    JobSubmitter.checkId(source.id());
+    JobSpec job = new JobSpec(name, statement, name, List.of(), 0);
+    String options = source.options().isEmpty() ? "" : new TreeMap<>(source.options()).toString();
+    submitter.executeJob(
+        submitter.openFence(source.id()),
+        source.id(),
+        job.describeStatement() + options,
+        job,
+        new TargetFiles(List.of(source.path()), false, false),
+        Map.of());
+    TableVersion table =
+        access
+            .readLatest(() -> Optional.ofNullable(state.getCatalog().findTable(name)))
+            .orElse(null);
+    if (table == null) {
+      // The job has committed, so the request must not fail.
+      return new TableInfo(
+          name,
+          TableInfo.Kind.ATTACHED,
+          List.of(),
+          List.of(),
+          0,
+          0,
+          0,
+          null,
+          List.of(
+              "Table %s was created, but it is in another catalog or has been dropped since, so its columns and size are not reported"
+                  .formatted(name)));
+    }
+    return describeTable(
+        table,
+        table.definition().findRecord() instanceof TableRecord record
+            ? DirectoryConnector.listWarnings(record)
+            : listImportWarnings(source));
+  }
+
+  private List<String> listImportWarnings(TableSource source) {
+    try {
+      return hive.listWarnings(source.path(), source.options());
+    } catch (UncheckedIOException | WillowException _) {
+      // The job has committed, so files that have since been removed must not fail the request.
+      return List.of();
+    }
+  }
+
+  @Override
+  public void exportTable(ExportRequest request) {
+    JobSubmitter.checkId(request.id());
+    String name = resolveName(request.name());
+    Map<String, String> parameters =
+        new HashMap<>(Map.of(JobSpec.Export.DIRECTORY, request.directory()));
+    if (request.partitioned()) {
+      parameters.put(JobSpec.Export.PARTITIONED, "true");
+    }
+    JobSpec job =
+        new JobSpec(
+            "export " + name,
+            new JobSpec.Export(name),
+            TableScope.formatPathName(request.directory()),
+            List.of(name),
+            0);
+    submitter.executeJob(
+        submitter.openFence(request.id()),
+        request.id(),
+        job.describeStatement(),
+        job,
+        new TargetFiles(List.of(request.directory()), false, true),
+        parameters);
+  }
+}

@@ -1,0 +1,142 @@
+package io.willow.coordinator.service;
+
+import io.willow.columnar.WillowException;
+import io.willow.connector.directory.DirectoryConnector;
+import io.willow.connector.directory.PartitionLinks;
+import io.willow.coordinator.planning.NameDefinitions;
+import io.willow.coordinator.state.Catalog;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.spi.TableRecord;
+import io.willow.sql.TargetFiles;
+import io.willow.sql.parser.TableScope;
+import io.willow.sql.statement.SqlPlanner;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the tables and locations behind names, including those that queued jobs will define. */
+public final class DefinitionLoader {
+  /** Avoids parsing the statements that cannot create a view. */
+  private static final Pattern VIEW_KEYWORD = Pattern.compile("(?i)\\bview\\b");
+
+  private record PendingWrite(String sql, Map<String, String> parameters, List<String> inputs) {
+    boolean createsView() {
+      try {
+        return VIEW_KEYWORD.matcher(sql).find()
+            && SqlPlanner.summarizeStatement(sql, parameters).createsView();
+      } catch (WillowException formerSyntax) {
+        return true;
+      }
+    }
+  }
+
+  private record Definitions(
+      String name,
+      @Nullable TableVersion table,
+      List<String> storedInputs,
+      List<PendingWrite> writes,
+      Set<String> locations) {}
+
+  private final EventLoopClient access;
+  private final ClusterState state;
+
+  private final ExternalStorage storage;
+
+  public DefinitionLoader(EventLoopClient access, ClusterState state, ExternalStorage storage) {
+    this.state = state;
+    this.access = access;
+    this.storage = storage;
+  }
+
+  /** Returns {@code job} with the locks of the names and locations that it reaches indirectly. */
+  JobSpec addLocks(JobSpec job, TargetFiles files) {
+    List<String> names = new ArrayList<>(job.inputs());
+    if (files.keepsLocations()) {
+      names.addAll(job.listTargets());
+    }
+    return loadDefinitions(names).addLocks(job, files);
+  }
+
+  /**
+   * Returns what {@code names}, and the names that they reach through views, may stand for in the
+   * local state.
+   */
+  NameDefinitions loadDefinitions(Collection<String> names) {
+
+    Map<String, List<String>> viewInputs = new HashMap<>();
+    Map<String, List<String>> locations = new HashMap<>();
+    Map<String, TableDefinition> storedTables = new HashMap<>();
+    List<String> pending = new ArrayList<>(names);
+    while (!pending.isEmpty()) {
+      List<String> batch = pending.stream().distinct().toList();
+      for (Definitions definitions :
+          access.callOnLoop(
+              () -> batch.stream().map(name -> findDefinitions(state, name)).toList())) {
+        List<String> inputs = new ArrayList<>(definitions.storedInputs());
+        definitions.writes().stream()
+            .filter(PendingWrite::createsView)
+            .forEach(write -> inputs.addAll(write.inputs()));
+        viewInputs.put(definitions.name(), inputs);
+        locations.put(definitions.name(), List.copyOf(definitions.locations()));
+        if (definitions.table() instanceof TableVersion table) {
+          storedTables.put(definitions.name(), table.definition());
+        }
+        pending.addAll(inputs);
+      }
+      pending.removeIf(viewInputs::containsKey);
+    }
+    return new NameDefinitions(
+        viewInputs,
+        locations,
+        storedTables,
+        location -> storage.resolveLocation(TableScope.formatPathName(location)),
+        new PartitionLinks(storage)::listTargets);
+  }
+
+  private static Definitions findDefinitions(ClusterState state, String name) {
+    Set<String> locations = new TreeSet<>();
+    if (state.getCatalog().findRecord(name) instanceof TableRecord record) {
+      locations.addAll(DirectoryConnector.listLocations(record));
+    }
+    for (Job job : state.getJobs().listUnfinishedWriters(name)) {
+      job.spec().locks().locations().stream()
+          .filter(lock -> lock.name().equals(name))
+          .forEach(lock -> locations.add(lock.location()));
+    }
+    List<String> storedInputs = new ArrayList<>();
+    List<PendingWrite> writes = new ArrayList<>();
+    for (String source :
+        Catalog.expandViews(List.of(name), target -> listRenameSources(state, target))) {
+      storedInputs.addAll(state.getCatalog().getViewInputs(source));
+      for (Job job : state.getJobs().listUnfinishedWriters(source)) {
+        if (job.spec().statement() instanceof JobSpec.Sql(String text)) {
+          writes.add(
+              new PendingWrite(
+                  text, state.getJobs().getRun(job).spec().parameters(), job.spec().inputs()));
+        }
+      }
+    }
+    return new Definitions(
+        name, state.getCatalog().findTable(name), storedInputs, writes, locations);
+  }
+
+  /** Returns the names that unfinished jobs rename to {@code name}. */
+  private static List<String> listRenameSources(ClusterState state, String name) {
+    return state.getJobs().listUnfinishedWriters(name).stream()
+        .map(Job::spec)
+        .filter(job -> name.equals(job.locks().secondTarget()))
+        .map(job -> job.listTargets().getFirst())
+        .toList();
+  }
+}

@@ -1,0 +1,162 @@
+package io.willow.coordinator.service;
+
+import io.willow.api.ApiException;
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.runtime.CoalescedAction;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.runtime.ThreadEventLoop;
+import io.willow.coordinator.state.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets request threads use the components that are confined to the event loop, and wait for the
+ * log.
+ */
+public final class EventLoopClient {
+  /** Longer than an election, so that a failover normally only delays a request. */
+  private static final long COMMIT_TIMEOUT_MILLIS = 6_000;
+
+  private final ThreadEventLoop loop;
+  private final Proposer proposer;
+  private final Supplier<@Nullable String> leaderId;
+  private final CoalescedAction evaluation;
+
+  /** Each returns true once its waiter is done. Confined to the loop. */
+  private final List<BooleanSupplier> waiters = new ArrayList<>();
+
+  private long leaderSeenAtMillis;
+
+  /**
+   * {@code leaderId} is null without a leader, and until this process has caught up with the log.
+   */
+  public EventLoopClient(
+      ThreadEventLoop loop, Proposer proposer, Supplier<@Nullable String> leaderId) {
+    this.loop = loop;
+    this.proposer = proposer;
+    this.leaderId = leaderId;
+    evaluation = new CoalescedAction(loop, () -> waiters.removeIf(BooleanSupplier::getAsBoolean));
+    leaderSeenAtMillis = loop.getElapsedMillis() - COMMIT_TIMEOUT_MILLIS;
+  }
+
+  /** Re-evaluates the awaited conditions. Called on the loop, at least once per tick. */
+  public void onProgress() {
+    if (findLeaderId() != null) {
+      leaderSeenAtMillis = loop.getElapsedMillis();
+    }
+    if (!waiters.isEmpty()) {
+      evaluation.request();
+    }
+  }
+
+  /** Runs {@code query} on the loop against the local state, which may lag behind the log. */
+  public <T extends @Nullable Object> T callOnLoop(Supplier<T> query) {
+    return loop.call(query);
+  }
+
+  void executeOnLoop(Runnable action) {
+    loop.execute(action);
+  }
+
+  /** Call on the loop. */
+  @Nullable String findLeaderId() {
+    return leaderId.get();
+  }
+
+  /** Runs {@code query} against a state that includes every change acknowledged so far. */
+  <T> T readLatest(Supplier<T> query) {
+    commit(new Command.Barrier());
+    return callOnLoop(query);
+  }
+
+  /** Returns once {@code command} is durable on a majority and applied locally. */
+  void commit(Command command) {
+    commit(() -> List.of(command));
+  }
+
+  /** As above, for commands that are created on the loop and normally share one entry. */
+  void commit(Supplier<List<Command>> commands) {
+    AtomicInteger pendingCount =
+        callOnLoop(
+            () -> {
+              checkAvailable();
+              AtomicInteger count = new AtomicInteger();
+              try {
+                for (Command command : commands.get()) {
+                  count.incrementAndGet();
+                  proposer.propose(command, count::decrementAndGet);
+                }
+              } catch (WillowException e) {
+                throw new ApiException(
+                    ApiException.Kind.TOO_LARGE, String.valueOf(e.getMessage()), e);
+              }
+              return count;
+            });
+    if (!waitUntil(() -> pendingCount.get() == 0, COMMIT_TIMEOUT_MILLIS)) {
+      throw new ApiException(
+          ApiException.Kind.UNAVAILABLE,
+          "A majority of coordinators did not confirm the request within "
+              + COMMIT_TIMEOUT_MILLIS
+              + " ms");
+    }
+  }
+
+  /** Returns whether {@code condition} held within the timeout. */
+  boolean waitUntil(BooleanSupplier condition, long timeoutMillis) {
+    long startMillis = loop.getElapsedMillis();
+    return waitForValue(
+        () -> {
+          boolean holds = condition.getAsBoolean();
+          return holds || loop.getElapsedMillis() - startMillis >= timeoutMillis
+              ? Optional.of(holds)
+              : Optional.empty();
+        });
+  }
+
+  /** Waits until {@code query} returns a value or throws, or this coordinator loses its quorum. */
+  <T> T waitForValue(Supplier<Optional<T>> query) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    BooleanSupplier waiter =
+        () -> {
+          try {
+            checkAvailable();
+            query.get().ifPresent(result::complete);
+          } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+          }
+          return result.isDone();
+        };
+    loop.execute(
+        () -> {
+          if (!waiter.getAsBoolean()) {
+            waiters.add(waiter);
+          }
+        });
+    try {
+      result.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      result.completeExceptionally(
+          new ApiException(ApiException.Kind.UNAVAILABLE, "The request was aborted", e));
+    } catch (ExecutionException _) {
+      // Rethrown below.
+    }
+    return ThreadEventLoop.joinUnwrapped(result);
+  }
+
+  private void checkAvailable() {
+    if (loop.getElapsedMillis() - leaderSeenAtMillis >= COMMIT_TIMEOUT_MILLIS / 2
+        && findLeaderId() == null) {
+      throw new ApiException(
+          ApiException.Kind.UNAVAILABLE,
+          "This coordinator has no leader or has not caught up with the log");
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.willow.coordinator.service;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.api.ApiException;
+import io.willow.api.JobDetail;
+import io.willow.api.JobStatus;
+import io.willow.api.StageStatus;
+import io.willow.coordinator.driver.JobProgress;
+import io.willow.coordinator.history.JobHistory;
+import io.willow.coordinator.peer.PeerNetwork;
+import io.willow.coordinator.peer.PeerReply;
+import io.willow.coordinator.peer.PeerRequest;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.JobTable;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+
+/** Reports jobs from their replicated records, their drivers and the history. */
+final class JobReporter {
+  private static final String JOB_ID_PATTERN = "\\d{1,18}";
+
+  private final EventLoopClient access;
+  private final ClusterState state;
+  private final PeerNetwork peers;
+  private final ProgressCollector collector;
+  private final TaskInspector inspector;
+  private final JobHistory history;
+
+  JobReporter(
+      EventLoopClient access,
+      ClusterState state,
+      PeerNetwork peers,
+      ProgressCollector collector,
+      TaskInspector inspector,
+      JobHistory history) {
+    this.state = state;
+    this.access = access;
+    this.peers = peers;
+    this.collector = collector;
+    this.inspector = inspector;
+    this.history = history;
+  }
+
+  List<JobStatus> listJobs(int limit) {
+    List<JobView> views =
+        access.readLatest(
+            () -> {
+              JobTable jobs = state.getJobs();
+              return jobs.getJobs().stream()
+                  .limit(Math.max(0, limit))
+                  .map(job -> JobView.of(jobs, job))
+                  .toList();
+            });
+    LiveStatus live = collector.collectStatus();
+    return views.stream().map(view -> view.createStatus(live)).toList();
+  }
+
+  JobDetail getJob(String idOrName) {
+    JobView view = access.readLatest(() -> findJob(state.getJobs(), idOrName)).orElse(null);
+    if (view == null) {
+      return (idOrName.matches(JOB_ID_PATTERN)
+              ? findStoredJob(Long.parseLong(idOrName))
+              : Optional.<JobDetail>empty())
+          .orElseThrow(() -> createNotFoundError(idOrName));
+    }
+    long jobId = view.job().id();
+    boolean hasEnded = view.job().outcome() != null;
+    // A catalog that was restored from a backup assigns job ids again.
+    Predicate<JobDetail> isSameJob = detail -> detail.status().runId().equals(view.job().runId());
+    Optional<JobDetail> stored =
+        hasEnded ? history.findJob(jobId).filter(isSameJob) : Optional.empty();
+    if (stored.isPresent()) {
+      return stored.get();
+    }
+    JobProgress progress =
+        view.job().startedAtMillis() == 0 ? null : collector.findProgress(jobId).orElse(null);
+    if (progress != null) {
+      return createDetail(
+          view,
+          collector.createStatus(Map.of(jobId, progress)),
+          inspector.addWorkerState(progress));
+    }
+    return (hasEnded && view.job().startedAtMillis() > 0
+            ? findStoredJob(jobId).filter(isSameJob)
+            : Optional.<JobDetail>empty())
+        .orElseGet(() -> createDetail(view, collector.createStatus(Map.of()), List.of()));
+  }
+
+  static JobDetail createDetail(JobView view, LiveStatus live, List<StageStatus> stages) {
+    JobProgress progress = live.progressByJobId().get(view.job().id());
+    return new JobDetail(
+        view.createStatus(live),
+        progress == null ? view.job().spec().describeStatement() : progress.statement(),
+        view.listDependencies(),
+        stages);
+  }
+
+  /** A coordinator that was down when the job ended has no record of it. */
+  private Optional<JobDetail> findStoredJob(long jobId) {
+    return history
+        .findJob(jobId)
+        .or(
+            () ->
+                peers
+                    .broadcastRequest(
+                        new PeerRequest.FindStoredJob(jobId), PeerReply.StoredJobs.class)
+                    .stream()
+                    .flatMap(reply -> reply.jobs().stream())
+                    .findFirst()
+                    .map(JobHistory.EncodedJob::decodeDetail));
+  }
+
+  JobStatus cancelJob(String idOrName) {
+    AtomicReference<String> resolved = new AtomicReference<>(idOrName);
+    new RequestFence(access, state, "job/" + idOrName)
+        .applyOnce(
+            () -> {
+              long jobId =
+                  access
+                      .callOnLoop(() -> findJob(state.getJobs(), idOrName))
+                      .orElseThrow(() -> createNotFoundError(idOrName))
+                      .job()
+                      .id();
+              resolved.set(Long.toString(jobId));
+              return List.of(new Command.CancelJob(jobId, JobSubmitter.CANCELLATION_REASON));
+            });
+    return getJob(requireNonNull(resolved.get())).status();
+  }
+
+  private static Optional<JobView> findJob(JobTable jobs, String idOrName) {
+    return Optional.ofNullable(
+            idOrName.matches(JOB_ID_PATTERN) ? jobs.findJob(Long.parseLong(idOrName)) : null)
+        .or(
+            () ->
+                jobs.getJobs().stream()
+                    .filter(job -> job.spec().name().equalsIgnoreCase(idOrName))
+                    .findFirst())
+        .map(job -> JobView.of(jobs, job));
+  }
+
+  private static ApiException createNotFoundError(String idOrName) {
+    return new ApiException(ApiException.Kind.NOT_FOUND, "No job has the id or name " + idOrName);
+  }
+}

@@ -1,0 +1,63 @@
+package io.willow.coordinator.service;
+
+import io.willow.coordinator.driver.DriverManager;
+import io.willow.coordinator.driver.JobProgress;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.peer.PeerNetwork;
+import io.willow.coordinator.peer.PeerReply;
+import io.willow.coordinator.peer.PeerRequest;
+import io.willow.coordinator.state.ClusterState;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Gathers what the drivers on all coordinators know of their jobs. */
+final class ProgressCollector {
+  private final EventLoopClient access;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
+  private final DriverManager drivers;
+  private final PeerNetwork peers;
+
+  ProgressCollector(
+      EventLoopClient access,
+      ClusterState state,
+      WorkerRegistry workers,
+      DriverManager drivers,
+      PeerNetwork peers) {
+    this.state = state;
+    this.workers = workers;
+    this.drivers = drivers;
+    this.access = access;
+    this.peers = peers;
+  }
+
+  /** Returns the progress, without stages, of every running job whose coordinator answers. */
+  LiveStatus collectStatus() {
+    Map<Long, JobProgress> progress = new HashMap<>();
+    access.callOnLoop(() -> drivers.listProgress()).forEach(job -> progress.put(job.jobId(), job));
+    if (access.callOnLoop(() -> state.getJobs().getRunningJobCount()) > progress.size()) {
+      requestProgress(new PeerRequest.ListProgress())
+          .forEach(job -> progress.putIfAbsent(job.jobId(), job));
+    }
+    return createStatus(progress);
+  }
+
+  LiveStatus createStatus(Map<Long, JobProgress> progress) {
+    return access.callOnLoop(
+        () -> LiveStatus.of(System.currentTimeMillis(), workers, state.getJobs(), progress));
+  }
+
+  /** Returns the progress, with stages, of a job that runs or has just ended. */
+  Optional<JobProgress> findProgress(long jobId) {
+    return access
+        .callOnLoop(() -> Optional.ofNullable(drivers.findProgress(jobId)))
+        .or(() -> requestProgress(new PeerRequest.GetProgress(jobId)).findFirst());
+  }
+
+  private Stream<JobProgress> requestProgress(PeerRequest request) {
+    return peers.broadcastRequest(request, PeerReply.Progress.class).stream()
+        .flatMap(reply -> reply.jobs().stream());
+  }
+}

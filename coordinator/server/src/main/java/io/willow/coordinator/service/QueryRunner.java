@@ -1,0 +1,338 @@
+package io.willow.coordinator.service;
+
+import io.willow.api.ApiException;
+import io.willow.api.ColumnInfo;
+import io.willow.api.Json;
+import io.willow.api.QueryRequest;
+import io.willow.api.QueryResult;
+import io.willow.api.RunIds;
+import io.willow.api.SessionState;
+import io.willow.api.StageStatus;
+import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.driver.DriverManager;
+import io.willow.coordinator.driver.preparation.PreparedJob;
+import io.willow.coordinator.planning.BranchOrder;
+import io.willow.coordinator.planning.JobOrdering;
+import io.willow.coordinator.planning.SplitRun;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.JobTable;
+import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.RunSpec;
+import io.willow.rpc.data.DataClient;
+import io.willow.sql.StatementSummary;
+import io.willow.sql.parser.CacheHistory;
+import io.willow.sql.parser.Script;
+import io.willow.sql.parser.SessionText;
+import io.willow.sql.statement.SqlPlanner;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Runs single statements and exports, and streams their results from the workers. */
+final class QueryRunner {
+  /** A query does not queue behind writers, so an overwrite may delete the files that it reads. */
+  private static final int MAX_SELECT_ATTEMPTS = 5;
+
+  /** A client asks for its session right after its query has started, so that is a recent job. */
+  private static final int MAX_SEARCHED_JOB_COUNT = 2_000;
+
+  private final EventLoopClient access;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final DriverManager drivers;
+  private final JobSubmitter submitter;
+  private final DataClient dataClient;
+
+  QueryRunner(
+      EventLoopClient access,
+      ClusterState state,
+      Proposer proposer,
+      DriverManager drivers,
+      JobSubmitter submitter,
+      DataClient dataClient) {
+    this.state = state;
+    this.proposer = proposer;
+    this.drivers = drivers;
+    this.access = access;
+    this.submitter = submitter;
+    this.dataClient = dataClient;
+  }
+
+  /**
+   * Runs the statements of a script in order, and returns the result of the last one. The first
+   * statement that writes takes the request's id, so another script under that id has no effect.
+   */
+  QueryResult executeQuery(QueryRequest request) {
+    JobSubmitter.checkId(request.id());
+    RequestFence fence = submitter.openFence(request.id());
+    List<Script.Job> statements = SplitRun.splitScript(request.sql(), request.parameters());
+    int writeCount = 0;
+    boolean isResuming = true;
+    // Each job is a run of its own. Only the writes have the same time in a repeated request.
+    NavigableMap<Integer, CacheHistory.Evaluation> writes = new TreeMap<>();
+    IntFunction<String> jobFormatter = _ -> "";
+    int nextStatementIndex = 0;
+    // The first write retains them, so that a repeated request continues with the same ones.
+    Map<String, String> defaults = submitter.getCurrentDefaults();
+    for (int index = 0; ; index++) {
+      if (index == nextStatementIndex) {
+        nextStatementIndex += statements.get(index).getBranchCount();
+        jobFormatter =
+            orderJobs(request, statements.subList(index, nextStatementIndex), index, writeCount);
+      }
+      String sql = Script.inheritTimes(jobFormatter.apply(index), index, writes);
+      StatementSummary summary = summarizeStatement(sql, request.parameters());
+      JobSpec job = createJob(sql, summary);
+      boolean isLast = index == statements.size() - 1;
+      String writeId = RunIds.deriveWriteId(request.id(), writeCount);
+      if (job.target() != null) {
+        String earlierId = isLast ? request.id() : request.id() + "#" + index;
+        isResuming =
+            isResuming
+                && submitter.tryResumeEarlierRelease(earlierId, job, request.parameters(), isLast);
+        if (!isResuming) {
+          boolean retainsDefaults = writes.isEmpty() && !isLast;
+          writes.put(
+              index,
+              submitter
+                  .executeJob(
+                      fence,
+                      writeId,
+                      request.sql(),
+                      job,
+                      summary.targetFiles(),
+                      request.parameters(),
+                      createDefaultsRecorder(defaults, retainsDefaults))
+                  .getCacheEvaluation());
+          if (retainsDefaults) {
+            defaults = submitter.readDefaults(writeId);
+          }
+        }
+        writeCount++;
+        if (isLast) {
+          return new QueryResult(List.of(), InputStream.nullInputStream());
+        }
+      } else if (isLast) {
+        return executeSelect(fence, request, job, defaults, 1);
+      } else {
+        discardResult(fence, request, job, defaults, writeId);
+      }
+    }
+  }
+
+  private static UnaryOperator<RunSpec> createDefaultsRecorder(
+      Map<String, String> defaults, boolean retainsDefaults) {
+    return spec ->
+        retainsDefaults
+            ? spec.withClusterDefaults(defaults).retainClusterDefaults()
+            : spec.withClusterDefaults(defaults);
+  }
+
+  /**
+   * Returns the texts of one statement's {@code jobs}, by their index in the order of execution.
+   */
+  private IntFunction<String> orderJobs(
+      QueryRequest request, List<Script.Job> jobs, int firstIndex, int firstWriteIndex) {
+    if (jobs.size() == 1) {
+      return _ -> jobs.getFirst().sql();
+    }
+    BranchOrder order =
+        submitter.orderBranches(
+            jobs,
+            jobs.stream().map(job -> summarizeStatement(job.sql(), request.parameters())).toList(),
+            IntStream.range(0, jobs.size())
+                .mapToObj(index -> RunIds.deriveWriteId(request.id(), firstWriteIndex + index))
+                .toList());
+    // Releases up to format version 3 ran the branches in written order, under ids like this.
+    boolean isStartedByEarlierRelease = submitter.isSubmitted(request.id() + "#" + firstIndex);
+    return index ->
+        isStartedByEarlierRelease
+            ? jobs.get(index - firstIndex).sql()
+            : order.formatJob(jobs, index - firstIndex);
+  }
+
+  /** A job's text starts with the session, so that of an appended query is the final session. */
+  SessionState resolveSession(QueryRequest request) {
+    String query = "SELECT 'end of script'";
+    List<Script.Job> jobs =
+        SplitRun.splitScript(request.sql() + "\n;" + query, request.parameters());
+    if (!jobs.getLast().statement().equals(query)) {
+      return new SessionState(null, true);
+    }
+    String sql = jobs.getLast().sql();
+    if (CacheHistory.parseJob(sql).events().stream()
+        .anyMatch(event -> event.evaluation() == null)) {
+      sql =
+          CacheHistory.resolveJob(
+              sql, jobs.size() - 1, findEvaluations(request, jobs.subList(0, jobs.size() - 1)));
+    }
+    return new SessionState(
+        SessionText.compactStatements(
+            sql.substring(0, sql.length() - query.length()), request.parameters()),
+        jobs.size() > 1);
+  }
+
+  /**
+   * Returns, by index, the evaluations of the writes and of the final query among {@code jobs}, as
+   * far as {@code request} has run them, followed by one with the current time.
+   */
+  private NavigableMap<Integer, CacheHistory.Evaluation> findEvaluations(
+      QueryRequest request, List<Script.Job> jobs) {
+    List<Integer> writeIndexes =
+        IntStream.range(0, jobs.size())
+            .filter(index -> isWrite(jobs.get(index), request))
+            .boxed()
+            .toList();
+    return access.readLatest(
+        () -> {
+          JobTable table = state.getJobs();
+          NavigableMap<Integer, CacheHistory.Evaluation> evaluations = new TreeMap<>();
+          if (!jobs.isEmpty()) {
+            LongStream.rangeClosed(1, MAX_SEARCHED_JOB_COUNT)
+                .mapToObj(age -> table.findJob(table.getNextJobId() - age))
+                .filter(Objects::nonNull)
+                .filter(job -> RunIds.removeSuffix(job.runId()).equals(request.id()))
+                .findFirst()
+                .ifPresent(job -> evaluations.put(jobs.size() - 1, job.getCacheEvaluation()));
+          }
+          for (int index = 0; index < writeIndexes.size(); index++) {
+            if (table.findRun(RunIds.deriveWriteId(request.id(), index)) instanceof Run run
+                && run.jobCount() > 0) {
+              evaluations.put(
+                  writeIndexes.get(index), table.getJob(run.firstJobId()).getCacheEvaluation());
+            }
+          }
+          evaluations.values().removeIf(evaluation -> evaluation.timeMillis() == 0);
+          evaluations.put(jobs.size(), CacheHistory.Evaluation.createCurrent());
+          return evaluations;
+        });
+  }
+
+  private static boolean isWrite(Script.Job job, QueryRequest request) {
+    try {
+      return SqlPlanner.summarizeStatement(job.sql(), request.parameters()).target() != null;
+    } catch (WillowException reportedByItsExecution) {
+      return false;
+    }
+  }
+
+  private void discardResult(
+      RequestFence fence,
+      QueryRequest request,
+      JobSpec job,
+      Map<String, String> defaults,
+      String nextWriteId) {
+    try (QueryResult result = executeSelect(fence, request, job, defaults, 1)) {
+      result.rows().transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new ApiException(
+          ApiException.Kind.UNAVAILABLE, "The result of a query was lost: " + e.getMessage(), e);
+    } catch (ApiException e) {
+      // A repeated request runs its queries again, on tables that its later statements may have
+      // changed or dropped. A submitted later statement proves that the query once succeeded.
+      if (e.getKind() == ApiException.Kind.UNAVAILABLE
+          || submitter.tryFailBefore(fence, nextWriteId)) {
+        throw e;
+      }
+    }
+  }
+
+  static JobSpec createJob(String sql, StatementSummary summary) {
+    return new JobSpec(
+        Objects.requireNonNullElse(summary.target(), "query"),
+        new JobSpec.Sql(sql),
+        summary.target(),
+        summary.inputs(),
+        0,
+        JobOrdering.createLocks(summary),
+        new JobSpec.Origin("", 0, 0));
+  }
+
+  private static StatementSummary summarizeStatement(String sql, Map<String, String> parameters) {
+    try {
+      return SqlPlanner.summarizeStatement(sql, parameters);
+    } catch (WillowException e) {
+      throw JobSubmitter.toException(e);
+    }
+  }
+
+  private QueryResult executeSelect(
+      RequestFence fence,
+      QueryRequest request,
+      JobSpec job,
+      Map<String, String> defaults,
+      int attempt) {
+    QuerySession session =
+        new QuerySession(
+            access,
+            state,
+            proposer,
+            drivers,
+            submitter.submitQuery(fence, request.id(), job, request.parameters(), defaults));
+    boolean isStreaming = false;
+    try {
+      PreparedJob.Result result = session.awaitOutput().result();
+      if (result instanceof PreparedJob.Rows rows) {
+        isStreaming = true;
+        return new QueryResult(
+            describeColumns(rows.schema()),
+            new ProducerStream(
+                target -> {
+                  try (session) {
+                    session.copyRows(dataClient, target);
+                    session.markDelivered();
+                  }
+                }));
+      }
+      session.markDelivered();
+      return createTextResult(
+          result instanceof PreparedJob.PlanText plan
+              ? plan.text()
+              : session.getStages().stream()
+                  .map(StageStatus::formatText)
+                  .collect(Collectors.joining("\n")));
+    } catch (ApiException e) {
+      if (attempt == MAX_SELECT_ATTEMPTS || !session.hasFailedWith(ErrorCode.FILE_CHANGED)) {
+        throw e;
+      }
+    } finally {
+      if (!isStreaming) {
+        session.close();
+      }
+    }
+    return executeSelect(fence, request, job, defaults, attempt + 1);
+  }
+
+  private static QueryResult createTextResult(String text) {
+    String rows =
+        text.lines()
+            .map(line -> Json.GSON.toJson(List.of(line)) + "\n")
+            .collect(Collectors.joining());
+    return new QueryResult(
+        List.of(new ColumnInfo("plan", DataType.VARCHAR.toString())),
+        new ByteArrayInputStream(rows.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  static List<ColumnInfo> describeColumns(Schema schema) {
+    return schema.fields().stream()
+        .map(field -> new ColumnInfo(field.name(), field.type().toString()))
+        .toList();
+  }
+}

@@ -1,0 +1,168 @@
+package io.willow.coordinator.service;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.willow.api.ApiException;
+import io.willow.api.JobStatus;
+import io.willow.api.RunAnalysis;
+import io.willow.api.RunReport;
+import io.willow.api.RunSummary;
+import io.willow.coordinator.history.RunHistory;
+import io.willow.coordinator.history.RunRecord;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.JobTable;
+import io.willow.coordinator.state.Run;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+
+/** Reports runs from their replicated records, their jobs' drivers and the history. */
+final class RunReporter {
+  private static final int MAX_LISTED_RUNS = 1_000;
+
+  /** Bounds the jobs of previous nights that are kept for the estimates of unfinished runs. */
+  private static final int MAX_CACHED_JOBS = 2 * JobTable.MAX_UNFINISHED_JOBS;
+
+  private final EventLoopClient access;
+  private final ClusterState state;
+  private final ProgressCollector collector;
+  private final WorkerTelemetry telemetry;
+  private final RunHistory history;
+
+  /** By the first job id of the unfinished run, whose client polls every second. */
+  @GuardedBy("this")
+  private final SequencedMap<Long, Map<String, JobStatus>> previousJobs = new LinkedHashMap<>();
+
+  @GuardedBy("this")
+  private int cachedJobCount;
+
+  RunReporter(
+      EventLoopClient access,
+      ClusterState state,
+      ProgressCollector collector,
+      WorkerTelemetry telemetry,
+      RunHistory history) {
+    this.state = state;
+    this.access = access;
+    this.collector = collector;
+    this.telemetry = telemetry;
+    this.history = history;
+  }
+
+  RunReport getRun(String runId, long waitMillis) {
+    // Another coordinator may already have confirmed the run's submission or its retry.
+    access.commit(new Command.Barrier());
+    if (!access.waitUntil(() -> findRun(runId).map(Run::isFinished).orElse(true), waitMillis)) {
+      // Another coordinator may already have reported the run as finished.
+      access.commit(new Command.Barrier());
+    }
+    return loadRecord(runId).report();
+  }
+
+  RunAnalysis analyzeRun(String runId) {
+    access.commit(new Command.Barrier());
+    RunRecord run = loadRecord(runId);
+    return run.compareWith(
+        history
+            .findPreviousRun(runId, run.summary().submittedAtMillis(), run.report().jobs())
+            .orElse(null));
+  }
+
+  List<RunSummary> listRuns(int requestedLimit, long beforeMillis) {
+    int limit = Math.min(requestedLimit, MAX_LISTED_RUNS);
+    // The history lags the state by a moment, and has no unfinished runs.
+    List<Run> retained =
+        access.readLatest(() -> state.getJobs().getRuns()).stream()
+            .filter(
+                run -> !run.spec().isInteractive() && run.getFirstSubmissionMillis() < beforeMillis)
+            .sorted(Comparator.comparingLong(Run::getFirstSubmissionMillis).reversed())
+            .toList();
+    List<Run> latest =
+        Stream.concat(
+                retained.stream().limit(limit),
+                retained.stream().skip(limit).filter(run -> !run.isFinished()).limit(limit))
+            .toList();
+    Map<String, RunSummary> summaries = new HashMap<>();
+    history.listRuns(limit, beforeMillis).forEach(summary -> summaries.put(summary.id(), summary));
+    LiveStatus live = collector.collectStatus();
+    for (Run run : latest) {
+      RunSummary stored = summaries.get(run.spec().id());
+      if (stored == null || stored.attempt() != run.attempt()) {
+        findCurrentRecord(run.spec().id(), live)
+            .ifPresent(record -> summaries.put(run.spec().id(), record.summary()));
+      }
+    }
+    List<RunSummary> sorted =
+        summaries.values().stream()
+            .sorted(Comparator.comparingLong(RunSummary::submittedAtMillis).reversed())
+            .toList();
+    return Stream.concat(
+            sorted.stream().skip(limit).filter(run -> !run.finished()),
+            sorted.stream().limit(limit))
+        .toList();
+  }
+
+  private RunRecord loadRecord(String runId) {
+    Run run = access.callOnLoop(() -> findRun(runId)).orElse(null);
+    boolean isFinished = run == null || run.isFinished();
+    return (isFinished ? history.findRun(runId) : Optional.<RunRecord>empty())
+        .filter(
+            stored ->
+                run == null
+                    || stored.isAttempt(
+                        run.attempt(),
+                        run.getFirstSubmissionMillis(),
+                        JobView.toSeconds(run.getFirstSubmissionMillis(), run.endedAtMillis())))
+        .or(
+            () ->
+                findCurrentRecord(
+                    runId,
+                    isFinished ? collector.createStatus(Map.of()) : collector.collectStatus()))
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    ApiException.Kind.NOT_FOUND,
+                    "Run " + runId + " does not exist, or its report has expired"));
+  }
+
+  private Optional<RunRecord> findCurrentRecord(String runId, LiveStatus live) {
+    return access
+        .callOnLoop(
+            () ->
+                findRun(runId)
+                    .map(
+                        run ->
+                            new RunView(
+                                run,
+                                JobView.listRunJobs(state.getJobs(), run),
+                                telemetry.getUsage(runId),
+                                live)))
+        .map(view -> view.createRecord(jobs -> loadPreviousJobs(view.run(), jobs)));
+  }
+
+  private synchronized Map<String, JobStatus> loadPreviousJobs(Run run, List<JobStatus> jobs) {
+    Map<String, JobStatus> previous = previousJobs.get(run.firstJobId());
+    if (previous == null) {
+      previous =
+          history
+              .findPreviousRun(run.spec().id(), run.getFirstSubmissionMillis(), jobs)
+              .map(RunRecord::indexJobs)
+              .orElse(Map.of());
+      previousJobs.put(run.firstJobId(), previous);
+      cachedJobCount += previous.size() + 1;
+      while (cachedJobCount > MAX_CACHED_JOBS || previousJobs.size() > MAX_LISTED_RUNS) {
+        cachedJobCount -= previousJobs.pollFirstEntry().getValue().size() + 1;
+      }
+    }
+    return previous;
+  }
+
+  private Optional<Run> findRun(String runId) {
+    return Optional.ofNullable(state.getJobs().findRun(runId));
+  }
+}

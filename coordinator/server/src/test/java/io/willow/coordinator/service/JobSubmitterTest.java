@@ -1,0 +1,207 @@
+package io.willow.coordinator.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.api.ApiException;
+import io.willow.api.JobState;
+import io.willow.api.QueryRequest;
+import io.willow.api.RunRequest;
+import io.willow.coordinator.planning.SplitRun;
+import io.willow.coordinator.runtime.Fingerprints;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.runtime.ReplicatedLog;
+import io.willow.coordinator.runtime.ThreadEventLoop;
+import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.LogEntry;
+import io.willow.coordinator.state.RunRetention;
+import io.willow.coordinator.state.RunSpec;
+import io.willow.coordinator.state.StateListener;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.sql.parser.Script;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class JobSubmitterTest {
+  private static final long OTHER_SESSION_ID = 9;
+
+  /** Exceeds the finished runs that the state keeps by a whole segment of expired ids. */
+  private static final int DISPLACING_RUN_COUNT = 42_000;
+
+  @AutoClose private final ThreadEventLoop loop = new ThreadEventLoop(Throwable::printStackTrace);
+  private final ClusterState state = new ClusterState(new StateListener() {});
+  private long otherSequence;
+
+  /** If {@code isPartitioned}, it loses its leader at its first entry, which stays pending. */
+  private final class Coordinator implements ReplicatedLog {
+    final List<LogEntry> pendingEntries = new ArrayList<>();
+    final boolean isPartitioned;
+    final Proposer proposer;
+    final EventLoopClient access;
+    final JobSubmitter submitter;
+
+    Coordinator(long sessionId, boolean isPartitioned) {
+      this.isPartitioned = isPartitioned;
+      proposer = new Proposer(sessionId, loop, this, 0);
+      access = new EventLoopClient(loop, proposer, this::getLeaderId);
+      DefinitionLoader definitions =
+          new DefinitionLoader(access, state, new ExternalStorage(new Properties()));
+      submitter = new JobSubmitter(access, sessionId, state, proposer, definitions, 0);
+    }
+
+    @Override
+    public void append(LogEntry entry) {
+      if (isPartitioned) {
+        pendingEntries.add(entry);
+      } else {
+        state.applyEntry(entry);
+        proposer.onSequenceApplied(entry.sequence());
+      }
+      access.onProgress();
+    }
+
+    @Override
+    public String getLeaderId() {
+      return pendingEntries.isEmpty() ? "leader" : null;
+    }
+
+    @Override
+    public boolean isResponsive(String coordinatorId) {
+      return true;
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"night", "auto-1"})
+  void pendingSubmissionHasNoEffectAfterACancellationFoundNoRun(String runId) {
+    Coordinator partitioned = new Coordinator(1, true);
+    assertThatThrownBy(() -> partitioned.submitter.submitRun(createRequest(runId)))
+        .hasMessageContaining("has no leader");
+    assertThatThrownBy(() -> new Coordinator(2, false).submitter.cancelRun(runId))
+        .hasMessageContaining("does not exist");
+
+    loop.execute(() -> partitioned.pendingEntries.forEach(state::applyEntry));
+
+    assertThat(partitioned.pendingEntries).isNotEmpty();
+    assertThat(loop.call(state.getJobs()::getRuns)).isEmpty();
+  }
+
+  @Test
+  void chosenIdStaysUsableAfterACancellationFoundNoRun() {
+    JobSubmitter submitter = new Coordinator(1, false).submitter;
+    assertThatThrownBy(() -> submitter.cancelRun("night")).hasMessageContaining("does not exist");
+    submitter.submitRun(createRequest("night"));
+    assertThat(loop.call(state.getJobs()::getRuns)).hasSize(1);
+  }
+
+  /** JDBC takes the kind {@code CONFLICT} for a cancellation, which has committed nothing. */
+  @Test
+  void repetitionOfAnExpiredRunHasAnUnknownOutcome() {
+    JobSubmitter submitter = new Coordinator(1, false).submitter;
+    submitter.submitRun(createRequest("night"));
+    applyCommands(Duration.ZERO, new Command.CancelRun("night", 1, "cancelled"));
+    executeOtherRuns("today", DISPLACING_RUN_COUNT, Duration.ZERO);
+
+    assertThatThrownBy(() -> submitter.submitRun(createRequest("night")))
+        .isInstanceOfSatisfying(
+            ApiException.class,
+            error -> assertThat(error.getKind()).isEqualTo(ApiException.Kind.EXPIRED));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cancellation's register has no time, and only later registers displace it",
+      withExceptions = ApiException.class)
+  void idOfACancelledRunIsUsableAfterItsRetention() {
+    JobSubmitter submitter = new Coordinator(1, false).submitter;
+    submitter.submitRun(createRequest("night"));
+    submitter.cancelRun("night");
+    executeOtherRuns("today", DISPLACING_RUN_COUNT, Duration.ZERO);
+    executeOtherRuns("next-month", 1, RunRetention.CHOSEN_ID_RETENTION.plusDays(2));
+    assertThat(submitter.isSubmitted("night")).isFalse();
+
+    submitter.submitRun(createRequest("night"));
+  }
+
+  /** Releases up to format version 3 logged all statements but the last as {@code ID#INDEX}. */
+  @Test
+  @Timeout(60)
+  void scriptThatAnEarlierReleaseCommittedDoesNotRunAgain() {
+    String script = "INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)";
+    List<Script.Job> statements = SplitRun.splitScript(script, Map.of());
+    commitAsEarlierRelease("load#0", statements.getFirst().sql());
+    commitAsEarlierRelease("load", statements.getLast().sql());
+    Coordinator coordinator = new Coordinator(1, false);
+
+    new QueryRunner(
+            coordinator.access, state, coordinator.proposer, null, coordinator.submitter, null)
+        .executeQuery(new QueryRequest("load", script, Map.of()));
+
+    assertThat(loop.call(state.getJobs()::getRuns)).hasSize(2);
+  }
+
+  private void commitAsEarlierRelease(String runId, String sql) {
+    long fingerprint =
+        Fingerprints.computeFingerprint(
+            Stream.of("t", sql, "{}").map(text -> (text + '\0').getBytes(UTF_8)));
+    long jobId = loop.call(state.getJobs()::getNextJobId);
+    applyCommands(
+        Duration.ZERO,
+        new Command.SubmitRun(
+            new RunSpec(
+                runId, fingerprint, 0, 10, Map.of(), RunSpec.NO_OWNER, RunSpec.Scheduling.DEFAULT),
+            List.of(new JobSpec("t", new JobSpec.Sql(sql), "t", List.of(), 0))),
+        new Command.AssignDriver(jobId, 1, 1),
+        new Command.EndJob(
+            jobId,
+            1,
+            new JobOutcome(JobState.COMMITTED, null, null, JobOutcome.Counters.ZERO),
+            new CatalogChange.None(),
+            List.of()));
+  }
+
+  private void executeOtherRuns(String idPrefix, int runCount, Duration clockOffset) {
+    List<JobSpec> jobs = List.of(new JobSpec("job", new JobSpec.Sql(""), "t", List.of(), 0));
+    List<Command> commands = new ArrayList<>();
+    for (int index = 0; index < runCount; index++) {
+      String runId = idPrefix + "-" + index;
+      commands.add(new Command.SubmitRun(RunSpec.createDefault(runId), jobs));
+      commands.add(new Command.CancelRun(runId, 1, "cancelled"));
+    }
+    applyCommands(clockOffset, commands.toArray(Command[]::new));
+  }
+
+  private void applyCommands(Duration clockOffset, Command... commands) {
+    LogEntry entry =
+        new LogEntry(
+            OTHER_SESSION_ID,
+            ++otherSequence,
+            System.currentTimeMillis() + clockOffset.toMillis(),
+            List.of(commands));
+    loop.call(
+        () -> {
+          state.applyEntry(entry);
+          return true;
+        });
+  }
+
+  private static RunRequest createRequest(String runId) {
+    return new RunRequest(
+        runId, List.of(new RunRequest.JobSource("job", "TRUNCATE TABLE t")), 0, 0, Map.of());
+  }
+}

@@ -1,0 +1,2 @@
+/** Casts between types. */
+package io.willow.exec.function.cast;

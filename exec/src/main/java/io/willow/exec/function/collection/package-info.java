@@ -1,0 +1,2 @@
+/** Array, map and sketch functions. */
+package io.willow.exec.function.collection;

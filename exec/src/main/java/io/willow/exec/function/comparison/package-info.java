@@ -1,0 +1,2 @@
+/** Comparison and {@code IN} predicates. */
+package io.willow.exec.function.comparison;

@@ -1,0 +1,2 @@
+/** Hashing, encoding and encryption functions. */
+package io.willow.exec.function.encoding;

@@ -1,0 +1,2 @@
+/** JSON functions. */
+package io.willow.exec.function.json;

@@ -1,0 +1,2 @@
+/** Arithmetic and mathematical functions. */
+package io.willow.exec.function.numeric;

@@ -1,0 +1,2 @@
+/** Regular expression functions and their matchers. */
+package io.willow.exec.function.regex;

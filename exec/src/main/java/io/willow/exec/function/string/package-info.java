@@ -1,0 +1,2 @@
+/** String functions. */
+package io.willow.exec.function.string;

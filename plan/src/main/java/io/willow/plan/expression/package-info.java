@@ -1,0 +1,2 @@
+/** Typed expressions and their analyses. */
+package io.willow.plan.expression;

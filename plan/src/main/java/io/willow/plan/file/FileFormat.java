@@ -1,0 +1,49 @@
+package io.willow.plan.file;
+
+import java.util.List;
+import java.util.Map;
+
+/** How the bytes of a {@link DataFile} are decoded. */
+public sealed interface FileFormat {
+  FileFormat PARQUET = new Parquet();
+
+  /** Apache Parquet. */
+  record Parquet() implements FileFormat {}
+
+  /**
+   * Parquet in a table whose columns may have changed and whose rows may have been deleted.
+   *
+   * @param columns one for each column of the scan
+   */
+  record MappedParquet(List<FieldMapping> columns, List<PositionDeletes> deletes)
+      implements FileFormat {}
+
+  /** Positions of deleted rows, as Iceberg stores them. */
+  sealed interface PositionDeletes {
+    DataFile file();
+  }
+
+  /** A Parquet file of {@code file_path} and {@code pos}. Rows with {@code dataPath} apply. */
+  record PositionDeleteFile(DataFile file, String dataPath) implements PositionDeletes {}
+
+  /** A Roaring bitmap in a Puffin file. */
+  record DeletionVector(DataFile file, long offset, long length) implements PositionDeletes {}
+
+  /** No bytes at all: the rows of a {@link RangeTable}. */
+  record Range() implements FileFormat {}
+
+  /**
+   * CSV, JSON or other text.
+   *
+   * @param options the table's options, with its format. The scan detects what they leave open
+   * @param fieldIndexes for each scanned column its position among the table's data columns, or -1
+   * @param readsAllFields whether the scan reads every data column
+   * @param decoderHeapBytes the heap that the file's decompression takes
+   */
+  record Text(
+      Map<String, String> options,
+      List<Integer> fieldIndexes,
+      boolean readsAllFields,
+      int decoderHeapBytes)
+      implements FileFormat {}
+}

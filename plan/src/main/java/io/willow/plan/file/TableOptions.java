@@ -1,0 +1,26 @@
+package io.willow.plan.file;
+
+import java.util.Locale;
+import java.util.Map;
+
+/** The names of the options in a table's OPTIONS and TBLPROPERTIES. */
+public final class TableOptions {
+  private static final Map<String, String> ALIASES =
+      Map.of(
+          "codec", "compression",
+          "delimiter", "sep",
+          "charset", "encoding",
+          "serialization.encoding", "encoding",
+          "line.delim", "linesep",
+          "colelction.delim", "collection.delim",
+          "spark.sql.parquet.binaryasstring", "binaryasstring",
+          "spark.sql.parquet.mergeschema", "mergeschema");
+
+  private TableOptions() {}
+
+  /** Returns the same text for all spellings and aliases of an option. */
+  public static String getCanonicalName(String name) {
+    String lowerName = name.toLowerCase(Locale.ROOT);
+    return ALIASES.getOrDefault(lowerName, lowerName);
+  }
+}

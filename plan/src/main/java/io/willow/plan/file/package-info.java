@@ -1,0 +1,2 @@
+/** Descriptions of the files that a plan reads and writes. */
+package io.willow.plan.file;

@@ -1,0 +1,2 @@
+/** Physical plan nodes, stages and their phases. */
+package io.willow.plan.node;

@@ -44,7 +44,7 @@ final class RunCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "PATH",
-      description = "A .sql file, or a directory of them.")
+      description = "A job file, or a directory of .sql and .hql files.")
   List<Path> paths = new ArrayList<>();
 
   @Option(

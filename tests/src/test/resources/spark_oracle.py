@@ -38,6 +38,7 @@ def main() -> None:
         .config("spark.sql.codegen.wholeStage", "false")
         .config("spark.sql.ui.retainedExecutions", 1)
         .config("spark.sql.ui.explainMode", "simple")
+        .config(map=json.loads(sys.argv[1]))
         .getOrCreate()
     )
     spark.sparkContext.setLogLevel("OFF")

@@ -16,7 +16,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /** Runs queries in local Spark processes, one query at a time in each. Thread-safe. */
-final class SparkOracle implements AutoCloseable {
+public final class SparkOracle implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /**
@@ -24,7 +24,7 @@ final class SparkOracle implements AutoCloseable {
    *
    * @param isInvalid whether the query was refused before it ran
    */
-  record Answer(List<List<String>> rows, String error, Boolean isInvalid) {
+  public record Answer(List<List<String>> rows, String error, Boolean isInvalid) {
     boolean isRefusal() {
       return Boolean.TRUE.equals(isInvalid);
     }
@@ -37,11 +37,19 @@ final class SparkOracle implements AutoCloseable {
 
   /** {@code python} is an interpreter with pyspark. Spark's log goes to {@code directory}. */
   SparkOracle(String python, int processCount, Path directory) throws IOException {
+    this(python, processCount, directory, Map.of());
+  }
+
+  /** {@code startSettings} are those that Spark reads only at its start, such as its catalogs. */
+  public SparkOracle(
+      String python, int processCount, Path directory, Map<String, String> startSettings)
+      throws IOException {
     for (int index = 0; index < processCount; index++) {
       ProcessBuilder builder =
           new ProcessBuilder(
                   python,
-                  TestCluster.HOME.resolve("tests/src/test/resources/spark_oracle.py").toString())
+                  TestCluster.HOME.resolve("tests/src/test/resources/spark_oracle.py").toString(),
+                  JSON.writeValueAsString(startSettings))
               .directory(directory.toFile())
               .redirectError(Redirect.appendTo(directory.resolve("spark.log").toFile()));
       builder.environment().put("JAVA_HOME", System.getProperty("willow.spark.java-home"));
@@ -60,7 +68,7 @@ final class SparkOracle implements AutoCloseable {
   }
 
   /** The settings stay in effect, so every query must give the same keys. */
-  Answer runQuery(Map<String, String> settings, String sql) {
+  public Answer runQuery(Map<String, String> settings, String sql) {
     try {
       Process process = idleProcesses.take();
       try {

@@ -24,12 +24,10 @@ public final class MetastoreLauncher {
     for (String argument : arguments) {
       String[] setting = argument.split("=", 2);
       config.set(setting[0], setting[1]);
-      // TxnDbUtil creates its own configuration.
-      System.setProperty(setting[0], setting[1]);
     }
     UserGroupInformation.setConfiguration(config);
     // Creates the tables of the lock service, which Iceberg's commits use.
-    TxnDbUtil.prepDb();
+    TxnDbUtil.prepDb(config);
     TServerSocket socket = new TServerSocket(new InetSocketAddress("127.0.0.1", 0));
     TThreadPoolServer.Args server = new TThreadPoolServer.Args(socket);
     if (config.getBoolVar(HiveConf.ConfVars.METASTORE_USE_THRIFT_SASL)) {

@@ -57,6 +57,7 @@ def configure_database(
 ) -> None:
     settings = {
         "autoinstall_known_extensions": False,
+        "default_null_order": "nulls_first_on_asc_last_on_desc",  # As in Spark.
         "memory_limit": memory_limit,
         "temp_directory": spill_directory,
         "preserve_insertion_order": False,  # An explicit ORDER BY still applies.

@@ -28,6 +28,7 @@ EQUIVALENT_OUTPUTS = {
     "integer widths": "SELECT * REPLACE (id::DECIMAL(38, 0) AS id, bucket::BIGINT AS bucket) FROM source",
     "decimal scales": "SELECT * REPLACE (amount::DECIMAL(30, 6) AS amount, id::DECIMAL(9, 2) AS id) FROM source",
     "UTC flag": "SELECT * REPLACE (created_time AT TIME ZONE 'UTC' AS created_time) FROM source",
+    "decimal quotient": "SELECT * REPLACE (ratio::DECIMAL(20, 6) AS ratio) FROM source",
     "rounding error": "SELECT * REPLACE (ratio * (1 + 1e-12) AS ratio) FROM source",
 }
 
@@ -48,6 +49,7 @@ CORRUPTED_OUTPUTS = {
     "date": build_replacement("created_date", "created_date + 1"),
     "timestamp": build_replacement("created_time", "created_time + INTERVAL 1 MICROSECOND"),
     "double": build_replacement("ratio", "ratio * (1 + 1e-8)"),
+    "decimal quotient": "SELECT * REPLACE (ratio::DECIMAL(20, 3) AS ratio) FROM source",
     "double as NULL": build_replacement("ratio", "NULL"),
     "double as NaN": build_replacement("ratio", "'NaN'::DOUBLE"),
     "integers swapped between rows": "SELECT * REPLACE (CASE WHEN id < 2 THEN 1 - id ELSE id END AS id) FROM source",

@@ -9,6 +9,8 @@ from engines.duckdb_engine import build_parquet_scan, describe_columns, quote_id
 
 RELATIVE_TOLERANCE = 1e-9
 ABSOLUTE_TOLERANCE = 1e-12  # For sums that cancel to approximately zero.
+# DuckDB divides decimals as doubles. Spark's quotient keeps 6 fractional digits, and queries multiply it by 100.
+QUOTIENT_TOLERANCE = 1e-4
 
 Column = tuple[str, str]  # (name, DuckDB type)
 
@@ -65,8 +67,11 @@ def read_columns(connection: duckdb.DuckDBPyConnection, directory: Path) -> list
     return describe_columns(connection, f"FROM {build_parquet_scan(directory)}")
 
 
-def compute_digest(connection: duckdb.DuckDBPyConnection, directory: Path) -> Digest:
-    columns = read_columns(connection, directory)
+def compute_digest(
+    connection: duckdb.DuckDBPyConnection, directory: Path, columns: list[Column] | None = None
+) -> Digest:
+    """`columns` overrides the stored types."""
+    columns = columns or read_columns(connection, directory)
     exact_hash = build_row_hash([column for column in columns if not is_floating_point(column)])
     float_hash = build_row_hash([column for column in columns if is_floating_point(column)])
     query = f"""
@@ -75,9 +80,8 @@ def compute_digest(connection: duckdb.DuckDBPyConnection, directory: Path) -> Di
     return Digest(*connection.execute(query).fetchall()[0])
 
 
-def build_ranked_floats(connection: duckdb.DuckDBPyConnection, directory: Path) -> str:
+def build_ranked_floats(directory: Path, columns: list[Column]) -> str:
     """Return a query of (exact_hash, duplicate_index, float_values); the first two identify a row."""
-    columns = read_columns(connection, directory)
     exact_hash = build_row_hash([column for column in columns if not is_floating_point(column)])
     float_values = ", ".join(build_normalized_value(column) for column in columns if is_floating_point(column))
     # Single precision comes first so that rounding error in one column does not override the next.
@@ -88,15 +92,18 @@ def build_ranked_floats(connection: duckdb.DuckDBPyConnection, directory: Path) 
               FROM {build_parquet_scan(directory)})"""
 
 
-def compare_floats(connection: duckdb.DuckDBPyConnection, expected: Path, actual: Path) -> str | None:
+def compare_floats(
+    connection: duckdb.DuckDBPyConnection, expected_query: str, actual_query: str, absolute_tolerance: float
+) -> str | None:
+    """Compare the rows of two queries of `build_ranked_floats`."""
     query = f"""
         SELECT count(*), first((expected_value, actual_value))
         FROM (SELECT unnest(e.float_values) AS expected_value, unnest(a.float_values) AS actual_value
-              FROM ({build_ranked_floats(connection, expected)}) AS e
-              JOIN ({build_ranked_floats(connection, actual)}) AS a USING (exact_hash, duplicate_index))
+              FROM ({expected_query}) AS e
+              JOIN ({actual_query}) AS a USING (exact_hash, duplicate_index))
         WHERE expected_value IS DISTINCT FROM actual_value AND NOT coalesce(
             isfinite(expected_value) AND isfinite(actual_value) AND abs(expected_value - actual_value)
-                <= {ABSOLUTE_TOLERANCE} + {RELATIVE_TOLERANCE} * abs(expected_value), false)"""
+                <= {absolute_tolerance} + {RELATIVE_TOLERANCE} * abs(expected_value), false)"""
     mismatch_count, example = connection.execute(query).fetchall()[0]
     if mismatch_count == 0:
         return None
@@ -107,17 +114,28 @@ def compare_output(
     connection: duckdb.DuckDBPyConnection, expected: Path, expected_digest: Digest, actual: Path
 ) -> str | None:
     """Return a description of the first difference between `expected` and `actual`, or None."""
+    expected_columns, stored_columns = read_columns(connection, expected), read_columns(connection, actual)
+    float_names = {column[0].lower() for column in expected_columns if is_floating_point(column)}
+    actual_columns = [
+        (name, "DOUBLE" if column_type.startswith("DECIMAL") and name.lower() in float_names else column_type)
+        for name, column_type in stored_columns
+    ]
     expected_schema, actual_schema = (
-        [(name.lower(), classify_type(column_type)) for name, column_type in read_columns(connection, directory)]
-        for directory in (expected, actual)
+        [(name.lower(), classify_type(column_type)) for name, column_type in columns]
+        for columns in (expected_columns, actual_columns)
     )
     if actual_schema != expected_schema:
         return f"expected columns {expected_schema}, got {actual_schema}"
-    digest = compute_digest(connection, actual)
+    digest = compute_digest(connection, actual, actual_columns)
     if digest.row_count != expected_digest.row_count:
         return f"expected {expected_digest.row_count} rows, got {digest.row_count}"
     if digest.exact_columns_hash != expected_digest.exact_columns_hash:
         return f"expected digest {expected_digest.exact_columns_hash:x}, got {digest.exact_columns_hash:x}"
     if digest.all_columns_hash != expected_digest.all_columns_hash:
-        return compare_floats(connection, expected, actual)
+        return compare_floats(
+            connection,
+            build_ranked_floats(expected, expected_columns),
+            build_ranked_floats(actual, actual_columns),
+            ABSOLUTE_TOLERANCE if actual_columns == stored_columns else QUOTIENT_TOLERANCE,
+        )
     return None

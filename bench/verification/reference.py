@@ -14,7 +14,7 @@ from harness.workload import Job, sort_topologically
 from verification.comparison import Digest, compute_digest
 from verification.row_order import compute_order_hash, find_sort_keys
 
-CACHE_FORMAT_VERSION = 2
+CACHE_FORMAT_VERSION = 3
 
 
 @dataclass(frozen=True)

@@ -63,7 +63,11 @@ enum TpcSuite {
         .replace("c_last_review_date", "c_last_review_date_sk")
         // At tiny scales q12 and q90 divide by zero, which is an error in Spark but not in DuckDB.
         .replace("sum(sum(ws_ext_sales_price))", "sum(nullif(sum(ws_ext_sales_price), 0))")
-        .replace("cast(pmc AS", "cast(nullif(pmc, 0) AS");
+        .replace("cast(pmc AS", "cast(nullif(pmc, 0) AS")
+        // DuckDB's concat skips NULL arguments, and Spark's returns NULL.
+        .replace("concat(c_last_name, ', ', c_first_name)", "c_last_name || ', ' || c_first_name")
+        // q49 ranks quotients. Rounded decimal quotients have ties that DuckDB's doubles lack.
+        .replace("AS DECIMAL(15, 4)) /\n", "AS DOUBLE) /\n");
   }
 
   List<TableGenerator> listTables(double scale) {

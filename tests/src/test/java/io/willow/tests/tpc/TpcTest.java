@@ -15,8 +15,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.DynamicTest;
@@ -72,8 +70,6 @@ class TpcTest {
       TpcWorkload.writeWorkload(suite, TINY_SCALE, directory);
     }
     oracle = new DuckDbOracle(cluster);
-    // DuckDB's concat skips NULL arguments, and Spark's returns NULL.
-    oracle.executeSql("CREATE MACRO strict_concat(a, b) AS a || b, (a, b, c) AS a || b || c");
     for (TableGenerator table : suite.listTables(TINY_SCALE)) {
       Path tableDirectory = directory.resolve("tables", table.name());
       cluster.attachTable(table.name(), tableDirectory);
@@ -88,28 +84,11 @@ class TpcTest {
                     query.getKey(), () -> assertResultsMatch(query.getKey(), query.getValue())));
   }
 
-  /** Many queries leave the order of ties open, so every column becomes a further sort key. */
-  private static String addTotalOrder(String query, int columnCount) {
-    String ordinals =
-        IntStream.rangeClosed(1, columnCount)
-            .mapToObj(Integer::toString)
-            .collect(Collectors.joining(", "));
-    String outerQuery = query;
-    while (outerQuery.contains("(")) {
-      outerQuery = outerQuery.replaceAll("\\([^()]*\\)", "");
-    }
-    String keys =
-        (outerQuery.toUpperCase(Locale.ROOT).contains("ORDER BY") ? "\n, " : "\nORDER BY ")
-            + ordinals;
-    return query.strip().replaceFirst("(?i)(\\s+LIMIT \\d+)?$", keys + "$0");
-  }
-
   private void assertResultsMatch(String name, String originalQuery) throws SQLException {
     List<List<String>> columns =
         oracle.queryRows("DESCRIBE " + TpcWorkload.toPortableSql(originalQuery));
-    String query = addTotalOrder(originalQuery, columns.size());
-    List<List<String>> expected =
-        oracle.queryRows(TpcWorkload.toPortableSql(query).replace("concat(", "strict_concat("));
+    String query = TpcWorkload.addTotalOrder(originalQuery, columns.size());
+    List<List<String>> expected = oracle.queryRows(TpcWorkload.toPortableSql(query));
     List<List<String>> actual = assertDoesNotThrow(() -> cluster.queryRows(query), name);
     assertThat(actual.size()).as("%s row count", name).isEqualTo(expected.size());
     for (int row = 0; row < expected.size(); row++) {

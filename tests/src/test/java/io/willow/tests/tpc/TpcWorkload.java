@@ -54,7 +54,7 @@ public final class TpcWorkload {
             "CREATE TABLE "
                 + query.getKey()
                 + " AS\n"
-                + nameColumns(toPortableSql(query.getValue()), statement));
+                + toJobQuery(toPortableSql(query.getValue()), statement));
       }
     }
   }
@@ -76,20 +76,35 @@ public final class TpcWorkload {
     return String.join("", parts).replaceAll("(?i)\\b(at|returns)\\b", "$1_alias");
   }
 
-  /** A table needs distinct column names, and engines generate different ones for expressions. */
-  private static String nameColumns(String query, Statement duckDb) throws SQLException {
+  /** Many queries leave the order of ties open, so every column becomes a further sort key. */
+  static String addTotalOrder(String query, int columnCount) {
+    String ordinals =
+        IntStream.rangeClosed(1, columnCount).mapToObj(Integer::toString).collect(joining(", "));
+    String outerQuery = query;
+    while (outerQuery.contains("(")) {
+      outerQuery = outerQuery.replaceAll("\\([^()]*\\)", "");
+    }
+    String keys =
+        (outerQuery.toUpperCase(Locale.ROOT).contains("ORDER BY") ? "\n, " : "\nORDER BY ")
+            + ordinals;
+    return query.strip().replaceFirst("(?i)(\\s+LIMIT \\d+)?$", keys + "$0");
+  }
+
+  /** Gives the query a total order, and distinct column names that are equal in all engines. */
+  private static String toJobQuery(String query, Statement duckDb) throws SQLException {
     List<String> names = new ArrayList<>();
     try (ResultSet columns = duckDb.executeQuery("DESCRIBE " + query)) {
       while (columns.next()) {
         names.add(columns.getString(1).toLowerCase(Locale.ROOT));
       }
     }
+    String orderedQuery = addTotalOrder(query, names.size());
     if (names.stream().filter(name -> name.matches("\\w+")).distinct().count() == names.size()) {
-      return query;
+      return orderedQuery;
     }
     return IntStream.range(0, names.size())
         .mapToObj(index -> "c" + index)
-        .collect(joining(", ", "SELECT * FROM (\n" + query + ") AS result(", ")\n"));
+        .collect(joining(", ", "SELECT * FROM (\n" + orderedQuery + ") AS result(", ")\n"));
   }
 
   private static void writeFile(TableGenerator table, int file, Path directory) {

@@ -4,18 +4,13 @@ import io.willow.columnar.Schema;
 import io.willow.plan.node.JobPlan;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableSpec;
+import io.willow.sql.syntax.IfExists;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A validated statement. {@link StatementSummary#target} names what it changes. */
 public sealed interface PlannedStatement {
-  /** What CREATE does if its target exists. */
-  enum IfExists {
-    FAIL,
-    REPLACE,
-    KEEP
-  }
 
   record Query(JobPlan plan) implements PlannedStatement {}
 

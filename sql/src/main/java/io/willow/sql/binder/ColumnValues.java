@@ -18,7 +18,7 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.TimestampParameters;
-import io.willow.sql.parser.SessionSettings;
+import io.willow.sql.session.SessionSettings;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ColumnRules.StringLength;
 import java.util.ArrayList;

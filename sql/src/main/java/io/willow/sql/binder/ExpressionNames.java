@@ -10,9 +10,9 @@ import io.willow.columnar.TypeKind;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.Literal;
 import io.willow.plan.function.TypeCoercion;
+import io.willow.sql.logical.IntervalLiteral;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.IntervalLiteral;
-import io.willow.sql.parser.TypeParser;
+import io.willow.sql.logical.TypeNames;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
 import io.willow.sql.syntax.ExpressionNode.AnyComparison;
@@ -206,7 +206,7 @@ final class ExpressionNames {
   }
 
   private static String formatType(DataType type) {
-    return TypeParser.formatType(type).toUpperCase(Locale.ROOT);
+    return TypeNames.formatType(type).toUpperCase(Locale.ROOT);
   }
 
   private String formatList(List<ExpressionNode> nodes) {

@@ -18,7 +18,7 @@ import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.TimestampParameters;
-import io.willow.sql.parser.TypeParser;
+import io.willow.sql.logical.TypeNames;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Cast;
 import java.util.List;
@@ -165,7 +165,7 @@ final class FunctionCalls {
       case "negative" -> createSignChange(ScalarFunction.NEGATE, arguments);
       case "typeof" -> {
         Errors.checkArgumentCount(name, arguments, 1, 1);
-        yield createString(TypeParser.formatType(arguments.getFirst().type()));
+        yield createString(TypeNames.formatType(arguments.getFirst().type()));
       }
       case "map_from_entries" -> {
         Errors.checkArgumentCount(name, arguments, 1, 1);

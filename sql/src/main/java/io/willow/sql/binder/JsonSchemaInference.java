@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.willow.columnar.DataType;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.TableScope;
+import io.willow.sql.session.TableScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -8,6 +8,7 @@ import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.StatementParser;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
@@ -168,7 +169,8 @@ final class NameResolver {
             () ->
                 mayBeString
                     ? Optional.of(
-                        createString(binder.environment.source().readAsString(identifier)))
+                        createString(
+                            StatementParser.readAsString(binder.environment.source(), identifier)))
                     : bindAlias(identifier))
         .or(
             () ->

@@ -11,7 +11,7 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.logical.TimestampParameters;
-import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.InlineTable;

@@ -9,7 +9,7 @@ import io.willow.plan.expression.Expression.Call;
 import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.SessionSettings;
+import io.willow.sql.session.SessionSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

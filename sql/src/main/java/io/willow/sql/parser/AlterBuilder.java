@@ -8,9 +8,12 @@ import io.willow.spi.TableChange;
 import io.willow.spi.TableChange.AlterProperties;
 import io.willow.spi.TableChange.ColumnChange;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.Statement.Procedure;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.Statement;
+import io.willow.sql.syntax.Statement.Procedure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -46,8 +49,8 @@ record AlterBuilder(ParseContext context, Session session) {
   }
 
   private String readTarget(ParserRuleContext statement) {
-    return session.readTarget(
-        statement.getRuleContext(IdentifierReferenceContext.class, 0), context);
+    return context.readTarget(
+        statement.getRuleContext(IdentifierReferenceContext.class, 0), session.getTableScope());
   }
 
   private @Nullable TableChange findChange(ParserRuleContext tree) {

@@ -7,6 +7,7 @@ import io.willow.plan.expression.Expression.Literal;
 import io.willow.plan.expression.WindowCall.BoundKind;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Constant;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;

@@ -7,10 +7,8 @@ import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 import io.willow.columnar.ErrorCode;
 import io.willow.spi.TableSpec;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.Statement.MergeSource;
-import io.willow.sql.parser.Statement.RowClause;
-import io.willow.sql.parser.Statement.RowClause.Action;
-import io.willow.sql.parser.Statement.SetItem;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Exists;
 import io.willow.sql.syntax.QueryNode;
@@ -20,6 +18,11 @@ import io.willow.sql.syntax.QueryNode.With;
 import io.willow.sql.syntax.RelationNode;
 import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.Span;
+import io.willow.sql.syntax.Statement;
+import io.willow.sql.syntax.Statement.MergeSource;
+import io.willow.sql.syntax.Statement.RowClause;
+import io.willow.sql.syntax.Statement.RowClause.Action;
+import io.willow.sql.syntax.Statement.SetItem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -89,10 +92,7 @@ final class ChangeBuilder {
   }
 
   private Statement buildInsert(InsertIntoContext tree, QueryNode body) {
-    ParsedQuery query = session.wrapQuery(queries.addCommonTables(statement.ctes(), body), context);
-    if (tree.getParent() instanceof MultiInsertQueryBodyContext) {
-      query = query.toMultiJob();
-    }
+    QueryNode query = queries.addCommonTables(statement.ctes(), body);
     if (tree.getToken(DIRECTORY, 0) != null) {
       return buildDirectoryWrite(tree, query);
     }
@@ -111,7 +111,8 @@ final class ChangeBuilder {
           List.of());
     }
     return new Statement.Insert(
-        session.readTarget(tree.getRuleContext(IdentifierReferenceContext.class, 0), context),
+        context.readTarget(
+            tree.getRuleContext(IdentifierReferenceContext.class, 0), session.getTableScope()),
         tree instanceof InsertOverwriteTableContext,
         new ConstantBuilder(context)
             .readPartition(
@@ -125,7 +126,7 @@ final class ChangeBuilder {
         query);
   }
 
-  private Statement buildDirectoryWrite(InsertIntoContext tree, ParsedQuery query) {
+  private Statement buildDirectoryWrite(InsertIntoContext tree, QueryNode query) {
     TableSpec clauses = TableClauses.readSpec(context, tree, /* hasQuery= */ true);
     StringLitContext path = tree.getRuleContext(StringLitContext.class, 0);
     if ((path == null) == (clauses.location() == null)) {
@@ -222,7 +223,8 @@ final class ChangeBuilder {
       List<RowClause> notMatched,
       List<RowClause> notMatchedBySource) {
     String target =
-        session.readTarget(tree.getRuleContext(IdentifierReferenceContext.class, 0), context);
+        context.readTarget(
+            tree.getRuleContext(IdentifierReferenceContext.class, 0), session.getTableScope());
     List<ExpressionNode> operands = new ArrayList<>();
     for (RowClause clause : Lists.concat(matched, Lists.concat(notMatched, notMatchedBySource))) {
       Stream.ofNullable(clause.condition()).forEach(operands::add);
@@ -243,7 +245,7 @@ final class ChangeBuilder {
         matched,
         notMatched,
         notMatchedBySource,
-        session.wrapQuery(query, context));
+        query);
   }
 
   private String readQualifier(@Nullable TableAliasContext alias, String tableName) {

@@ -3,10 +3,13 @@ package io.willow.sql.parser;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
 import io.willow.spi.TableSpec;
-import io.willow.sql.PlannedStatement.IfExists;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.TableScope;
+import io.willow.sql.syntax.IfExists;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.RelationNode.FileTable;
+import io.willow.sql.syntax.Statement;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 
@@ -19,8 +22,8 @@ record CreateBuilder(ParseContext context, Session session) {
     QueryContext body = tree.getRuleContext(QueryContext.class, 0);
     // The text is parsed again by each job that reads the view, whose parameters must not apply.
     ParseContext isolated = context.withoutParameters();
-    ParsedQuery query = session.wrapQuery(new QueryBuilder(isolated).buildQuery(body), isolated);
-    if (query.readsTemporaryView()) {
+    QueryNode query = new QueryBuilder(isolated).buildQuery(body);
+    if (session.wrapQuery(query).readsTemporaryView()) {
       throw context.createInvalid(
           tree, "The view " + name + " is stored, so it cannot read a temporary view");
     }
@@ -91,9 +94,7 @@ record CreateBuilder(ParseContext context, Session session) {
         target,
         readIfExists(header),
         spec,
-        query == null
-            ? null
-            : session.wrapQuery(new QueryBuilder(context).buildQuery(query), context));
+        query == null ? null : new QueryBuilder(context).buildQuery(query));
   }
 
   private static IfExists readIfExists(ParserRuleContext header) {

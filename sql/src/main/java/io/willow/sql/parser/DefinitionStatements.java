@@ -3,6 +3,10 @@ package io.willow.sql.parser;
 import io.willow.columnar.ErrorCode;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.session.Definition;
+import io.willow.sql.session.ParsedQuery;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
@@ -174,7 +178,7 @@ record DefinitionStatements(ParseContext context, Session session) {
   }
 
   private ParsedQuery wrapBody(ExpressionNode body) {
-    return session.wrapQuery(new QueryNode.InlineTable(body.span(), List.of(body)), context);
+    return session.wrapQuery(new QueryNode.InlineTable(body.span(), List.of(body)));
   }
 
   private void addDefinition(

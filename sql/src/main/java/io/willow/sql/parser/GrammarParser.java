@@ -2,6 +2,7 @@ package io.willow.sql.parser;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.sql.syntax.SourceText;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;

@@ -3,6 +3,10 @@ package io.willow.sql.parser;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.SessionSettings;
+import io.willow.sql.session.TableScope;
+import io.willow.sql.syntax.SourceText;
 import io.willow.sql.syntax.Span;
 import java.util.List;
 import java.util.Locale;
@@ -40,13 +44,22 @@ final class ParseContext {
     this.parameters = parameters;
   }
 
+  /** Begins the next statement of {@code session}, whose variables {@code text} may contain. */
+  static ParseContext beginStatement(String text, Session session) {
+    SourceText source = SqlLexer.createSource(session.substituteVariables(text));
+    session.beginStatement(source);
+    return new ParseContext(
+        source, session.getSettings(), session.getParameters(), new GrammarExtensions());
+  }
+
   ParseContext withoutParameters() {
     return new ParseContext(source, new SessionSettings(settings.values()), Map.of(), extensions);
   }
 
   /** Parses the whole text with {@code rule}. */
   <T extends ParserRuleContext> T parseText(Function<SqlBaseParser, T> rule) {
-    List<Token> tokens = Lists.filter(source.readTokens(), token -> !SourceText.isComment(token));
+    List<Token> tokens =
+        Lists.filter(SqlLexer.readTokens(source.text()), token -> !SqlLexer.isComment(token));
     checkNesting(tokens);
     if (settings.isInFirstReleaseView()) {
       tokens = FirstReleaseSyntax.rewriteTokens(tokens);
@@ -149,6 +162,15 @@ final class ParseContext {
       return readParts(name.multipartIdentifier());
     }
     return parseParts(new ExpressionBuilder(this).buildConstantText(name.expression()));
+  }
+
+  /** Reads the name of a table to change, which a temporary view must not hide. */
+  String readTarget(IdentifierReferenceContext tree, TableScope scope) {
+    List<String> parts = readParts(tree);
+    if (scope.isTemporaryView(parts) || TableScope.findFiles(parts) != null) {
+      throw createInvalid(tree, getText(tree) + " is a temporary view or a path, not a table");
+    }
+    return scope.resolveName(parts);
   }
 
   /** Parses a dotted name that is given as a string. */

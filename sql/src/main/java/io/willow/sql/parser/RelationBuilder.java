@@ -5,6 +5,7 @@ import static io.willow.sql.parser.ParseContext.getSpan;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
 import io.willow.sql.logical.Lists;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;

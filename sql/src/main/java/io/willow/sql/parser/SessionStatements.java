@@ -5,6 +5,13 @@ import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression.Literal;
+import io.willow.sql.logical.IntervalLiteral;
+import io.willow.sql.session.CacheHistory;
+import io.willow.sql.session.ParsedQuery;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.SessionSettings;
+import io.willow.sql.session.TableScope;
+import io.willow.sql.session.ViewColumns;
 import io.willow.sql.syntax.QueryNode;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -178,7 +185,7 @@ record SessionStatements(ParseContext context, Session session) {
     }
     QueryNode query = new QueryBuilder(context).buildQuery(tree.query());
     List<String> columns = new CreateBuilder(context, session).readViewColumns(tree);
-    session.defineView(name, query, columns, context);
+    defineView(name, query, columns);
   }
 
   private static String qualifyViewName(@Nullable Object globalKeyword, List<String> parts) {
@@ -186,7 +193,12 @@ record SessionStatements(ParseContext context, Session session) {
   }
 
   private void defineView(String name, QueryNode query) {
-    session.defineView(name, query, List.of(), context);
+    defineView(name, query, List.of());
+  }
+
+  private void defineView(String name, QueryNode query, List<String> columns) {
+    session.defineView(
+        name, query, columns, StatementTokens.normalizeScript(context.source.text().strip()));
   }
 
   private boolean dropView(IdentifierReferenceContext name) {

@@ -6,16 +6,20 @@ import io.willow.plan.expression.Expression;
 import io.willow.spi.TableChange.ExistingPartition;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.Statement.InspectCatalog;
-import io.willow.sql.parser.Statement.InspectTable;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
 import io.willow.sql.syntax.ExpressionNode.Constant;
 import io.willow.sql.syntax.ExpressionNode.Operation;
 import io.willow.sql.syntax.Operator;
+import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.Span;
+import io.willow.sql.syntax.Statement;
+import io.willow.sql.syntax.Statement.InspectCatalog;
+import io.willow.sql.syntax.Statement.InspectTable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -160,10 +164,8 @@ record StatementBuilder(ParseContext context, Session session) {
     return new InspectTable(
         kind,
         scope.isTemporaryView(parts) ? null : scope.resolveName(parts),
-        session.wrapQuery(
-            Select.createAll(new TableName(span, parts))
-                .withWhere(new Operation(span, Operator.AND, conditions)),
-            context));
+        Select.createAll(new TableName(span, parts))
+            .withWhere(new Operation(span, Operator.AND, conditions)));
   }
 
   private Map<String, Expression> readPartition(@Nullable PartitionSpecContext tree) {
@@ -171,11 +173,11 @@ record StatementBuilder(ParseContext context, Session session) {
   }
 
   private String readTarget(ParserRuleContext statement) {
-    return session.readTarget(
-        statement.getRuleContext(IdentifierReferenceContext.class, 0), context);
+    return context.readTarget(
+        statement.getRuleContext(IdentifierReferenceContext.class, 0), session.getTableScope());
   }
 
-  private ParsedQuery buildQuery(QueryContext tree) {
-    return session.wrapQuery(new QueryBuilder(context).buildQuery(tree), context);
+  private QueryNode buildQuery(QueryContext tree) {
+    return new QueryBuilder(context).buildQuery(tree);
   }
 }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.sql.session.ParsedQuery;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.SessionSettings;
 import io.willow.sql.syntax.ExpressionNode;
-import io.willow.sql.syntax.QueryNode;
-import io.willow.sql.syntax.QueryNode.InlineTable;
+import io.willow.sql.syntax.Statement;
 import java.util.List;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -24,8 +26,8 @@ public final class StatementParser {
 
   /** Parses the text of a stored view. */
   public static ParsedQuery parseView(String sql) {
-    return requireNonNull(
-        parseScript(sql, new Session(SessionSettings.STORED_VIEW_DEFAULTS)).statement().query());
+    ParsedStatement parsed = parseScript(sql, new Session(SessionSettings.STORED_VIEW_DEFAULTS));
+    return parsed.session().wrapQuery(requireNonNull(parsed.statement().query()));
   }
 
   /** Parses an expression without parameters, under the default settings. */
@@ -46,10 +48,10 @@ public final class StatementParser {
   }
 
   private static ParsedStatement parseScript(String sql, Session session) {
-    List<Script.Part> parts = Script.splitStatements(sql);
+    List<StatementSplitter.Part> parts = StatementSplitter.splitStatements(sql);
     boolean hasMaintenance = false;
-    for (Script.Part part : parts) {
-      ParseContext context = session.createContext(part.formatAtPosition());
+    for (StatementSplitter.Part part : parts) {
+      ParseContext context = ParseContext.beginStatement(part.formatAtPosition(), session);
       ParserRuleContext tree = parseTree(context);
       if (!new SessionStatements(context, session).tryApplyStatement(tree)) {
         if (!part.equals(parts.getLast())) {
@@ -59,13 +61,7 @@ public final class StatementParser {
         }
         Statement statement = new StatementBuilder(context, session).buildStatement(tree);
         context.checkExtensionsAreUsed();
-        QueryNode noRows = new InlineTable(ParseContext.getSpan(tree), List.of());
-        return new ParsedStatement(
-            statement,
-            session.wrapQuery(noRows, context),
-            session.findReplacement(statement) instanceof ViewColumns.Replacement replacement
-                ? replacement.schemaKey()
-                : null);
+        return new ParsedStatement(statement, session);
       }
       hasMaintenance |= SessionStatements.isMaintenance(tree);
     }
@@ -82,5 +78,11 @@ public final class StatementParser {
     return context
         .parseText(SqlBaseParser::singleStatement)
         .getRuleContext(ParserRuleContext.class, 0);
+  }
+
+  /** Returns the string for which {@code name} stands, if it {@link ParsedQuery#mayBeString}. */
+  public static String readAsString(ParsedQuery query, ExpressionNode.ColumnName name) {
+    return new ConstantBuilder(new ParseContext("", query.getSettings(), Map.of()))
+        .decodeString(query.getText().substring(name.span().start(), name.span().end()));
   }
 }

@@ -1,6 +1,8 @@
 package io.willow.sql.parser;
 
 import io.willow.columnar.WillowException;
+import io.willow.sql.session.CacheHistory;
+import io.willow.sql.session.ViewColumns;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.Token;
@@ -18,9 +20,10 @@ public final class StatementTokens {
   public static String normalizeScript(String script) {
     StringBuilder normalized = new StringBuilder();
     try {
-      for (Script.Part part : Script.splitStatements(Script.removeGeneratedSettings(script))) {
-        for (Token token : new SourceText(part.text()).readTokens()) {
-          if (!SourceText.isComment(token)) {
+      for (StatementSplitter.Part part :
+          StatementSplitter.splitStatements(removeGeneratedSettings(script))) {
+        for (Token token : SqlLexer.readTokens(part.text())) {
+          if (!SqlLexer.isComment(token)) {
             normalized
                 .append(part.text(), token.getStartIndex(), token.getStopIndex() + 1)
                 .append(' ');
@@ -37,5 +40,10 @@ public final class StatementTokens {
       return script;
     }
     return normalized.toString();
+  }
+
+  /** Removes the SET statements that are no part of a statement's identity. */
+  public static String removeGeneratedSettings(String sql) {
+    return CacheHistory.removeStatements(ViewColumns.removeReplacements(sql));
   }
 }

@@ -9,6 +9,8 @@ import io.willow.columnar.Schema;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableSpec;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.session.SessionSettings;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.ColumnRules;
 import java.util.ArrayList;
 import java.util.List;

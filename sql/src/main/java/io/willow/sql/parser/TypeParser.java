@@ -1,14 +1,13 @@
 package io.willow.sql.parser;
 
-import static java.util.stream.Collectors.joining;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.IntervalField;
-import io.willow.columnar.TypeKind;
 import io.willow.plan.function.TypeCoercion;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.session.SessionSettings;
 import java.util.Locale;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -35,28 +34,6 @@ public final class TypeParser {
             Lists.map(
                 context.parseText(SqlBaseParser::complexColTypeList).complexColType(),
                 types::readField));
-  }
-
-  /** Returns Spark's name of a type. */
-  public static String formatType(DataType type) {
-    if (type.equals(DataType.VOID)) {
-      return "void";
-    }
-    if (type.equals(TypeCoercion.CALENDAR_INTERVAL)) {
-      return "interval";
-    }
-    return switch (type.kind()) {
-      case INTEGER -> "int";
-      case VARCHAR -> "string";
-      case ARRAY, MAP, STRUCT ->
-          type.children().stream()
-              .map(
-                  child ->
-                      (type.kind() == TypeKind.STRUCT ? child.name() + ":" : "")
-                          + formatType(child.type()))
-              .collect(joining(",", type.kind().name().toLowerCase(Locale.ROOT) + "<", ">"));
-      default -> type.toString().toLowerCase(Locale.ROOT);
-    };
   }
 
   DataType readType(DataTypeContext tree) {

@@ -16,18 +16,18 @@ import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.sql.PlannedStatement;
-import io.willow.sql.PlannedStatement.IfExists;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.binder.ViewOutputs;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.TimestampParameters;
-import io.willow.sql.parser.ParsedQuery;
-import io.willow.sql.parser.SessionSettings;
-import io.willow.sql.parser.Statement;
-import io.willow.sql.parser.TableScope;
+import io.willow.sql.session.ParsedQuery;
+import io.willow.sql.session.SessionSettings;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.ColumnRules;
+import io.willow.sql.syntax.IfExists;
+import io.willow.sql.syntax.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,7 +48,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     TableSpec declared = create.spec();
     BoundQuery query =
         create.query() != null
-            ? planner.bindQuery(create.query())
+            ? planner.bindQuery(session.withRoot(create.query()))
             : JobPlanner.createEmptyQuery(declared.schema());
     Schema schema = requireDistinctNames(getStoredSchema(query));
     Map<String, String> properties = new TreeMap<>(declared.properties());
@@ -217,7 +217,8 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
       throw new WillowException(
           ErrorCode.TABLE_NOT_FOUND, "View " + view.target() + " does not exist");
     }
-    BoundQuery query = new JobPlanner(context).bindQuery(view.query());
+    ParsedQuery definition = session.withoutDefinitions().withRoot(view.query());
+    BoundQuery query = new JobPlanner(context).bindQuery(definition);
     TimestampParameters.recordFlow(flow -> flow.addInstantUses(JobPlanner.listValues(query)));
     List<String> queryNames = Lists.map(query.columns(), NamedColumn::name);
     Schema schema = requireDistinctNames(getStoredSchema(query.applyAlias("", view.columns())));
@@ -225,7 +226,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     // The line break ends a trailing comment.
     String subquery = " FROM (" + view.queryText() + "\n)";
     String text = view.queryText();
-    if (view.query().hasStar() && findDuplicate(queryNames).isEmpty()) {
+    if (definition.hasStar() && findDuplicate(queryNames).isEmpty()) {
       text =
           IntStream.range(0, names.size())
               .mapToObj(
@@ -233,7 +234,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
               .collect(Collectors.joining(", ", "SELECT ", subquery));
     } else if (!view.columns().isEmpty()) {
       text =
-          (view.query().hasStar() ? ViewOutputs.formatSetting(queryNames) : "")
+          (definition.hasStar() ? ViewOutputs.formatSetting(queryNames) : "")
               + "SELECT *"
               + subquery
               + " AS v("

@@ -20,7 +20,7 @@ import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.TimestampParameters;
-import io.willow.sql.parser.SessionSettings;
+import io.willow.sql.session.SessionSettings;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;

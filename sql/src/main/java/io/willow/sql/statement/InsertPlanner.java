@@ -2,7 +2,7 @@ package io.willow.sql.statement;
 
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createString;
-import static io.willow.sql.parser.SessionSettings.OVERWRITE_MODE_PROPERTY;
+import static io.willow.sql.session.SessionSettings.OVERWRITE_MODE_PROPERTY;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -21,10 +21,9 @@ import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.binder.QueryBinder;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.TimestampParameters;
-import io.willow.sql.parser.ParsedQuery;
-import io.willow.sql.parser.SessionSettings;
-import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.StatementParser;
+import io.willow.sql.session.ParsedQuery;
+import io.willow.sql.session.SessionSettings;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Cast;
@@ -36,6 +35,7 @@ import io.willow.sql.syntax.Operator;
 import io.willow.sql.syntax.QueryNode.InlineTable;
 import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.Span;
+import io.willow.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -256,19 +256,17 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
                                     ? values.get(index)
                                     : convertTimestamp(values.get(index), targets.get(index)))
                 .toList();
-    return switch (insert.query().getRoot()) {
+    return switch (insert.query()) {
       case InlineTable values ->
-          insert
-              .query()
-              .withRoot(
-                  new InlineTable(
-                      values.span(),
-                      Lists.map(
-                          values.rows(),
-                          row -> new Row(row.span(), resolveRow.apply(row.listRowFields())))));
+          session.withRoot(
+              new InlineTable(
+                  values.span(),
+                  Lists.map(
+                      values.rows(),
+                      row -> new Row(row.span(), resolveRow.apply(row.listRowFields())))));
       case Select select when select.from() == null && !insert.byName() ->
-          insert.query().withRoot(select.withItems(resolveRow.apply(select.items())));
-      default -> insert.query();
+          session.withRoot(select.withItems(resolveRow.apply(select.items())));
+      default -> session.withRoot(insert.query());
     };
   }
 
@@ -299,6 +297,7 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
         new Statement.RowClause(condition, Statement.RowClause.Action.DELETE, List.of());
     return new RowChangePlanner(
             context,
+            session,
             new Statement.ChangeRows(
                 delete.target(),
                 delete.target(),
@@ -307,7 +306,7 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
                 List.of(clause),
                 List.of(),
                 List.of(),
-                session))
+                session.getRoot()))
         .planChange();
   }
 

@@ -14,12 +14,10 @@ import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.ParsedQuery;
-import io.willow.sql.parser.Statement.InspectCatalog;
-import io.willow.sql.parser.Statement.InspectTable;
+import io.willow.sql.logical.TypeNames;
 import io.willow.sql.parser.StatementParser;
-import io.willow.sql.parser.TableScope;
-import io.willow.sql.parser.TypeParser;
+import io.willow.sql.session.ParsedQuery;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
@@ -35,6 +33,8 @@ import io.willow.sql.syntax.RelationNode;
 import io.willow.sql.syntax.RelationNode.AliasedRelation;
 import io.willow.sql.syntax.SortItem;
 import io.willow.sql.syntax.Span;
+import io.willow.sql.syntax.Statement.InspectCatalog;
+import io.willow.sql.syntax.Statement.InspectTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -160,7 +160,7 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
           createRows(
               List.of("createtab_stmt"),
               List.of(List.of(formatDefinition(table, inspection.table()))));
-      case SHOW_PARTITIONS -> listPartitions(table, inspection.query());
+      case SHOW_PARTITIONS -> listPartitions(table, session.withRoot(inspection.query()));
     };
   }
 
@@ -170,7 +170,9 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
         && context.findEntry(name).orElse(null) instanceof CatalogEntry.Table) {
       return context.getMetadata(name);
     }
-    Schema schema = JobPlanner.getSchema(new JobPlanner(context).bindQuery(inspection.query()));
+    Schema schema =
+        JobPlanner.getSchema(
+            new JobPlanner(context).bindQuery(session.withRoot(inspection.query())));
     return new TableSnapshot.Metadata(schema, List.of(), 0, 0, false, Map.of());
   }
 
@@ -293,7 +295,7 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
   }
 
   private static String formatType(TableSnapshot.Metadata table, Field column) {
-    return Objects.toString(getRules(table, column).length(), TypeParser.formatType(column.type()));
+    return Objects.toString(getRules(table, column).length(), TypeNames.formatType(column.type()));
   }
 
   private static ColumnRules getRules(TableSnapshot.Metadata table, Field column) {

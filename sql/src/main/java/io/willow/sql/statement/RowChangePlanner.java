@@ -14,12 +14,9 @@ import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.TimestampParameters;
-import io.willow.sql.parser.ParsedQuery;
-import io.willow.sql.parser.Statement;
-import io.willow.sql.parser.Statement.MergeSource;
-import io.willow.sql.parser.Statement.RowClause;
-import io.willow.sql.parser.TableScope;
 import io.willow.sql.physical.InPlaceRewrite;
+import io.willow.sql.session.ParsedQuery;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
 import io.willow.sql.syntax.ExpressionNode.Case;
@@ -42,6 +39,9 @@ import io.willow.sql.syntax.RelationNode.JoinKind;
 import io.willow.sql.syntax.RelationNode.JoinedRelation;
 import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.Span;
+import io.willow.sql.syntax.Statement;
+import io.willow.sql.syntax.Statement.MergeSource;
+import io.willow.sql.syntax.Statement.RowClause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,17 +56,19 @@ final class RowChangePlanner {
   private static final String MATCHED = "$matched";
 
   private final PlanningContext context;
+  private final ParsedQuery session;
   private final Statement.ChangeRows change;
   private final TableSnapshot.Metadata table;
   private final Span span;
   private final RowClauses clauses;
 
-  RowChangePlanner(PlanningContext context, Statement.ChangeRows change) {
+  RowChangePlanner(PlanningContext context, ParsedQuery session, Statement.ChangeRows change) {
+    this.session = session;
     this.context = context;
     this.change = change;
     this.table = context.getMetadata(change.target());
-    this.span = change.operands().getRoot().span();
-    this.clauses = new RowClauses(change, table, span);
+    this.span = change.operands().span();
+    this.clauses = new RowClauses(session, change, table, span);
   }
 
   PlannedStatement planChange() {
@@ -270,7 +272,7 @@ final class RowChangePlanner {
               List.of(),
               Select.create(span, List.of(createStar(), matched), source.relation())));
     }
-    return change.operands().withRoot(new With(span, tables, query)).toMultiJob();
+    return session.withRoot(new With(span, tables, query)).toMultiJob();
   }
 
   private ExpressionNode createStar() {

@@ -13,11 +13,7 @@ import io.willow.spi.TableSnapshot;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.ParsedQuery;
-import io.willow.sql.parser.Statement;
-import io.willow.sql.parser.Statement.RowClause;
-import io.willow.sql.parser.Statement.RowClause.Action;
-import io.willow.sql.parser.Statement.SetItem;
+import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ColumnRules.StringLength;
 import io.willow.sql.syntax.ExpressionNode;
@@ -35,6 +31,10 @@ import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.RelationNode;
 import io.willow.sql.syntax.Span;
+import io.willow.sql.syntax.Statement;
+import io.willow.sql.syntax.Statement.RowClause;
+import io.willow.sql.syntax.Statement.RowClause.Action;
+import io.willow.sql.syntax.Statement.SetItem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Expresses WHEN clauses as a SELECT of the target's columns. The first clause that holds applies.
  */
-record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Span span) {
+record RowClauses(
+    ParsedQuery session, Statement.ChangeRows change, TableSnapshot.Metadata table, Span span) {
   /** A window would see whichever other rows the affected files have. */
   void refuseWindows() {
     Stream.of(change.matched(), change.notMatchedBySource())
@@ -59,12 +60,10 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
         .findFirst()
         .ifPresent(
             window -> {
-              throw change
-                  .operands()
-                  .createError(
-                      ErrorCode.INVALID_QUERY,
-                      window,
-                      "A window function is not allowed in the clauses of UPDATE, DELETE or MERGE; compute it in a subquery");
+              throw session.createError(
+                  ErrorCode.INVALID_QUERY,
+                  window,
+                  "A window function is not allowed in the clauses of UPDATE, DELETE or MERGE; compute it in a subquery");
             });
   }
 

@@ -5,23 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.node.JobPlan;
-import io.willow.spi.TableChange;
-import io.willow.spi.TableSpec;
 import io.willow.sql.PlannedStatement;
-import io.willow.sql.PlannedStatement.IfExists;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.StatementSummary;
-import io.willow.sql.TargetFiles;
-import io.willow.sql.logical.Lists;
+import io.willow.sql.analysis.StatementAnalyzer;
 import io.willow.sql.logical.TimestampParameters;
-import io.willow.sql.parser.MultiInserts;
-import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.ParsedStatement;
-import io.willow.sql.parser.RowScopes;
-import io.willow.sql.parser.SessionSettings;
-import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.StatementParser;
-import io.willow.sql.parser.TableScope;
+import io.willow.sql.script.MultiInserts;
+import io.willow.sql.session.TableScope;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -37,33 +29,9 @@ public final class SqlPlanner {
     return limitRecursion(
         () -> {
           ParsedStatement parsed = StatementParser.parseStatement(sql, parameters);
-          Statement statement = parsed.statement();
 
-          return new StatementSummary(
-              statement.target(),
-              Lists.union(statement.listInputs(), listNamesOfLaterBranches(sql, parameters)),
-              statement instanceof Statement.Drop,
-              statement instanceof Statement.CreateView,
-              statement instanceof Statement.ChangeTable(_, TableChange.Rename(String name))
-                  ? name
-                  : null,
-              RowScopes.findReadScopes(statement),
-              RowScopes.findWriteScope(statement),
-              keepsRows(statement),
-              statement instanceof Statement.Insert insert && insert.overwrite()
-                  ? new StatementSummary.Overwrite(
-                      insert.partitionConstants().size(),
-                      !insert.partitionConstants().keySet().containsAll(insert.partitionColumns()),
-                      parsed
-                          .session()
-                          .getSettings()
-                          .findValue(SessionSettings.OVERWRITE_MODE)
-                          .orElse(null))
-                  : null,
-              findTargetFiles(statement),
-              statement.query() instanceof ParsedQuery query
-                  ? query.findImpliedTables()
-                  : Map.of());
+          return StatementAnalyzer.summarizeStatement(
+              parsed.statement(), parsed.session(), listNamesOfLaterBranches(sql, parameters));
         });
   }
 
@@ -72,47 +40,14 @@ public final class SqlPlanner {
    */
   private static List<String> listNamesOfLaterBranches(String sql, Map<String, String> parameters) {
     return MultiInserts.listLaterBranches(sql).stream()
-        .map(branch -> StatementParser.parseStatement(branch.get(), parameters).statement())
+        .map(branch -> StatementParser.parseStatement(branch.get(), parameters))
         .flatMap(
             branch ->
-                Stream.concat(branch.listInputs().stream(), Stream.ofNullable(branch.target())))
+                Stream.concat(
+                    StatementAnalyzer.listInputs(branch.statement(), branch.session()).stream(),
+                    Stream.ofNullable(branch.statement().target())))
         .distinct()
         .toList();
-  }
-
-  private static boolean keepsRows(Statement statement) {
-    return switch (statement) {
-      case Statement.Insert insert -> !insert.overwrite();
-      case Statement.DeletePartitions delete -> !delete.partitions().contains(Map.of());
-      default -> findTargetFiles(statement).keepsLocations();
-    };
-  }
-
-  private static TargetFiles findTargetFiles(Statement statement) {
-    return switch (statement) {
-      case Statement.CreateTable create -> declareFiles(create.spec(), create.ifExists());
-      case Statement.CreateTableLike create -> declareFiles(create.spec(), create.ifExists());
-      case Statement.WriteDirectory write -> new TargetFiles(List.of(write.target()), false, true);
-      case Statement.Insert _ -> TargetFiles.OF_INSERT;
-      case Statement.AddPartitions add ->
-          new TargetFiles(List.copyOf(add.locations().values()), true, false);
-      case Statement.ChangeTable(_, TableChange.SetLocation(String location)) ->
-          new TargetFiles(List.of(location), true, false);
-      case Statement.CreateView view ->
-          new TargetFiles(List.of(), view.ifExists() == IfExists.KEEP, false);
-      case Statement.Drop _ -> TargetFiles.NONE;
-      default -> new TargetFiles(List.of(), true, false);
-    };
-  }
-
-  /** The files of an Iceberg table cannot be read by path. */
-  private static TargetFiles declareFiles(TableSpec spec, IfExists ifExists) {
-    return new TargetFiles(
-        spec.location() instanceof String location && !spec.format().equals("iceberg")
-            ? List.of(location)
-            : List.of(),
-        ifExists == IfExists.KEEP,
-        spec.hasQuery());
   }
 
   /** Throws {@link WillowException} if the statement is invalid. */
@@ -122,7 +57,8 @@ public final class SqlPlanner {
           ParsedStatement parsed = StatementParser.parseStatement(sql, context.getParameters());
           Supplier<PlannedStatement> planner =
               () ->
-                  new StatementPlanner(context, parsed.session()).planStatement(parsed.statement());
+                  StatementPlanner.create(parsed.statement(), parsed.session(), context)
+                      .planStatement(parsed.statement());
           return parsed
               .session()
               .getSettings()
@@ -147,8 +83,8 @@ public final class SqlPlanner {
         StatementParser.parseStatement(
             "TABLE " + TableScope.quoteName(files) + (order.isEmpty() ? "" : " ORDER BY " + order),
             Map.of());
-    return new StatementPlanner(context, parsed.session())
-        .planCopy(target, requireNonNull(parsed.statement().query()));
+    return StatementPlanner.create(parsed.statement(), parsed.session(), context)
+        .planCopy(target, parsed.session().wrapQuery(requireNonNull(parsed.statement().query())));
   }
 
   /** The generated parser recurses on prefix operators and CASE, and has no depth limit. */

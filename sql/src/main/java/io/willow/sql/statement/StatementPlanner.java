@@ -5,18 +5,28 @@ import static java.util.Objects.requireNonNull;
 import io.willow.plan.node.JobPlan;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
-import io.willow.sql.parser.ParsedQuery;
-import io.willow.sql.parser.Statement;
+import io.willow.sql.session.ParsedQuery;
+import io.willow.sql.session.Session;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.Span;
+import io.willow.sql.syntax.Statement;
+import java.util.List;
 
 /** Validates a statement against the catalog and plans it. */
 public record StatementPlanner(PlanningContext context, ParsedQuery session) {
+  static StatementPlanner create(Statement statement, Session session, PlanningContext context) {
+    ParsedQuery noRows = session.wrapQuery(new QueryNode.InlineTable(new Span(0, 0), List.of()));
+    return new StatementPlanner(
+        context, statement.isMultiInsertClause() ? noRows.toMultiJob() : noRows);
+  }
+
   public PlannedStatement planStatement(Statement statement) {
     CreatePlanner creations = new CreatePlanner(context, session);
     InsertPlanner insertions = new InsertPlanner(context, session);
     AlterPlanner changes = new AlterPlanner(context, session);
     InspectionPlanner inspections = new InspectionPlanner(context, session);
     return switch (statement) {
-      case Statement.Select select -> planQuery(select.query());
+      case Statement.Select select -> planQuery(session.withRoot(select.query()));
       case Statement.Explain explain -> planExplain(explain);
       case Statement.CreateTable create -> creations.planTable(create);
       case Statement.CreateTableLike like -> creations.planTableLike(like);
@@ -25,7 +35,8 @@ public record StatementPlanner(PlanningContext context, ParsedQuery session) {
       case Statement.Insert insert -> insertions.planInsert(insert);
       case Statement.DeletePartitions delete -> insertions.planDeletion(delete);
       case Statement.AddPartitions add -> insertions.planAddPartitions(add);
-      case Statement.ChangeRows change -> new RowChangePlanner(context, change).planChange();
+      case Statement.ChangeRows change ->
+          new RowChangePlanner(context, session, change).planChange();
       case Statement.ChangeTable change -> changes.planChange(change.target(), change.change());
       case Statement.DropColumns drop -> changes.planDropColumns(drop);
       case Statement.CallProcedure call -> changes.planCall(call);
@@ -52,10 +63,10 @@ public record StatementPlanner(PlanningContext context, ParsedQuery session) {
     if (!(planStatement(explained) instanceof PlannedStatement.Query query)) {
       ParsedQuery rows =
           explained instanceof Statement.ChangeRows change
-              ? new RowChangePlanner(context, change).createRowQuery(change.target())
+              ? new RowChangePlanner(context, session, change).createRowQuery(change.target())
               : explained instanceof Statement.Insert insert
                   ? new InsertPlanner(context, session).resolveDefaults(insert)
-                  : requireNonNull(explained.query());
+                  : session.withRoot(requireNonNull(explained.query()));
       return new PlannedStatement.Explain(planQuery(rows).plan(), explain.analyze());
     }
     return new PlannedStatement.Explain(query.plan(), explain.analyze());

@@ -34,7 +34,7 @@ import io.willow.spi.PartitionField;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSpec;
 import io.willow.spi.WriteMode;
-import io.willow.sql.parser.CacheHistory;
+import io.willow.sql.session.CacheHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package io.willow.coordinator.planning;
 
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationLock;
-import io.willow.sql.parser.BranchMarkers;
-import io.willow.sql.parser.MultiInserts;
-import io.willow.sql.parser.Script;
+import io.willow.sql.script.BranchMarkers;
+import io.willow.sql.script.MultiInserts;
+import io.willow.sql.script.Script;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

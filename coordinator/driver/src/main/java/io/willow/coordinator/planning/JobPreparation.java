@@ -21,11 +21,12 @@ import io.willow.spi.TableSpec;
 import io.willow.spi.WriteMode;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlannedStatement;
-import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.StatementParser;
-import io.willow.sql.parser.TableScope;
+import io.willow.sql.session.ParsedQuery;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.statement.SqlPlanner;
+import io.willow.sql.syntax.IfExists;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +107,7 @@ final class JobPreparation {
       return execution.externalUse().formerSchemas();
     }
     return TEMPORARY_VIEW_KEYWORD.matcher(sql).find()
-            && StatementParser.parseStatement(sql, context.getParameters()).formerSchemaKey()
+            && StatementParser.parseStatement(sql, context.getParameters()).findFormerSchemaKey()
                 instanceof String key
         ? FormerSchemas.createEntries(key, request.run().id(), loadTargetSchema())
         : Map.of();
@@ -166,7 +167,7 @@ final class JobPreparation {
       return;
     }
     ParsedStatement parsed = StatementParser.parseStatement(sql, context.getParameters());
-    TableScope scope = parsed.session().getScope();
+    TableScope scope = parsed.session().getTableScope();
     for (String name : scope.usedNames()) {
       if (context.getConnectors().getIceberg().hasCatalog(name)) {
         throw new WillowException(
@@ -185,17 +186,17 @@ final class JobPreparation {
     }
   }
 
-  private boolean shouldCreate(PlannedStatement.IfExists ifExists, boolean isView) {
-    if (ifExists == PlannedStatement.IfExists.REPLACE) {
+  private boolean shouldCreate(IfExists ifExists, boolean isView) {
+    if (ifExists == IfExists.REPLACE) {
       checkTargetKind(isView);
     }
     boolean exists = statements.hasEntry(getTargetName());
-    if (exists && ifExists == PlannedStatement.IfExists.FAIL) {
+    if (exists && ifExists == IfExists.FAIL) {
       throw new WillowException(
           ErrorCode.TABLE_ALREADY_EXISTS,
           "Table " + spec.target() + " already exists. Replace it or drop it first");
     }
-    return !exists || ifExists == PlannedStatement.IfExists.REPLACE;
+    return !exists || ifExists == IfExists.REPLACE;
   }
 
   private PreparedJob prepareView(PlannedStatement.CreateView view) {
@@ -267,9 +268,7 @@ final class JobPreparation {
   }
 
   private PreparedJob prepareAddFiles(JobSpec.AddFiles source) {
-    shouldCreate(
-        source.replace() ? PlannedStatement.IfExists.REPLACE : PlannedStatement.IfExists.FAIL,
-        /* isView= */ false);
+    shouldCreate(source.replace() ? IfExists.REPLACE : IfExists.FAIL, /* isView= */ false);
     TableSpec files =
         new TableSpec(
             Schema.of(),

@@ -6,7 +6,7 @@ import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.spi.RowScope;
 import io.willow.sql.TargetFiles;
-import io.willow.sql.parser.RowScopes;
+import io.willow.sql.analysis.RowScopes;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

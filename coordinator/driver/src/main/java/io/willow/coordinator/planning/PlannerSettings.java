@@ -1,7 +1,7 @@
 package io.willow.coordinator.planning;
 
 import io.willow.rpc.NodeConfig;
-import io.willow.sql.parser.SessionSettings;
+import io.willow.sql.session.SessionSettings;
 import java.util.Map;
 import java.util.TreeMap;
 

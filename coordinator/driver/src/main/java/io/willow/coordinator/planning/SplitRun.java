@@ -1,7 +1,7 @@
 package io.willow.coordinator.planning;
 
 import io.willow.api.RunRequest;
-import io.willow.sql.parser.Script;
+import io.willow.sql.script.Script;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;

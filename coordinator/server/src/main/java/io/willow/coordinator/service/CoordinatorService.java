@@ -45,7 +45,7 @@ import io.willow.rpc.data.DataClient;
 import io.willow.spi.JobContext;
 import io.willow.spi.TableRecord;
 import io.willow.sql.TargetFiles;
-import io.willow.sql.parser.TableScope;
+import io.willow.sql.session.TableScope;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.HashMap;

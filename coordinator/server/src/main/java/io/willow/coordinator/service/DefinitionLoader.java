@@ -13,7 +13,7 @@ import io.willow.coordinator.state.TableVersion;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.spi.TableRecord;
 import io.willow.sql.TargetFiles;
-import io.willow.sql.parser.TableScope;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.ArrayList;
 import java.util.Collection;

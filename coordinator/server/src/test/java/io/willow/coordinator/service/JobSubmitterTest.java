@@ -23,7 +23,7 @@ import io.willow.coordinator.state.RunRetention;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.StateListener;
 import io.willow.filesystem.ExternalStorage;
-import io.willow.sql.parser.Script;
+import io.willow.sql.script.Script;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

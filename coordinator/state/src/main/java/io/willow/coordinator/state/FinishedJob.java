@@ -3,8 +3,8 @@ package io.willow.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
-import io.willow.sql.parser.CacheHistory;
-import io.willow.sql.parser.Script;
+import io.willow.sql.script.Script;
+import io.willow.sql.session.CacheHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;

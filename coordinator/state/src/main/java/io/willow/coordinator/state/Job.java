@@ -1,7 +1,7 @@
 package io.willow.coordinator.state;
 
 import io.willow.api.JobState;
-import io.willow.sql.parser.CacheHistory;
+import io.willow.sql.session.CacheHistory;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.willow.api.ApiException;
 import io.willow.spi.RowScope;
-import io.willow.sql.parser.CacheHistory;
-import io.willow.sql.parser.Script;
+import io.willow.sql.script.Script;
+import io.willow.sql.session.CacheHistory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;

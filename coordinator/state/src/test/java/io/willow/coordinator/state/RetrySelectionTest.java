@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.ApiException;
 import io.willow.api.JobState;
-import io.willow.sql.parser.CacheHistory;
+import io.willow.sql.session.CacheHistory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -6,7 +6,7 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
-import io.willow.sql.parser.CacheHistory;
+import io.willow.sql.session.CacheHistory;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

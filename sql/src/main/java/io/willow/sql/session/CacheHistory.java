@@ -1,4 +1,4 @@
-package io.willow.sql.parser;
+package io.willow.sql.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record CacheHistory(List<Event> events) {
   public static final CacheHistory EMPTY = new CacheHistory(List.of());
 
-  static final String SETTING = "willow.cacheHistory";
+  public static final String SETTING = "willow.cacheHistory";
   private static final String STATEMENT_PREFIX = "SET " + SETTING + "=";
   private static final Pattern STATEMENT =
       Pattern.compile(Pattern.quote(STATEMENT_PREFIX) + "([^;\\s]*+);");
@@ -105,7 +105,7 @@ public record CacheHistory(List<Event> events) {
     return start >= 0 && statement.find(start) ? parseValue(statement.group(1)) : EMPTY;
   }
 
-  static CacheHistory parseValue(String value) {
+  public static CacheHistory parseValue(String value) {
     return new CacheHistory(EVENT.matcher(value).results().map(Event::parseEvent).toList());
   }
 
@@ -114,11 +114,11 @@ public record CacheHistory(List<Event> events) {
     return events.stream().map(Event::formatEvent).collect(joining("", STATEMENT_PREFIX, ";"));
   }
 
-  static boolean isStatement(String text) {
+  public static boolean isStatement(String text) {
     return text.startsWith(STATEMENT_PREFIX);
   }
 
-  static String removeStatements(String sql) {
+  public static String removeStatements(String sql) {
     return STATEMENT.matcher(sql).replaceAll("");
   }
 
@@ -153,7 +153,7 @@ public record CacheHistory(List<Event> events) {
   }
 
   /** Returns the history as the statement {@code jobCount} jobs later has it. */
-  CacheHistory addJobs(int jobCount) {
+  public CacheHistory addJobs(int jobCount) {
     return new CacheHistory(
         Lists.map(
             events,
@@ -167,7 +167,7 @@ public record CacheHistory(List<Event> events) {
   }
 
   /** Keeps only the last change of each name, and no event once no view is cached. */
-  CacheHistory addEvent(Kind kind, String name, String settings) {
+  public CacheHistory addEvent(Kind kind, String name, String settings) {
     Set<String> cachedNames = listCachedNames();
     boolean hasEffect =
         switch (kind) {

@@ -1,12 +1,15 @@
-package io.willow.sql.parser;
+package io.willow.sql.script;
 
+import io.willow.sql.parser.SessionEffects;
+import io.willow.sql.parser.StatementSplitter;
+import io.willow.sql.session.CacheHistory;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.ViewColumns;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.antlr.v4.runtime.ParserRuleContext;
-import org.apache.spark.sql.catalyst.parser.SqlBaseParser.CacheTableContext;
 
 /** Keeps the session that a client resends with each script from growing with repetitions. */
 public final class SessionText {
@@ -26,22 +29,20 @@ public final class SessionText {
     // No statement has depended on these yet.
     SequencedMap<String, String> assignments = new LinkedHashMap<>();
     boolean hasCacheStatement = false;
-    for (Script.Part part : Script.splitStatements(statements)) {
+    for (StatementSplitter.Part part : StatementSplitter.splitStatements(statements)) {
       String text = part.text().strip();
       if (text.isEmpty()) {
         continue;
       }
-      ParseContext context = session.createContext(text);
-      ParserRuleContext tree = StatementParser.parseTree(context);
-      new SessionStatements(context, session).tryApplyStatement(tree);
+      SessionEffects.Kind kind = SessionEffects.applyStatement(text, session);
       if (CacheHistory.isStatement(text)) {
         continue;
       }
-      hasCacheStatement |= tree instanceof CacheTableContext;
+      hasCacheStatement |= kind == SessionEffects.Kind.CACHES_VIEW;
       Matcher assignment = ASSIGNMENT.matcher(text);
       if (assignment.matches() && !text.contains("${") && !ViewColumns.containsSetting(text)) {
         assignments.putLast(assignment.group(1), text + ";");
-      } else if (!SessionStatements.isMaintenance(tree)) {
+      } else if (kind != SessionEffects.Kind.MAINTENANCE) {
         assignments.values().forEach(compacted::append);
         assignments.clear();
         compacted.append(text).append(';');

@@ -1,4 +1,4 @@
-package io.willow.sql.parser;
+package io.willow.sql.script;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package io.willow.sql.parser;
+package io.willow.sql.session;
 
 import io.willow.columnar.Schema;
 import io.willow.spi.TableSpec;
@@ -34,7 +34,7 @@ public record TableScope(
     this(database, temporaryViews, usedNames, false);
   }
 
-  TableScope withViews(Map<String, ParsedQuery> views) {
+  public TableScope withViews(Map<String, ParsedQuery> views) {
     return new TableScope(database, views, usedNames, hasLiteralNames);
   }
 
@@ -95,18 +95,18 @@ public record TableScope(
     return removeFileScheme(location).replaceFirst("(?<=.)/$", "");
   }
 
-  static String removeFileScheme(String location) {
+  public static String removeFileScheme(String location) {
     return location.replaceFirst("^file:(//)?(?=/)", "");
   }
 
   /** Returns the qualifier of the names in a database, which is empty for the default one. */
-  static String resolveDatabase(List<String> parts) {
+  public static String resolveDatabase(List<String> parts) {
     String name = joinName(parts).replaceFirst("^" + DEFAULT_CATALOG + "(\\.|$)", "");
     return name.equals(DEFAULT_DATABASE) ? "" : name;
   }
 
   /** Like {@link #resolveDatabase}, but a name without a catalog is in the current one. */
-  String resolveInCatalog(List<String> parts) {
+  public String resolveInCatalog(List<String> parts) {
     String name = joinName(parts);
     return hasOtherCatalog() && !name.contains(".") && !name.equals(DEFAULT_CATALOG)
         ? getCatalog() + "." + name

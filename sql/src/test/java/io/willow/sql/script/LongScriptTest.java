@@ -1,4 +1,4 @@
-package io.willow.sql.parser;
+package io.willow.sql.script;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package io.willow.sql.parser;
+package io.willow.sql.session;
 
 import io.willow.sql.syntax.QueryNode;
 import java.util.ArrayList;

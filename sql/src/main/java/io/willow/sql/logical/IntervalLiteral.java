@@ -1,4 +1,4 @@
-package io.willow.sql.parser;
+package io.willow.sql.logical;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -11,8 +11,6 @@ import io.willow.plan.expression.Expression.Call;
 import io.willow.plan.expression.Expression.Literal;
 import io.willow.plan.function.ScalarFunction;
 import io.willow.plan.function.TypeCoercion;
-import io.willow.sql.logical.Expressions;
-import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode.IntervalConstant;
 
 /** Parses the text of an interval. */

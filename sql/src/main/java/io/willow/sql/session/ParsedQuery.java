@@ -1,4 +1,4 @@
-package io.willow.sql.parser;
+package io.willow.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +13,7 @@ import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.RelationNode.FileTable;
 import io.willow.sql.syntax.RelationNode.Sample;
 import io.willow.sql.syntax.RelationNode.TableName;
+import io.willow.sql.syntax.SourceText;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,8 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +32,6 @@ public final class ParsedQuery {
   public static final String CACHED_RANDOM_ERROR =
       "CACHE TABLE with uuid(), or rand() or TABLESAMPLE without a seed, is not supported: each"
           + " statement would get different values. Use CREATE TABLE AS";
-
-  private static final Pattern SINGLE_FILE_HINT =
-      Pattern.compile("(?i)\\b(coalesce|repartition)\\s*\\(\\s*1\\s*[,)]");
 
   private final QueryNode root;
   private final SourceText source;
@@ -52,7 +48,8 @@ public final class ParsedQuery {
     RESULT
   }
 
-  ParsedQuery(QueryNode root, SourceText source, SessionSettings settings, TableScope scope) {
+  public ParsedQuery(
+      QueryNode root, SourceText source, SessionSettings settings, TableScope scope) {
     this(root, source, settings, scope, Reuse.NONE, null, List.of());
   }
 
@@ -84,7 +81,7 @@ public final class ParsedQuery {
     return merged.values().equals(settings.values()) ? this : withSettingValues(merged.values());
   }
 
-  ParsedQuery withSettingValues(Map<String, String> values) {
+  public ParsedQuery withSettingValues(Map<String, String> values) {
     return new ParsedQuery(
         root,
         source,
@@ -95,7 +92,7 @@ public final class ParsedQuery {
         laterChanges);
   }
 
-  ParsedQuery withOrigin(ViewOrigin viewOrigin) {
+  public ParsedQuery withOrigin(ViewOrigin viewOrigin) {
     return new ParsedQuery(root, source, settings, scope, reuse, viewOrigin, laterChanges);
   }
 
@@ -156,13 +153,13 @@ public final class ParsedQuery {
   }
 
   /** Returns the resolved names in the query's own text, including those of views and CTEs. */
-  List<String> listOwnTableNames() {
+  public List<String> listOwnTableNames() {
     return listTableReferences(root).stream()
         .map(table -> scope.resolveName(table.parts()))
         .toList();
   }
 
-  static List<String> listWrittenNames(Node root) {
+  public static List<String> listWrittenNames(Node root) {
     return listTableReferences(root).stream()
         .map(table -> TableScope.joinName(table.parts()))
         .toList();
@@ -190,7 +187,7 @@ public final class ParsedQuery {
   }
 
   /** Marks the query of CACHE TABLE. */
-  ParsedQuery toCached() {
+  public ParsedQuery toCached() {
     return new ParsedQuery(root, source, settings, scope, Reuse.RESULT, origin, laterChanges);
   }
 
@@ -227,18 +224,9 @@ public final class ParsedQuery {
         && source.text().startsWith("\"", name.span().start());
   }
 
-  /** Returns the string for which {@code name} stands, if it {@link #mayBeString}. */
-  public String readAsString(ColumnName name) {
-    String literal = source.text().substring(name.span().start(), name.span().end());
-    return new ConstantBuilder(new ParseContext("", settings, Map.of())).decodeString(literal);
-  }
-
   /** Returns whether the statement has the hint COALESCE(1) or REPARTITION(1). */
   public boolean hasSingleFileHint() {
-    return source.text().contains("/*+")
-        && source.readTokens().stream()
-            .filter(SourceText::isPartitionHint)
-            .anyMatch(hint -> SINGLE_FILE_HINT.matcher(hint.getText()).find());
+    return source.hasSingleFileHint();
   }
 
   public SessionSettings getSettings() {
@@ -267,9 +255,9 @@ public final class ParsedQuery {
   }
 
   /** Returns whether the query, or a temporary view that it reads, has unseeded random values. */
-  boolean isNondeterministic() {
+  public boolean isNondeterministic() {
     return Stream.concat(Stream.of(this), collectInputs().temporaryViews.stream())
-        .anyMatch(query -> containsNode(query.root, ParsedQuery::isUnseeded));
+        .anyMatch(query -> query.root.containsNode(ParsedQuery::isUnseeded));
   }
 
   private static boolean isUnseeded(Node node) {
@@ -280,7 +268,7 @@ public final class ParsedQuery {
   }
 
   public static boolean callsRand(Node root) {
-    return containsNode(root, node -> node instanceof FunctionCall call && call.isRandom());
+    return root.containsNode(node -> node instanceof FunctionCall call && call.isRandom());
   }
 
   /**
@@ -288,8 +276,7 @@ public final class ParsedQuery {
    * star of an array's structs.
    */
   public boolean hasStar() {
-    return containsNode(
-        root,
+    return root.containsNode(
         node ->
             node instanceof QueryNode.Select select
                 && select.items().stream().anyMatch(ParsedQuery::isStar));
@@ -300,12 +287,7 @@ public final class ParsedQuery {
         || (item instanceof FunctionCall call && call.name().matches("inline(_outer)?"));
   }
 
-  private static boolean containsNode(Node root, Predicate<Node> predicate) {
-    return predicate.test(root)
-        || root.listChildren().stream().anyMatch(child -> containsNode(child, predicate));
-  }
-
-  boolean readsTemporaryView() {
+  public boolean readsTemporaryView() {
     return !collectInputs().temporaryViews.isEmpty();
   }
 
@@ -369,5 +351,11 @@ public final class ParsedQuery {
         }
       }
     }
+  }
+
+  /** Returns this query without the variables and temporary functions of its session. */
+  public ParsedQuery withoutDefinitions() {
+    return new ParsedQuery(
+        root, source, new SessionSettings(settings.values()), scope, reuse, origin, laterChanges);
   }
 }

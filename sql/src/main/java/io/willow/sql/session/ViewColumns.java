@@ -1,46 +1,42 @@
-package io.willow.sql.parser;
+package io.willow.sql.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.List;
 import java.util.regex.Pattern;
-import org.apache.spark.sql.catalyst.parser.SqlBaseParser.AddTableColumnsContext;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the stars of temporary views as they were when a script changes their tables. Each job
  * binds those views anew, so the later jobs get a SET statement that describes the change.
  */
-final class ViewColumns {
+public final class ViewColumns {
   private static final String ADDITION_PREFIX = "willow.addedColumns.";
   private static final String REPLACEMENT_PREFIX = "willow.formerSchema.";
   private static final Pattern REPLACEMENT_STATEMENT =
       Pattern.compile("SET " + Pattern.quote(REPLACEMENT_PREFIX) + "[^;\\s]*+;");
 
-  sealed interface Change {
+  public sealed interface Change {
     String table();
   }
 
-  record Addition(String table, Pattern columnNames) implements Change {}
+  public record Addition(String table, Pattern columnNames) implements Change {}
 
   /** Any other change. Its job logs the table's former schema under {@code schemaKey}. */
-  record Replacement(String table, String schemaKey) implements Change {}
+  public record Replacement(String table, String schemaKey) implements Change {}
 
   private ViewColumns() {}
 
   /** Returns the statement for the later jobs, with its semicolon. */
-  static String formatSetting(AddTableColumnsContext tree, ParseContext context, Session session) {
-    String table = session.readTarget(tree.identifierReference(), context);
-    String names =
-        tree.columns.qualifiedColTypeWithPosition().stream()
-            .map(column -> Pattern.quote(String.join(".", context.readParts(column.name))))
-            .collect(joining("|"));
+  public static String formatAddition(String table, List<String> columns) {
+    String names = columns.stream().map(Pattern::quote).collect(joining("|"));
     return "SET " + ADDITION_PREFIX + encodeText(table) + "=" + encodeText(names) + ";";
   }
 
-  static String formatSetting(Replacement replacement) {
+  public static String formatSetting(Replacement replacement) {
     return "SET "
         + REPLACEMENT_PREFIX
         + encodeText(replacement.table)
@@ -49,20 +45,20 @@ final class ViewColumns {
         + ";";
   }
 
-  static String removeReplacements(String sql) {
+  public static String removeReplacements(String sql) {
     return REPLACEMENT_STATEMENT.matcher(sql).replaceAll("");
   }
 
-  static boolean containsSetting(String text) {
+  public static boolean containsSetting(String text) {
     return text.contains(ADDITION_PREFIX) || text.contains(REPLACEMENT_PREFIX);
   }
 
-  static String encodeText(String text) {
+  public static String encodeText(String text) {
     return URLEncoder.encode(text, UTF_8).replace("-", "%2D");
   }
 
   /** Returns the change that the setting {@code name} describes, or null for any other setting. */
-  static @Nullable Change parseSetting(String name, String value) {
+  public static @Nullable Change parseSetting(String name, String value) {
     if (name.startsWith(REPLACEMENT_PREFIX)) {
       return new Replacement(
           URLDecoder.decode(name.substring(REPLACEMENT_PREFIX.length()), UTF_8), value);

@@ -1,17 +1,11 @@
-package io.willow.sql.parser;
+package io.willow.sql.syntax;
 
 import io.willow.plan.expression.Expression;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableSpec;
-import io.willow.sql.PlannedStatement.IfExists;
-import io.willow.sql.StatementSummary;
-import io.willow.sql.logical.Lists;
-import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.QueryNode.CommonTable;
-import io.willow.sql.syntax.RelationNode;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. Table names are lower-case and resolved. */
@@ -22,37 +16,27 @@ public sealed interface Statement {
   }
 
   /** Returns the query whose rows the statement returns or writes. */
-  default @Nullable ParsedQuery query() {
+  default @Nullable QueryNode query() {
     return null;
   }
 
-  /** Returns the names of the tables and views that the statement reads. */
-  default List<String> listInputs() {
-    ParsedQuery query = query();
-    return query == null ? List.of() : query.listTableNames();
+  /** Returns whether the statement is one INSERT clause of {@code FROM source INSERT ...}. */
+  default boolean isMultiInsertClause() {
+    return query() instanceof QueryNode query
+        && query.containsNode(RelationNode.SharedRelation.class::isInstance);
   }
 
-  record Select(ParsedQuery query) implements Statement {}
+  record Select(QueryNode query) implements Statement {}
 
-  record Explain(Statement explained, boolean analyze) implements Statement {
-    @Override
-    public List<String> listInputs() {
-      return Lists.union(explained.listInputs(), Stream.ofNullable(explained.target()).toList());
-    }
-  }
+  record Explain(Statement explained, boolean analyze) implements Statement {}
 
   /** With a query, or a location whose files determine it, the schema of {@code spec} is empty. */
-  record CreateTable(String target, IfExists ifExists, TableSpec spec, @Nullable ParsedQuery query)
+  record CreateTable(String target, IfExists ifExists, TableSpec spec, @Nullable QueryNode query)
       implements Statement {}
 
   /** {@code spec} has the statement's own format, location and properties. */
   record CreateTableLike(String target, IfExists ifExists, String source, TableSpec spec)
-      implements Statement {
-    @Override
-    public List<String> listInputs() {
-      return List.of(source);
-    }
-  }
+      implements Statement {}
 
   /**
    * @param prefix the SET and USE statements that {@code queryText} needs in later jobs
@@ -66,7 +50,7 @@ public sealed interface Statement {
       String queryText,
       List<String> columns,
       boolean mustExist,
-      ParsedQuery query)
+      QueryNode query)
       implements Statement {}
 
   /** {@code columns} is empty if the query supplies every column that has no partition constant. */
@@ -77,11 +61,11 @@ public sealed interface Statement {
       List<String> partitionColumns,
       List<String> columns,
       boolean byName,
-      ParsedQuery query)
+      QueryNode query)
       implements Statement {}
 
   /** INSERT OVERWRITE DIRECTORY. {@code target} is the name under which queries read the files. */
-  record WriteDirectory(String target, TableSpec spec, ParsedQuery query) implements Statement {}
+  record WriteDirectory(String target, TableSpec spec, QueryNode query) implements Statement {}
 
   /** Deletes the partitions that have all constants of any map; an empty map matches every row. */
   record DeletePartitions(String target, List<Map<String, Expression>> partitions)
@@ -108,13 +92,8 @@ public sealed interface Statement {
       List<RowClause> matched,
       List<RowClause> notMatched,
       List<RowClause> notMatchedBySource,
-      ParsedQuery operands)
-      implements Statement {
-    @Override
-    public List<String> listInputs() {
-      return Lists.union(operands.listTableNames(), List.of(target));
-    }
-  }
+      QueryNode operands)
+      implements Statement {}
 
   /**
    * Without a {@code condition}, as in REPLACE WHERE, all rows are inserted, and the target's are
@@ -168,7 +147,7 @@ public sealed interface Statement {
         "stream_results",
         "prefix_listing");
 
-    final List<String> parameters;
+    public final List<String> parameters;
 
     Procedure(String... parameters) {
       this.parameters = List.of(parameters);
@@ -187,11 +166,6 @@ public sealed interface Statement {
       /** A database is the common prefix of names, so an empty one has nothing to remove. */
       DROP_DATABASE
     }
-
-    @Override
-    public List<String> listInputs() {
-      return List.of(StatementSummary.CATALOG_LISTING);
-    }
   }
 
   /**
@@ -200,7 +174,7 @@ public sealed interface Statement {
    * @param table null for DESCRIBE of a query or a temporary view
    * @param query has the columns of what is described
    */
-  record InspectTable(InspectTable.Kind kind, @Nullable String table, ParsedQuery query)
+  record InspectTable(InspectTable.Kind kind, @Nullable String table, QueryNode query)
       implements Statement {
     public enum Kind {
       DESCRIBE,

@@ -1,10 +1,14 @@
-package io.willow.sql.parser;
+package io.willow.sql.analysis;
 
 import io.willow.columnar.DataType;
 import io.willow.plan.expression.Expression;
 import io.willow.spi.RowScope;
 import io.willow.sql.logical.ConstantFolder;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.session.ParsedQuery;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.SessionSettings;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Cast;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
@@ -19,6 +23,7 @@ import io.willow.sql.syntax.RelationNode.AliasedRelation;
 import io.willow.sql.syntax.RelationNode.JoinKind;
 import io.willow.sql.syntax.RelationNode.JoinedRelation;
 import io.willow.sql.syntax.RelationNode.TableName;
+import io.willow.sql.syntax.Statement;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.Collection;
@@ -57,8 +62,8 @@ public final class RowScopes {
   }
 
   /** The cluster's default zone is unknown here, so it differs from every explicit one. */
-  private static String getTimeZone(ParsedQuery query) {
-    return query.getSettings().findValue(SessionSettings.TIME_ZONE).orElse("");
+  private static String getTimeZone(SessionSettings settings) {
+    return settings.findValue(SessionSettings.TIME_ZONE).orElse("");
   }
 
   /** Returns {@code rows} with the strict bounds of {@code dateColumns} valid in every zone. */
@@ -100,7 +105,7 @@ public final class RowScopes {
     return column + "\0" + timeZone;
   }
 
-  public static RowScope findWriteScope(Statement statement) {
+  public static RowScope findWriteScope(Statement statement, Session session) {
     Map<String, RowScope.Range> ranges = new TreeMap<>();
     if (statement instanceof Statement.Insert insert) {
       insert
@@ -117,23 +122,21 @@ public final class RowScopes {
         .forEach(
             (column, range) -> {
               if (range.kind() == RowScope.Kind.DATE) {
-                ranges.put(
-                    formatZonedKey(column, getTimeZone(Objects.requireNonNull(statement.query()))),
-                    range);
+                ranges.put(formatZonedKey(column, getTimeZone(session.getSettings())), range);
               }
             });
     return new RowScope(ranges);
   }
 
   /** Omits the tables that are read whole. */
-  public static Map<String, RowScope> findReadScopes(Statement statement) {
+  public static Map<String, RowScope> findReadScopes(Statement statement, Session session) {
     RowScopes collector = new RowScopes(!(statement instanceof Statement.WriteDirectory));
     if ((statement instanceof Statement.Insert
             || statement instanceof Statement.CreateTable
             || statement instanceof Statement.WriteDirectory
             || statement instanceof Statement.Select)
-        && statement.query() instanceof ParsedQuery query) {
-      collector.visitQuery(query);
+        && statement.query() instanceof QueryNode query) {
+      collector.visitQuery(session.wrapQuery(query));
     }
     collector.scopes.values().removeIf(RowScope.ALL::equals);
     return collector.scopes;
@@ -141,7 +144,7 @@ public final class RowScopes {
 
   private void visitQuery(ParsedQuery query) {
     String outerTimeZone = timeZone;
-    timeZone = getTimeZone(query);
+    timeZone = getTimeZone(query.getSettings());
     visitNode(query.getRoot(), List.of(), query.getScope());
     timeZone = outerTimeZone;
   }

@@ -1,29 +1,34 @@
 package io.willow.sql.parser;
 
 import io.willow.columnar.ErrorCode;
-import io.willow.columnar.WillowException;
+import io.willow.sql.syntax.SourceText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.Token;
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
 
-/** The text of a script or statement, whose offsets locate tokens and errors. */
-record SourceText(String text) {
-  static final int MAX_CHARACTERS = 4 << 20;
+/** Splits SQL text into the tokens of Spark's grammar. */
+final class SqlLexer {
   private static final Pattern PARTITION_HINT =
       Pattern.compile("(?is)/\\*\\+.*?\\b(coalesce|repartition)\\b");
+  private static final Pattern SINGLE_FILE_HINT =
+      Pattern.compile("(?i)\\b(coalesce|repartition)\\s*\\(\\s*1\\s*[,)]");
 
-  SourceText {
-    if (text.length() > MAX_CHARACTERS) {
-      throw new WillowException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "The statement has " + text.length() + " characters; the limit is " + MAX_CHARACTERS);
-    }
+  private SqlLexer() {}
+
+  static SourceText createSource(String text) {
+    return new SourceText(
+        text,
+        text.contains("/*+")
+            && readTokens(text).stream()
+                .filter(SqlLexer::isPartitionHint)
+                .anyMatch(hint -> SINGLE_FILE_HINT.matcher(hint.getText()).find()));
   }
 
   /** Returns the tokens, with comments but without white space. */
-  List<Token> readTokens() {
+  static List<Token> readTokens(String text) {
+    SourceText source = new SourceText(text);
     SqlBaseLexer lexer =
         new SqlBaseLexer(new UpperCaseCharStream(text)) {
           // No hint changes a result, so they are comments wherever they stand.
@@ -48,11 +53,11 @@ record SourceText(String text) {
     List<Token> tokens = new ArrayList<>();
     for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
       if (lexer.has_unclosed_bracketed_comment) {
-        throw createError(
+        throw source.createError(
             ErrorCode.SYNTAX_ERROR, token.getStartIndex(), "Syntax error: unclosed comment");
       }
       if (token.getType() == SqlBaseLexer.UNRECOGNIZED && "'\"`".contains(token.getText())) {
-        throw createError(
+        throw source.createError(
             ErrorCode.SYNTAX_ERROR,
             token.getStartIndex(),
             "Syntax error: unclosed " + token.getText());
@@ -71,19 +76,5 @@ record SourceText(String text) {
 
   static boolean isComment(Token token) {
     return token.getChannel() != Token.DEFAULT_CHANNEL;
-  }
-
-  WillowException createError(ErrorCode code, int offset, String message) {
-    // The offsets in a column's default value refer to another text.
-    String prefix = text.substring(0, Math.min(offset, text.length()));
-    return new WillowException(
-        code,
-        "At line %d, column %d: %s"
-            .formatted(
-                countLineBreaks(prefix) + 1, prefix.length() - prefix.lastIndexOf('\n'), message));
-  }
-
-  static int countLineBreaks(String text) {
-    return (int) text.chars().filter(character -> character == '\n').count();
   }
 }

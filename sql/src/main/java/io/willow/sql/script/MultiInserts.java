@@ -1,19 +1,13 @@
-package io.willow.sql.parser;
-
-import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.INSERT;
-import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.INTO;
-import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.OVERWRITE;
+package io.willow.sql.script;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.sql.logical.Lists;
-import java.util.ArrayList;
+import io.willow.sql.parser.StatementSplitter;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.antlr.v4.runtime.Token;
 
 /** Splits {@code FROM source INSERT ... INSERT ...} into a job for each clause. */
 public final class MultiInserts {
@@ -26,7 +20,8 @@ public final class MultiInserts {
    * have more than {@code maxTotalLength} characters.
    */
   static List<Supplier<String>> splitStatement(String text, long maxTotalLength) {
-    List<Integer> starts = START.matcher(text).lookingAt() ? findClauses(text) : List.of();
+    List<Integer> starts =
+        START.matcher(text).lookingAt() ? StatementSplitter.findInsertClauses(text) : List.of();
     if (starts.size() < 2) {
       return List.of(() -> text);
     }
@@ -54,28 +49,16 @@ public final class MultiInserts {
 
   /** Returns the INSERT clause in the text of a branch's job. */
   public static String extractClause(String sql) {
-    return BranchMarkers.removeMarker(sql).substring(findClauses(sql).getLast());
+    return BranchMarkers.removeMarker(sql)
+        .substring(StatementSplitter.findInsertClauses(sql).getLast());
   }
 
   /** Returns the text of a job for each of the later clauses in the marker of {@code sql}. */
   public static List<Supplier<String>> listLaterBranches(String sql) {
     List<String> clauses = BranchMarkers.listLaterClauses(sql);
-    List<Integer> starts = clauses.isEmpty() ? List.of() : findClauses(sql);
+    List<Integer> starts = clauses.isEmpty() ? List.of() : StatementSplitter.findInsertClauses(sql);
     return starts.isEmpty()
         ? List.of()
         : Lists.map(clauses, clause -> () -> sql.substring(0, starts.getLast()) + clause);
-  }
-
-  private static List<Integer> findClauses(String text) {
-    List<Token> tokens =
-        Lists.filter(new SourceText(text).readTokens(), token -> !SourceText.isComment(token));
-    List<Integer> starts = new ArrayList<>();
-    for (int index = 0; index < tokens.size(); index++) {
-      if (tokens.get(index).getType() == INSERT
-          && Set.of(INTO, OVERWRITE).contains(GrammarExtensions.getType(tokens, index + 1))) {
-        starts.add(tokens.get(index).getStartIndex());
-      }
-    }
-    return starts;
   }
 }

@@ -1,4 +1,4 @@
-package io.willow.sql.parser;
+package io.willow.sql.session;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
@@ -22,15 +22,15 @@ public record Definition(
     ParsedQuery source) {
   public record Parameter(Field field, @Nullable ExpressionNode defaultValue) {}
 
-  static String toVariableKey(List<String> name) {
+  public static String toVariableKey(List<String> name) {
     return TableScope.joinName(name).replaceFirst("^(system\\.)?session\\.", "");
   }
 
-  static boolean isFunctionKey(String key) {
+  public static boolean isFunctionKey(String key) {
     return key.endsWith("()");
   }
 
-  static String toFunctionKey(String name) {
+  public static String toFunctionKey(String name) {
     return name + "()";
   }
 }

@@ -1,6 +1,11 @@
-package io.willow.sql.parser;
+package io.willow.sql.script;
 
 import io.willow.columnar.WillowException;
+import io.willow.sql.parser.SessionEffects;
+import io.willow.sql.parser.StatementSplitter;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.TableScope;
+import io.willow.sql.syntax.SourceText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +55,7 @@ public final class ScriptTargets {
     List<Target> targets = new ArrayList<>();
     for (String statement : splitLeniently(script)) {
       String text = substituteVariables(statement, session);
-      if (!tryApplyStatement(text, session)) {
+      if (!SessionEffects.tryApplyStatement(text, session)) {
         addTargets(text, session.getTableScope(), targets);
       }
     }
@@ -60,7 +65,9 @@ public final class ScriptTargets {
   private static List<String> splitLeniently(String script) {
     if (script.contains(";")) {
       try {
-        return Script.splitStatements(script).stream().map(Script.Part::text).toList();
+        return StatementSplitter.splitStatements(script).stream()
+            .map(StatementSplitter.Part::text)
+            .toList();
       } catch (WillowException invalid) {
         // An unclosed quote or comment hides the statements after it from the lexer.
       }
@@ -74,23 +81,13 @@ public final class ScriptTargets {
     while (result.length() <= SourceText.MAX_CHARACTERS && variable.find()) {
       String value;
       try {
-        value = session.createContext(variable.group()).source.text();
+        value = session.substituteVariables(variable.group());
       } catch (WillowException missing) {
         value = UNKNOWN;
       }
       variable.appendReplacement(result, Matcher.quoteReplacement(value));
     }
     return variable.appendTail(result).toString();
-  }
-
-  private static boolean tryApplyStatement(String text, Session session) {
-    try {
-      ParseContext context = session.createContext(text);
-      return new SessionStatements(context, session)
-          .tryApplyStatement(StatementParser.parseTree(context));
-    } catch (WillowException | StackOverflowError invalid) {
-      return false;
-    }
   }
 
   private static void addTargets(String text, TableScope scope, List<Target> targets) {

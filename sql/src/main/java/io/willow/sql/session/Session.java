@@ -1,13 +1,15 @@
-package io.willow.sql.parser;
+package io.willow.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.sql.PlannedStatement.IfExists;
+import io.willow.sql.syntax.IfExists;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.RelationNode.AliasedRelation;
+import io.willow.sql.syntax.SourceText;
+import io.willow.sql.syntax.Statement;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractMap;
 import java.util.ArrayList;
@@ -21,11 +23,10 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.apache.spark.sql.catalyst.parser.SqlBaseParser.IdentifierReferenceContext;
 import org.jspecify.annotations.Nullable;
 
 /** The variables, settings, current database and temporary views that apply to a statement. */
-final class Session {
+public final class Session {
   private static final String NAMESPACE = "(?:(?:hivevar|hiveconf|sparkconf|spark):)?";
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{" + NAMESPACE + "([^\\s{}]+)}");
 
@@ -41,16 +42,19 @@ final class Session {
   private final Set<String> viewTables = new HashSet<>();
 
   private CacheHistory cacheHistory = CacheHistory.EMPTY;
+  private SourceText source = new SourceText("");
+  private SessionSettings settings;
   private boolean hasViewWithStar;
   private String viewsDigest = "";
   private String database = "";
   private final Map<String, Definition> definitions = new HashMap<>();
 
-  Session(Map<String, String> parameters) {
+  public Session(Map<String, String> parameters) {
     this.parameters = parameters;
+    settings = new SessionSettings(parameters);
   }
 
-  TableScope getTableScope() {
+  public TableScope getTableScope() {
     String name = SessionSettings.FIRST_RELEASE_VIEW;
     return new TableScope(
         database,
@@ -59,15 +63,33 @@ final class Session {
         "true".equalsIgnoreCase(variables.getOrDefault(name, parameters.get(name))));
   }
 
-  ParsedQuery wrapQuery(QueryNode query, ParseContext context) {
-    return new ParsedQuery(query, context.source, context.settings, getTableScope());
+  /** Starts the statement with the text {@code statementSource}, and fixes its settings. */
+  public void beginStatement(SourceText statementSource) {
+    Map<String, String> values = new HashMap<>(parameters);
+    values.putAll(variables);
+    source = statementSource;
+    settings = new SessionSettings(values, definitions);
+  }
+
+  public SessionSettings getSettings() {
+    return settings;
+  }
+
+  public Map<String, String> getParameters() {
+    return parameters;
+  }
+
+  /** Returns {@code query} as a part of the current statement. */
+  public ParsedQuery wrapQuery(QueryNode query) {
+    return new ParsedQuery(query, source, settings, getTableScope());
   }
 
   /**
    * As in Spark, a temporary view keeps its database and its columns. It sees later definitions of
    * the temporary views that it reads, but a name that was a table stays one.
    */
-  void defineView(String name, QueryNode query, List<String> columnAliases, ParseContext context) {
+  public void defineView(
+      String name, QueryNode query, List<String> columnAliases, String normalizedText) {
     Map<String, ParsedQuery> readViews = new HashMap<>();
     for (String writtenName : ParsedQuery.listWrittenNames(query)) {
       if (temporaryViews.get(writtenName) instanceof ParsedQuery view) {
@@ -89,11 +111,10 @@ final class Session {
             return readViews.containsKey(key) ? temporaryViews.get(key) : null;
           }
         };
-    ParsedQuery definition = wrapQuery(query, context);
+    ParsedQuery definition = wrapQuery(query);
     viewTables.addAll(definition.listOwnTableNames());
     hasViewWithStar |= definition.hasStar();
-    viewsDigest =
-        computeDigest(viewsDigest + StatementTokens.normalizeScript(context.source.text().strip()));
+    viewsDigest = computeDigest(viewsDigest + normalizedText);
     int changeCount = columnChanges.size();
     QueryNode root =
         columnAliases.isEmpty()
@@ -102,8 +123,7 @@ final class Session {
     dropView(name);
     temporaryViews.put(
         name,
-        new ParsedQuery(
-                root, context.source, context.settings, getTableScope().withViews(latestViews))
+        new ParsedQuery(root, source, settings, getTableScope().withViews(latestViews))
             .withOrigin(
                 new ViewOrigin(
                     query,
@@ -116,21 +136,21 @@ final class Session {
     return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
-  CacheHistory getCacheHistory() {
+  public CacheHistory getCacheHistory() {
     return cacheHistory;
   }
 
-  void setCacheHistory(CacheHistory history) {
+  public void setCacheHistory(CacheHistory history) {
     cacheHistory = history;
   }
 
-  void addCacheEvent(CacheHistory.Kind kind, String name) {
+  public void addCacheEvent(CacheHistory.Kind kind, String name) {
     cacheHistory =
         cacheHistory.addEvent(kind, name, SessionSettings.formatCallerSettings(variables));
   }
 
   /** Records which cached views Spark would discard or evaluate again after {@code statement}. */
-  void addCacheEvents(Statement statement) {
+  public void addCacheEvents(Statement statement) {
     if (!(statement.target() instanceof String target)) {
       return;
     }
@@ -159,12 +179,12 @@ final class Session {
   }
 
   /** Returns false if there is no temporary view {@code name}. */
-  boolean dropView(String name) {
+  public boolean dropView(String name) {
     addCacheEvent(CacheHistory.Kind.UNCACHE, CacheHistory.formatTemporaryName(name));
     return temporaryViews.remove(name) != null;
   }
 
-  void addColumnChange(ViewColumns.Change change) {
+  public void addColumnChange(ViewColumns.Change change) {
     columnChanges.add(change);
     if (change instanceof ViewColumns.Replacement) {
       viewTables.remove(change.table());
@@ -174,7 +194,7 @@ final class Session {
   /**
    * Returns null unless {@code statement} can change the columns behind a temporary view's star.
    */
-  ViewColumns.@Nullable Replacement findReplacement(Statement statement) {
+  public ViewColumns.@Nullable Replacement findReplacement(Statement statement) {
     boolean changesSchema =
         removesDefinition(statement)
             || statement instanceof Statement.DropColumns
@@ -187,42 +207,31 @@ final class Session {
         : null;
   }
 
-  /** Reads the name of a table to change, which a temporary view must not hide. */
-  String readTarget(IdentifierReferenceContext tree, ParseContext context) {
-    List<String> parts = context.readParts(tree);
-    if (getTableScope().isTemporaryView(parts) || TableScope.findFiles(parts) != null) {
-      throw context.createInvalid(
-          tree, context.getText(tree) + " is a temporary view or a path, not a table");
-    }
-    return getTableScope().resolveName(parts);
-  }
-
-  void useDatabase(List<String> parts) {
+  public void useDatabase(List<String> parts) {
     database = getTableScope().resolveInCatalog(parts);
     usedNames.add(TableScope.joinName(parts));
   }
 
-  void setVariable(String name, String value) {
+  public void setVariable(String name, String value) {
     String key = SessionSettings.getCurrentName(name.replaceFirst(NAMESPACE, ""));
     SessionSettings.checkSetting(key, value);
     variables.put(key, value);
   }
 
-  void setDefinition(String key, Definition definition) {
+  public void setDefinition(String key, Definition definition) {
     definitions.put(key, definition);
   }
 
-  void removeDefinition(String key) {
+  public void removeDefinition(String key) {
     definitions.remove(key);
   }
 
   /** An empty {@code name} resets all variables. */
-  void resetVariable(String name) {
+  public void resetVariable(String name) {
     variables.keySet().removeIf(key -> name.isEmpty() || key.equals(name));
   }
 
-  /** Substitutes the variables of a statement, and returns the context in which to parse it. */
-  ParseContext createContext(String text) {
+  public String substituteVariables(String text) {
     StringBuilder result = new StringBuilder();
     Matcher matcher = VARIABLE.matcher(text);
     // Variables can double each other. SourceText reports a text that has grown too long.
@@ -235,12 +244,7 @@ final class Session {
       matcher.appendReplacement(
           result, isUnsetInHint ? "" : Matcher.quoteReplacement(getVariable(name)));
     }
-    Map<String, String> settings = new HashMap<>(parameters);
-    settings.putAll(variables);
-    return new ParseContext(
-        matcher.appendTail(result).toString(),
-        new SessionSettings(settings, definitions),
-        parameters);
+    return matcher.appendTail(result).toString();
   }
 
   /** Substitution is textual, so a parameter is restricted to characters that cannot add syntax. */

@@ -1,4 +1,4 @@
-package io.willow.sql.parser;
+package io.willow.sql.session;
 
 import static java.util.stream.Collectors.joining;
 
@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param definitions the declared variables and temporary functions
  */
 public record SessionSettings(Map<String, String> values, Map<String, Definition> definitions) {
-  static final SessionSettings DEFAULT = new SessionSettings(Map.of());
+  public static final SessionSettings DEFAULT = new SessionSettings(Map.of());
 
-  static final String TIME_ZONE = "spark.sql.session.timeZone";
+  public static final String TIME_ZONE = "spark.sql.session.timeZone";
   private static final String ANSI = "spark.sql.ansi.enabled";
   private static final String ALLOW_PRECISION_LOSS =
       "spark.sql.decimalOperations.allowPrecisionLoss";
@@ -66,7 +66,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
    */
   private static final String LENIENT = "lenient";
 
-  static final Map<String, String> STORED_VIEW_DEFAULTS =
+  public static final Map<String, String> STORED_VIEW_DEFAULTS =
       Map.of(
           QUOTED_IDENTIFIERS,
           LENIENT,
@@ -121,7 +121,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
   }
 
   /** Adds the defaults of version 0.1 to the {@code parameters} of a job that it accepted. */
-  static Map<String, String> addFormerDefaults(Map<String, String> parameters) {
+  public static Map<String, String> addFormerDefaults(Map<String, String> parameters) {
     if (!"true".equals(parameters.get(FIRST_RELEASE_VIEW))) {
       return parameters;
     }
@@ -132,12 +132,12 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
   }
 
   /** The rebase modes were legacy settings before Spark 3.2. */
-  static String getCurrentName(String name) {
+  public static String getCurrentName(String name) {
     return name.contains("RebaseModeIn") ? name.replace("spark.sql.legacy.", "spark.sql.") : name;
   }
 
   /** Refuses a value that changes results in a way that Willow does not implement. */
-  static void checkSetting(String name, String value) {
+  public static void checkSetting(String name, String value) {
     if (name.equals(TIME_ZONE)) {
       Dialect.checkTimeZone(value);
     }
@@ -255,7 +255,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
   /**
    * Returns the settings of a view or function that a text with the settings {@code caller} uses.
    */
-  SessionSettings applyCallerSettings(SessionSettings caller) {
+  public SessionSettings applyCallerSettings(SessionSettings caller) {
     if (hasEarlierReleaseRules()) {
       return this;
     }
@@ -270,7 +270,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
   /**
    * Returns a line {@code name=value} for those {@code values} that a view takes from its caller.
    */
-  static String formatCallerSettings(Map<String, String> values) {
+  public static String formatCallerSettings(Map<String, String> values) {
     return Stream.concat(CALLER_SETTINGS.stream(), Stream.of(TIME_ZONE))
         .filter(values::containsKey)
         .map(name -> name + "=" + values.get(name))
@@ -310,7 +310,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
     return hasValue(ANSI, "false") && !hasValue(SIZE_OF_NULL, "false");
   }
 
-  DataType getTimestampType() {
+  public DataType getTimestampType() {
     return hasValue(TIMESTAMP_TYPE, "timestamp_ntz") ? DataType.TIMESTAMP_NTZ : DataType.TIMESTAMP;
   }
 
@@ -324,7 +324,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
     return !hasValue(IGNORE_NULL_FIELDS, "false");
   }
 
-  boolean ignoresStringLengths() {
+  public boolean ignoresStringLengths() {
     return hasValue(CHAR_AS_STRING, "true");
   }
 
@@ -335,12 +335,12 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
         .collect(Collectors.toMap(name -> name.toLowerCase(Locale.ROOT), values::get));
   }
 
-  boolean doubleQuotesAreNames() {
+  public boolean doubleQuotesAreNames() {
     return (hasValue(QUOTED_IDENTIFIERS, "true") && !hasValue(ANSI, "false"))
         || unknownQuotedNamesAreStrings();
   }
 
-  boolean unknownQuotedNamesAreStrings() {
+  public boolean unknownQuotedNamesAreStrings() {
     return hasValue(QUOTED_IDENTIFIERS, LENIENT);
   }
 
@@ -362,11 +362,11 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
     return hasValue(EARLIER_RELEASE, "true");
   }
 
-  boolean hasRawStrings() {
+  public boolean hasRawStrings() {
     return hasValue(RAW_STRINGS, "true");
   }
 
-  boolean hasRegexColumnNames() {
+  public boolean hasRegexColumnNames() {
     return hasValue(REGEX_COLUMNS, "true");
   }
 
@@ -377,7 +377,7 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
             || hasValue("mapred.input.dir.recursive", "true"));
   }
 
-  boolean createsHiveTablesByDefault() {
+  public boolean createsHiveTablesByDefault() {
     return hasValue(HIVE_TABLE_BY_DEFAULT, "true");
   }
 
@@ -391,12 +391,12 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
     return hasValue(ASSIGNMENT_POLICY, "legacy");
   }
 
-  boolean keepsUnknownEscapes() {
+  public boolean keepsUnknownEscapes() {
     return hasValue(RAW_STRINGS, LENIENT);
   }
 
   /** Returns the statements with which a stored view's text keeps its meaning in later jobs. */
-  String formatViewPrefix() {
+  public String formatViewPrefix() {
     if (isInFirstReleaseView()) {
       return formatSettings(
           Stream.concat(Stream.of(QUOTED_IDENTIFIERS, RAW_STRINGS), VIEW_SETTINGS.stream())

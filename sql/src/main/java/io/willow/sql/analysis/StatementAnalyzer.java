@@ -1,0 +1,99 @@
+package io.willow.sql.analysis;
+
+import io.willow.spi.TableChange;
+import io.willow.spi.TableSpec;
+import io.willow.sql.StatementSummary;
+import io.willow.sql.TargetFiles;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.SessionSettings;
+import io.willow.sql.syntax.IfExists;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Derives the read and write sets of a statement, without the catalog. */
+public final class StatementAnalyzer {
+  private StatementAnalyzer() {}
+
+  /** {@code furtherInputs} are names that the job needs in its snapshot besides its own. */
+  public static StatementSummary summarizeStatement(
+      Statement statement, Session session, List<String> furtherInputs) {
+    return new StatementSummary(
+        statement.target(),
+        Lists.union(listInputs(statement, session), furtherInputs),
+        statement instanceof Statement.Drop,
+        statement instanceof Statement.CreateView,
+        statement instanceof Statement.ChangeTable(_, TableChange.Rename(String name))
+            ? name
+            : null,
+        RowScopes.findReadScopes(statement, session),
+        RowScopes.findWriteScope(statement, session),
+        keepsRows(statement),
+        statement instanceof Statement.Insert insert && insert.overwrite()
+            ? new StatementSummary.Overwrite(
+                insert.partitionConstants().size(),
+                !insert.partitionConstants().keySet().containsAll(insert.partitionColumns()),
+                session.getSettings().findValue(SessionSettings.OVERWRITE_MODE).orElse(null))
+            : null,
+        findTargetFiles(statement),
+        statement.query() instanceof QueryNode query
+            ? session.wrapQuery(query).findImpliedTables()
+            : Map.of());
+  }
+
+  /** Returns the names of the tables and views that {@code statement} reads. */
+  public static List<String> listInputs(Statement statement, Session session) {
+    return switch (statement) {
+      case Statement.Explain(Statement explained, _) ->
+          Lists.union(
+              listInputs(explained, session), Stream.ofNullable(explained.target()).toList());
+      case Statement.CreateTableLike like -> List.of(like.source());
+      case Statement.ChangeRows change ->
+          Lists.union(
+              session.wrapQuery(change.operands()).listTableNames(), List.of(change.target()));
+      case Statement.InspectCatalog _ -> List.of(StatementSummary.CATALOG_LISTING);
+      default ->
+          statement.query() instanceof QueryNode query
+              ? session.wrapQuery(query).listTableNames()
+              : List.of();
+    };
+  }
+
+  private static boolean keepsRows(Statement statement) {
+    return switch (statement) {
+      case Statement.Insert insert -> !insert.overwrite();
+      case Statement.DeletePartitions delete -> !delete.partitions().contains(Map.of());
+      default -> findTargetFiles(statement).keepsLocations();
+    };
+  }
+
+  private static TargetFiles findTargetFiles(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateTable create -> declareFiles(create.spec(), create.ifExists());
+      case Statement.CreateTableLike create -> declareFiles(create.spec(), create.ifExists());
+      case Statement.WriteDirectory write -> new TargetFiles(List.of(write.target()), false, true);
+      case Statement.Insert _ -> TargetFiles.OF_INSERT;
+      case Statement.AddPartitions add ->
+          new TargetFiles(List.copyOf(add.locations().values()), true, false);
+      case Statement.ChangeTable(_, TableChange.SetLocation(String location)) ->
+          new TargetFiles(List.of(location), true, false);
+      case Statement.CreateView view ->
+          new TargetFiles(List.of(), view.ifExists() == IfExists.KEEP, false);
+      case Statement.Drop _ -> TargetFiles.NONE;
+      default -> new TargetFiles(List.of(), true, false);
+    };
+  }
+
+  /** The files of an Iceberg table cannot be read by path. */
+  private static TargetFiles declareFiles(TableSpec spec, IfExists ifExists) {
+    return new TargetFiles(
+        spec.location() instanceof String location && !spec.format().equals("iceberg")
+            ? List.of(location)
+            : List.of(),
+        ifExists == IfExists.KEEP,
+        spec.hasQuery());
+  }
+}

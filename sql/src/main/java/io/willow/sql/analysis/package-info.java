@@ -1,0 +1,2 @@
+/** Derives the read and write sets of statements, by which their jobs are ordered. */
+package io.willow.sql.analysis;

@@ -1,0 +1,2 @@
+/** The settings, variables and temporary views under which a statement is planned. */
+package io.willow.sql.session;

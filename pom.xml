@@ -12,7 +12,11 @@
     <module>memory</module>
     <module>columnar</module>
     <module>plan</module>
-    <module>filesystem</module>
+    <module>filesystem/core</module>
+    <module>filesystem/testing</module>
+    <module>filesystem/local</module>
+    <module>filesystem/s3</module>
+    <module>filesystem/s3-credentials</module>
     <module>format</module>
     <module>exec</module>
     <module>rpc</module>

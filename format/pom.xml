@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.willow</groupId>
-      <artifactId>willow-filesystem</artifactId>
+      <artifactId>willow-filesystem-local</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -67,6 +67,17 @@
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-compress</artifactId>
       <version>1.28.0</version>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+      <version>2.20.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.willow</groupId>
+      <artifactId>willow-filesystem-s3</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -62,6 +62,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void remoteFileSystemsAreReachedOnlyThroughTheRegistry() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.willow.filesystem.*..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.willow.filesystem.s3..", "io.willow.filesystem.hdfs..")
+        .check(CLASSES);
+  }
+
+  @Test
   void packagesFormNoCycle() {
     slices().matching("io.willow.(**)").should().beFreeOfCycles().check(CLASSES);
   }

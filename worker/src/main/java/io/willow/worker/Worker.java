@@ -1,7 +1,7 @@
 package io.willow.worker;
 
 import io.willow.filesystem.ExternalStorage;
-import io.willow.filesystem.S3Credentials;
+import io.willow.filesystem.StoreCredentials;
 import io.willow.format.InputCursor;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
@@ -90,8 +90,8 @@ public final class Worker implements AutoCloseable {
     transport = Transport.create(config);
     ConnectionPool connections = new ConnectionPool(transport, memoryBytes < SMALL_WORKER_BYTES);
     storage = new ExternalStorage(config.toProperties());
-    // The planning of a task's job has used the endpoint.
-    storage.markS3EndpointVerified();
+    // The planning of a task's job has used its endpoints.
+    storage.markAllEndpointsVerified();
     environment =
         new TaskEnvironment(
             memory,
@@ -228,10 +228,9 @@ public final class Worker implements AutoCloseable {
           busyHeartbeatInterval = Duration.ofMillis(busyMillis);
       case WorkerCommand.SetMemoryBudget(long budgetBytes) ->
           environment.memory().setBudgetBytes(budgetBytes);
-      case WorkerCommand.SetS3Credentials keys ->
+      case WorkerCommand.SetStoreCredentials keys ->
           storage.offerCredentials(
-              new S3Credentials(
-                  keys.accessKey(), keys.secretKey(), keys.sessionToken(), keys.expiresAtMillis()));
+              new StoreCredentials(keys.scheme(), keys.values(), keys.expiresAtMillis()));
       case WorkerCommand.ScrubBlocks() -> maintenance.startScrub();
       case WorkerCommand.AbortTransfers(List<String> workerIds) ->
           workerIds.forEach(environment.connections()::abortTransfers);

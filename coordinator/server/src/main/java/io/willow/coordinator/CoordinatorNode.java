@@ -19,7 +19,6 @@ import io.willow.coordinator.raft.LogConsumer;
 import io.willow.coordinator.raft.RaftNode;
 import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.ReplicatedLog;
-import io.willow.coordinator.runtime.S3CredentialSource;
 import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.service.BlockFile;
 import io.willow.coordinator.service.ClusterReporter;
@@ -37,8 +36,10 @@ import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.StateCodec;
+import io.willow.filesystem.CredentialRefresher;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.InputFile;
+import io.willow.filesystem.StoreCredentials;
 import io.willow.format.table.FileCatalog;
 import io.willow.plan.file.DataFile;
 import io.willow.rpc.BlockId;
@@ -108,7 +109,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final TaskInspector inspector;
   private final DataClient dataClient;
   private final ExternalStorage storage;
-  private final S3CredentialSource credentials;
+  private final CredentialRefresher credentials;
   private final FileCatalog files;
   private final Connectors connectors;
   private final PeerCatalogs peerCatalogs;
@@ -124,7 +125,7 @@ public final class CoordinatorNode implements AutoCloseable {
     transport = Transport.create(config);
     dataClient = new DataClient(transport);
     storage = new ExternalStorage(config.toProperties());
-    credentials = new S3CredentialSource(config.toProperties(), storage);
+    credentials = new CredentialRefresher(config.toProperties(), storage);
     peers =
         new PeerNetwork(
             transport,
@@ -321,7 +322,12 @@ public final class CoordinatorNode implements AutoCloseable {
     var channel = new MessageChannel<>(connection, WorkerEvent.class, WorkerCommand.class);
     Consumer<WorkerCommand> sender = command -> commandSender.send(channel, command);
     WorkerConnection worker = new WorkerConnection(controlPlane, sender, channel::close);
-    credentials.addWorker(sender);
+    Consumer<StoreCredentials> credentialSender =
+        keys ->
+            sender.accept(
+                new WorkerCommand.SetStoreCredentials(
+                    keys.scheme(), keys.values(), keys.expiresAtMillis()));
+    credentials.addSubscriber(credentialSender);
     Semaphore backlog = new Semaphore(MAX_QUEUED_EVENTS_PER_WORKER);
     try {
       channel.receiveUntilClosed(
@@ -334,7 +340,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 });
           });
     } finally {
-      credentials.removeWorker(sender);
+      credentials.removeSubscriber(credentialSender);
       loop.execute(worker::onClosed);
     }
   }

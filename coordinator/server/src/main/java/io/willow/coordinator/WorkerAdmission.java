@@ -7,6 +7,7 @@ import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
+import io.willow.filesystem.FileStores;
 import io.willow.rpc.control.CatalogHistory;
 import io.willow.rpc.control.DiskMark;
 import io.willow.rpc.control.WorkerCommand;
@@ -190,7 +191,8 @@ final class WorkerAdmission {
   }
 
   private static Path normalizeLocation(String location) {
-    return Path.of(location.replaceFirst("^s3a:", "s3:")).normalize();
+    return Path.of(FileStores.isLocation(location) ? FileStores.toLocation(location) : location)
+        .normalize();
   }
 
   private static String describeUnknownDirectories(List<String> directories) {

@@ -1,8 +1,8 @@
 package io.willow.format.scan;
 
 import io.willow.filesystem.ConcurrentIo;
-import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileOpener;
+import io.willow.filesystem.FileStores;
 import io.willow.filesystem.InputFile;
 import io.willow.plan.file.DataFile;
 import io.willow.plan.file.FileFormat;
@@ -46,7 +46,7 @@ public final class FooterCache {
   public synchronized void requestFooters(FileOpener opener, List<ScanSplit> splits) {
     for (ScanSplit split : splits.subList(0, Math.min(FILES_PER_SCAN, splits.size()))) {
       DataFile file = split.file();
-      if (ExternalStorage.isS3Location(file.location())
+      if (FileStores.isRemote(file.location())
           && !(split.format() instanceof FileFormat.Text)
           && file.length() > SplitOpener.WHOLE_FILE_BYTES
           && findFooter(file) == null

@@ -3,8 +3,8 @@ package io.willow.format.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.WillowException;
-import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileOpener;
+import io.willow.filesystem.FileStores;
 import io.willow.filesystem.InputFile;
 import io.willow.filesystem.Prefetcher;
 import io.willow.filesystem.Prefetcher.PlannedFile;
@@ -99,8 +99,7 @@ final class SplitOpener implements AutoCloseable {
   }
 
   private boolean isRemote(int index) {
-    return index < splits.size()
-        && ExternalStorage.isS3Location(splits.get(index).file().location());
+    return index < splits.size() && FileStores.isRemote(splits.get(index).file().location());
   }
 
   private PlannedFile openFile(Prefetcher requests, ScanSplit split) throws IOException {

@@ -2,7 +2,7 @@ package io.willow.format.table;
 
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
-import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.FileStores;
 import io.willow.format.StatisticsPruner;
 import io.willow.format.parquet.read.DeletedRows;
 import io.willow.plan.expression.Expression;
@@ -155,7 +155,7 @@ public final class SplitPlanner {
      * reads. On object storage, each page would add round trips to every filtered scan.
      */
     private boolean canSkipFiles(List<TableFile> page) {
-      if (filters.isEmpty() || ExternalStorage.isS3Location(page.getFirst().file().location())) {
+      if (filters.isEmpty() || FileStores.isRemote(page.getFirst().file().location())) {
         return false;
       }
       List<TableFile> probed =
@@ -172,7 +172,7 @@ public final class SplitPlanner {
       if (isLarge) {
         return MAX_UNDIVIDED_BYTES;
       }
-      return ExternalStorage.isS3Location(file.file().location()) ? MAX_UNDIVIDED_REMOTE_BYTES : 0;
+      return FileStores.isRemote(file.file().location()) ? MAX_UNDIVIDED_REMOTE_BYTES : 0;
     }
 
     private Sample getSample(List<TableFile> page) {

@@ -1,7 +1,7 @@
 package io.willow.format.testing;
 
 import io.willow.columnar.Schema;
-import io.willow.filesystem.LocalInputFile;
+import io.willow.filesystem.local.LocalInputFile;
 import io.willow.format.FileOptions;
 import io.willow.format.InferredSchema;
 import io.willow.format.table.FileCatalog;

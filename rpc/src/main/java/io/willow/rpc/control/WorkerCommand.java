@@ -4,6 +4,7 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -181,14 +182,13 @@ public sealed interface WorkerCommand {
   /** Verifies every local block now, instead of at the next periodic scrub. */
   record ScrubBlocks() implements WorkerCommand {}
 
-  /** Supplies the keys for S3 requests. {@code sessionToken} may be empty. */
-  record SetS3Credentials(
-      String accessKey, String secretKey, String sessionToken, long expiresAtMillis)
+  /** Supplies the credentials for the file system of {@code scheme}. */
+  record SetStoreCredentials(String scheme, Map<String, String> values, long expiresAtMillis)
       implements WorkerCommand {
     /** Omits the secrets. */
     @Override
     public String toString() {
-      return "SetS3Credentials[" + accessKey + "]";
+      return "SetStoreCredentials[" + scheme + "]";
     }
   }
 

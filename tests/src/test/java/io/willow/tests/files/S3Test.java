@@ -8,6 +8,7 @@ import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.filesystem.OutputFile;
+import io.willow.filesystem.testing.FileStoreContract;
 import io.willow.plan.file.DataFile;
 import io.willow.tests.DuckDbOracle;
 import io.willow.tests.TestCluster;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Properties;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,12 +64,29 @@ class S3Test {
   }
 
   private static ExternalStorage newStorage(String secretKey) {
+    return newStorage(ROOT, secretKey);
+  }
+
+  private static ExternalStorage newStorage(String allowedPath, String secretKey) {
     Properties configuration = new Properties();
-    configuration.setProperty("allowed.paths", ROOT);
+    configuration.setProperty("allowed.paths", allowedPath);
     configuration.setProperty("s3.endpoint", server.getEndpoint());
     configuration.setProperty("s3.access-key", SeaweedServer.ACCESS_KEY);
     configuration.setProperty("s3.secret-key", secretKey);
     return new ExternalStorage(configuration);
+  }
+
+  @Nested
+  class Contract extends FileStoreContract {
+    @Override
+    protected FileStore getStore() {
+      return newStorage(getAllowedDirectory(), SeaweedServer.SECRET_KEY);
+    }
+
+    @Override
+    protected String getAllowedDirectory() {
+      return ROOT + "/contract";
+    }
   }
 
   @Test

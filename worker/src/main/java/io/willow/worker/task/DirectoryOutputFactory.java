@@ -1,8 +1,8 @@
 package io.willow.worker.task;
 
 import io.willow.filesystem.ConcurrentIo;
-import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
+import io.willow.filesystem.FileStores;
 import io.willow.filesystem.OutputFile;
 import io.willow.filesystem.OutputFileFactory;
 import io.willow.format.HivePartitions;
@@ -93,7 +93,7 @@ final class DirectoryOutputFactory implements OutputFileFactory {
             };
         // Syncing a local file would block the carrier of a virtual thread.
         files.addBlock(
-            ExternalStorage.isS3Location(location)
+            FileStores.isRemote(location)
                 ? ConcurrentIo.startCall(completion)
                 : CompletableFuture.completedFuture(completion.call()));
       }

@@ -6,9 +6,9 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
-import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
+import io.willow.filesystem.FileStores;
 import io.willow.format.HivePartitions;
 import io.willow.format.parquet.write.ParquetWriter;
 import io.willow.format.text.TextWriter;
@@ -326,15 +326,15 @@ final class DirectoryWrite implements ExternalTransaction {
   }
 
   /**
-   * S3 cannot fence a delayed deletion from a later object with the same key and content, so no key
-   * is used twice. The names of an export lack the job's id, which makes {@link DirectoryLog}
-   * publish its first file last.
+   * A delayed request of a remote store could hit a later file of the same name, so no name is used
+   * twice there. The names of an export lack the job's id, which makes {@link DirectoryLog} publish
+   * its first file last.
    */
   private String createNameSuffix() {
     if (kind != Kind.EXPORT) {
       return "-" + job.id();
     }
-    return ExternalStorage.isS3Location(table.location()) ? "-" + UUID.randomUUID() : "";
+    return FileStores.isRemote(table.location()) ? "-" + UUID.randomUUID() : "";
   }
 
   /** Returns the staged files by their final paths. Name order is row order. */

@@ -2,6 +2,7 @@ package io.willow.connector.directory;
 
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.FileStores;
 import io.willow.spi.RowScope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,7 +46,7 @@ public final class PartitionLinks {
   private List<String> findTargets(Request request) {
     List<String> targets = new ArrayList<>();
     try {
-      if (!ExternalStorage.isS3Location(request.location)) {
+      if (FileStores.getCapabilities(request.location).hasSymbolicLinks()) {
         List<Path> level = expandWildcards(Path.of(request.location), targets);
         // A table's partitions have one depth, so one directory with files ends the search.
         for (int depth = 0;

@@ -5,9 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
-import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
+import io.willow.filesystem.FileStores;
+import io.willow.filesystem.StoreCapabilities;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class PathGlobs {
   private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
   private static final int MAX_MATCH_COUNT = 100_000;
-  private static final int MAX_FILE_NAME_BYTES = 255;
-  private static final int MAX_S3_KEY_BYTES = 1_024;
 
   private PathGlobs() {}
 
@@ -46,10 +45,11 @@ public final class PathGlobs {
     if (!isPattern(location)) {
       return true;
     }
-    return ExternalStorage.isS3Location(location)
-        ? location.replaceFirst("^\\w+://[^/]*/", "").getBytes(UTF_8).length < MAX_S3_KEY_BYTES
-        : Stream.of(location.split("/", -1))
-            .allMatch(name -> name.getBytes(UTF_8).length <= MAX_FILE_NAME_BYTES);
+    StoreCapabilities limits = FileStores.getCapabilities(location);
+    String path = location.replaceFirst("^\\w+://[^/]*/", "");
+    return path.getBytes(UTF_8).length <= limits.maxPathBytes()
+        && Stream.of(path.split("/", -1))
+            .allMatch(name -> name.getBytes(UTF_8).length <= limits.maxNameBytes());
   }
 
   /** Returns the entry at {@code location}, or else those that match it, in name order. */

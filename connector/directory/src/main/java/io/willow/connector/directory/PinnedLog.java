@@ -2,12 +2,9 @@ package io.willow.connector.directory;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.willow.filesystem.ConcurrentIo;
-import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.FileStores;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -67,10 +64,7 @@ final class PinnedLog {
   }
 
   private static Object identifyStore(FileEntry file) {
-    return ExternalStorage.isS3Location(file.location())
-        ? file.location().split("/", -1)[2]
-        : ConcurrentIo.callUnchecked(
-            () -> Files.getAttribute(Path.of(file.location()), "unix:dev"));
+    return FileStores.getFactory(file.location()).identifyClock(file.location());
   }
 
   /** Reads the new records, and returns all changes since the pinned version. */

@@ -2,9 +2,9 @@ package io.willow.connector.directory;
 
 import io.willow.connector.directory.DirectoryWalker.Node;
 import io.willow.filesystem.ConcurrentIo;
-import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
+import io.willow.filesystem.FileStores;
 import io.willow.format.FileOptions;
 import java.io.IOException;
 import java.util.List;
@@ -48,7 +48,7 @@ final class TableDirectory {
           () -> probe.log = snapshot.pinLog(store, location, /* isKnownEmpty= */ false);
       ConcurrentIo.Step findStreamingLog =
           () -> probe.hasStreamingLog = ForeignLogs.hasStreamingLog(store, location);
-      if (ExternalStorage.isS3Location(location) && !PathGlobs.isPattern(location)) {
+      if (FileStores.isRemote(location) && !PathGlobs.isPattern(location)) {
         ConcurrentIo.runAll(
             findRoots,
             readLog,

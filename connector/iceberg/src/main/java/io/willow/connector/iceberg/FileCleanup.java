@@ -5,6 +5,7 @@ import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
+import io.willow.filesystem.FileStores;
 import io.willow.spi.CommitLog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -66,7 +67,7 @@ record FileCleanup(StoreFileIo io, CommitLog log) {
     FileStore store = io.getStore();
     OtherTables others = new OtherTables(table, io, log);
     LongPredicate isReferenced = collectReferences(table, others.listIcebergTables());
-    Deque<String> directories = new ArrayDeque<>(List.of(StoreFileIo.toLocation(table.location())));
+    Deque<String> directories = new ArrayDeque<>(List.of(FileStores.toLocation(table.location())));
     while (!directories.isEmpty()) {
       String directory = directories.pop();
       if (others.mayOwnDirectory(directory)) {

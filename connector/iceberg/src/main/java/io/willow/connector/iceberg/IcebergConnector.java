@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.FileStore;
+import io.willow.filesystem.FileStores;
 import io.willow.format.table.SplitPlanner;
 import io.willow.spi.CommitLog;
 import io.willow.spi.Connector;
@@ -247,7 +248,7 @@ public final class IcebergConnector implements Connector {
             schema,
             partitioning,
             SortOrder.unsorted(),
-            handle.getIo().getStore().normalizeLocation(StoreFileIo.toLocation(spec.location())),
+            handle.getIo().getStore().normalizeLocation(FileStores.toLocation(spec.location())),
             spec.properties());
     return new TableCreation(handle, spec, metadata, handle::openOperations).toTransaction();
   }

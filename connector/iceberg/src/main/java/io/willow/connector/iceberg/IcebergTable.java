@@ -6,6 +6,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.filesystem.FileStores;
 import io.willow.format.table.SplitPlanner;
 import io.willow.format.table.TableFile;
 import io.willow.plan.file.ColumnProfile;
@@ -277,7 +278,7 @@ final class IcebergTable implements TableSnapshot {
     }
     if (change instanceof TableChange.SetLocation(String location)) {
       try {
-        handle.getIo().getStore().checkAllowed(StoreFileIo.toLocation(location));
+        handle.getIo().getStore().checkAllowed(FileStores.toLocation(location));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -1,5 +1,6 @@
 package io.willow.connector.iceberg;
 
+import io.willow.filesystem.FileStores;
 import io.willow.plan.file.TableTarget;
 import io.willow.plan.file.WrittenFile;
 import io.willow.spi.CommitLog;
@@ -77,7 +78,7 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
           table
               .updateLocation()
               .setLocation(
-                  handle.getIo().getStore().normalizeLocation(StoreFileIo.toLocation(location)))
+                  handle.getIo().getStore().normalizeLocation(FileStores.toLocation(location)))
               .commit();
       case TableChange.SetReference reference -> setReference(table, reference);
       case TableChange.DropReference(String name, boolean isBranch, boolean ifExists) -> {

@@ -2,6 +2,7 @@ package io.willow.connector.iceberg;
 
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.FileStores;
 import io.willow.spi.CommitLog;
 import io.willow.spi.TableRecord;
 import java.io.IOException;
@@ -41,7 +42,7 @@ final class OtherTables {
             .filter(record -> !record.connector().equals(IcebergConnector.NAME))
             .flatMap(record -> record.properties().values().stream())
             // The properties include the locations of single partitions.
-            .filter(value -> value.matches("(/|s3a?://).+"))
+            .filter(value -> value.length() > 1 && FileStores.isLocation(value))
             .map(this::resolvePath)
             .collect(Collectors.toSet());
   }
@@ -119,7 +120,7 @@ final class OtherTables {
   /** A stored location that is no longer valid or allowed is compared as it is spelled. */
   private String resolvePath(String path) {
     try {
-      return io.getStore().resolveLocation(StoreFileIo.toLocation(path));
+      return io.getStore().resolveLocation(FileStores.toLocation(path));
     } catch (WillowException _) {
       return path;
     }

@@ -1,5 +1,6 @@
 package io.willow.connector.iceberg;
 
+import io.willow.filesystem.FileStores;
 import io.willow.plan.file.TableTarget;
 import io.willow.plan.file.WrittenFile;
 import io.willow.spi.JobContext;
@@ -72,7 +73,7 @@ record SnapshotWriter(
 
   TableTarget getTarget() {
     IcebergPartitions.checkWritable(planned.spec());
-    String location = StoreFileIo.toLocation(getDirectory(planned, handle.getJob()));
+    String location = FileStores.toLocation(getDirectory(planned, handle.getJob()));
     try {
       handle.getIo().getStore().checkAllowed(location);
     } catch (IOException e) {

@@ -1,12 +1,14 @@
 package io.willow.connector.iceberg;
 
+import static io.willow.filesystem.FileStores.toLocation;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
-import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
+import io.willow.filesystem.FileStores;
 import io.willow.plan.file.DataFile;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -41,7 +43,7 @@ final class StoreFileIo implements FileIO {
 
   private final transient FileStore store;
 
-  /** Metadata files of an object store. Each job would wait for a chain of them. */
+  /** Metadata files of a remote store. Each job would wait for a chain of them. */
   private final transient Cache<String, byte[]> contents =
       Caffeine.newBuilder()
           .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
@@ -51,16 +53,6 @@ final class StoreFileIo implements FileIO {
 
   StoreFileIo(FileStore store) {
     this.store = store;
-  }
-
-  /** Converts a path in Iceberg's metadata, which Hadoop may have written as {@code file:/...}. */
-  static String toLocation(String path) {
-    String location = path.replaceFirst("^file:(//(?=/))?", "").replaceFirst("^s3[an]://", "s3://");
-    if (!location.startsWith("/") && !location.startsWith("s3://")) {
-      throw new WillowException(
-          ErrorCode.UNSUPPORTED, "Path " + path + " is neither absolute nor on S3");
-    }
-    return location;
   }
 
   /** Iceberg never changes a file, so it needs no version. */
@@ -73,15 +65,11 @@ final class StoreFileIo implements FileIO {
           "Only unencrypted Parquet files of Iceberg tables can be read, but not "
               + file.location());
     }
-    String path = file.location();
-    return new DataFile(
-        path.startsWith("/") || path.startsWith("s3://") ? path : toLocation(path),
-        file.fileSizeInBytes(),
-        "");
+    return new DataFile(toLocation(file.location()), file.fileSizeInBytes(), "");
   }
 
   private void cacheContent(String location, byte[] content) {
-    if (ExternalStorage.isS3Location(location) && UNIQUE_NAME.matcher(location).find()) {
+    if (FileStores.isRemote(location) && UNIQUE_NAME.matcher(location).find()) {
       contents.put(location, content);
     }
   }
@@ -166,7 +154,7 @@ final class StoreFileIo implements FileIO {
       DataFile file = new DataFile(toLocation(path), getLength(), "");
       boolean isWhole =
           length == UNKNOWN_LENGTH
-              || (length <= READ_BYTES && ExternalStorage.isS3Location(file.location()));
+              || (length <= READ_BYTES && FileStores.isRemote(file.location()));
       return new Reader(
           file,
           isWhole
@@ -174,9 +162,7 @@ final class StoreFileIo implements FileIO {
               : ByteBuffer.allocate(
                       (int)
                           Math.min(
-                              ExternalStorage.isS3Location(file.location())
-                                  ? READ_BYTES
-                                  : LOCAL_READ_BYTES,
+                              FileStores.isRemote(file.location()) ? READ_BYTES : LOCAL_READ_BYTES,
                               length))
                   .limit(0));
     }

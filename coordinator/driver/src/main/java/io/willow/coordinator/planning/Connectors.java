@@ -83,8 +83,8 @@ public final class Connectors {
         () -> false);
   }
 
-  /** An earlier driver that has planned a job on S3 has reached the endpoint. */
-  void inheritS3Verification(Job job, Map<String, TableVersion> jobSnapshot) {
+  /** An earlier driver that has planned a job has reached the endpoints of its locations. */
+  void inheritEndpointVerification(Job job, Map<String, TableVersion> jobSnapshot) {
     if (!(job.execution() instanceof Job.Execution execution)
         || (execution.layouts().isEmpty() && execution.externalUse().equals(ExternalUse.NONE))) {
       return;
@@ -97,16 +97,14 @@ public final class Connectors {
                     .flatMap(table -> Stream.ofNullable(table.definition().findRecord()))
                     .map(record -> record.properties().getOrDefault(TableRecord.LOCATION, "")))
             .flatMap(stream -> stream);
-    if (locations.anyMatch(ExternalStorage::isS3Location)) {
-      storage.markS3EndpointVerified();
-    }
+    locations.forEach(storage::markEndpointVerified);
   }
 
   /** Workers take a missing reply for an outage, so a wrong endpoint must fail the planning. */
   void verifyOutputEndpoint(ExternalUse use) {
     if (use.outputDirectory() instanceof String directory) {
       try {
-        storage.verifyS3Endpoint(directory);
+        storage.verifyEndpoint(directory);
       } catch (IOException e) {
         throw new UncheckedIOException(e.getMessage(), e);
       }

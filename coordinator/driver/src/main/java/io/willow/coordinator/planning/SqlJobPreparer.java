@@ -111,7 +111,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
         .filter(target -> !target.contains("/") && !request.tables().containsKey(target))
         .map(TableScope::getDatabase)
         .forEach(connectors::checkCatalogIsConfigured);
-    connectors.inheritS3Verification(request.job(), request.tables());
+    connectors.inheritEndpointVerification(request.job(), request.tables());
     ExternalUse use =
         request.job().execution() instanceof Job.Execution execution
             ? execution.externalUse()
@@ -170,7 +170,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> recoverCommit(Job job, PendingCommit commit, DriverLog log) {
-    connectors.inheritS3Verification(job, Map.of());
+    connectors.inheritEndpointVerification(job, Map.of());
     return CompletableFuture.supplyAsync(
         () ->
             connectors

@@ -1,6 +1,7 @@
 package io.willow.coordinator.driver.preparation;
 
 import io.willow.coordinator.runtime.Fingerprints;
+import io.willow.filesystem.FileStores;
 import io.willow.plan.file.ScanSplit;
 import io.willow.plan.sizing.WideRowMinimum;
 import io.willow.rpc.BlockId;
@@ -223,7 +224,7 @@ public final class SplitList {
           && split.file().length() >= MIN_LARGE_BLOCK_BYTES) {
         largeBlockStarts.set(splitCount);
       }
-      long openBytes = location.contains("://") ? REMOTE_OPEN_BYTES : LOCAL_OPEN_BYTES;
+      long openBytes = FileStores.isRemote(location) ? REMOTE_OPEN_BYTES : LOCAL_OPEN_BYTES;
       groupCostBytes[splitCount++ / groupSize] +=
           split.estimatedBytes() + (location.equals(lastLocation) ? 0 : openBytes);
       lastLocation = location;

@@ -1,0 +1,2 @@
+/** The file system of absolute paths. */
+package io.willow.filesystem.local;

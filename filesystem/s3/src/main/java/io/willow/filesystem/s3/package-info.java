@@ -1,0 +1,2 @@
+/** The file system of {@code s3://} locations. */
+package io.willow.filesystem.s3;

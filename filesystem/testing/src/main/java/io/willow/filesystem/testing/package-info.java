@@ -1,0 +1,2 @@
+/** The tests that every file system must pass. */
+package io.willow.filesystem.testing;

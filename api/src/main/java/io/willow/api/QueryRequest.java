@@ -6,11 +6,18 @@ import java.util.Map;
  * One interactive statement.
  *
  * @param id the idempotency key, chosen by the client
+ * @param parameters as in {@link RunRequest}, like {@code variables}
  */
-public record QueryRequest(String id, String sql, Map<String, String> parameters) {
+public record QueryRequest(
+    String id, String sql, Map<String, String> parameters, Map<String, String> variables) {
   public QueryRequest {
     Json.requireField(id, "id");
     Json.requireField(sql, "sql");
     parameters = Json.copyStrings(parameters, "parameters");
+    variables = Json.copyStrings(variables, "variables");
+  }
+
+  public QueryRequest(String id, String sql, Map<String, String> parameters) {
+    this(id, sql, parameters, Map.of());
   }
 }

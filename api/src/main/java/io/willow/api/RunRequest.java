@@ -16,6 +16,8 @@ import java.util.Map;
  * @param jobTimeoutMillis the time from its admission after which a job is cancelled, or 0
  * @param retryFailed if the run {@code id} has finished, run those of {@code jobs} again that it
  *     has not committed
+ * @param variables text that replaces each {@code ${name}} unchanged, as with Spark's {@code
+ *     --define}
  */
 public record RunRequest(
     String id,
@@ -26,7 +28,8 @@ public record RunRequest(
     String queue,
     long deadlineMillis,
     long jobTimeoutMillis,
-    boolean retryFailed) {
+    boolean retryFailed,
+    Map<String, String> variables) {
   /**
    * A SQL script. Each of its statements becomes a job.
    *
@@ -45,6 +48,7 @@ public record RunRequest(
     jobs.forEach(job -> Json.requireField(job, "jobs[]"));
     jobs = List.copyOf(jobs);
     parameters = Json.copyStrings(parameters, "parameters");
+    variables = Json.copyStrings(variables, "variables");
     queue = requireNonNullElse(queue, QueueStatus.DEFAULT_NAME);
     QueueStatus.checkName(queue);
     if (deadlineMillis < 0 || jobTimeoutMillis < 0) {
@@ -53,6 +57,30 @@ public record RunRequest(
           "deadline_millis=%d and job_timeout_millis=%d must not be negative"
               .formatted(deadlineMillis, jobTimeoutMillis));
     }
+  }
+
+  /** Creates a run without variables. */
+  public RunRequest(
+      String id,
+      List<JobSource> jobs,
+      int maxJobs,
+      int priority,
+      Map<String, String> parameters,
+      String queue,
+      long deadlineMillis,
+      long jobTimeoutMillis,
+      boolean retryFailed) {
+    this(
+        id,
+        jobs,
+        maxJobs,
+        priority,
+        parameters,
+        queue,
+        deadlineMillis,
+        jobTimeoutMillis,
+        retryFailed,
+        Map.of());
   }
 
   /** Creates a run in the default queue, without time limits. */

@@ -21,7 +21,6 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -56,11 +55,7 @@ final class RunCommand implements Callable<Integer> {
   @Option(names = "--priority", paramLabel = "N", description = "Higher runs first. Default: 0.")
   int priority;
 
-  @Option(
-      names = "--param",
-      paramLabel = "NAME=VALUE",
-      description = "The value of a named parameter.")
-  Map<String, String> parameters = new LinkedHashMap<>();
+  @Mixin SubstitutionOptions substitutions = new SubstitutionOptions();
 
   @Option(
       names = "--id",
@@ -118,14 +113,15 @@ final class RunCommand implements Callable<Integer> {
             SqlFiles.readJobs(paths),
             maxJobs,
             priority,
-            parameters,
+            substitutions.parameters,
             queue,
             deadline == null
                 ? 0
                 : TimeArguments.parseDeadline(deadline, ZonedDateTime.now(ZoneId.systemDefault()))
                     .toEpochMilli(),
             jobTimeout == null ? 0 : TimeArguments.parseDuration(jobTimeout).toMillis(),
-            retriesFailed);
+            retriesFailed,
+            substitutions.variables);
     WillowClient client = cluster.createClient(RETRY_TIMEOUT);
     WillowClient submissionClient = cluster.createClient(Duration.ofMinutes(1));
     if (retriesFailed) {

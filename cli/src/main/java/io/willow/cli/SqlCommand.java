@@ -12,8 +12,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,11 +34,7 @@ final class SqlCommand implements Callable<Integer> {
       description = "table (default), csv, json or jsonl.")
   ResultPrinter.Format format = ResultPrinter.Format.TABLE;
 
-  @Option(
-      names = "--param",
-      paramLabel = "NAME=VALUE",
-      description = "The value of a named parameter.")
-  Map<String, String> parameters = new LinkedHashMap<>();
+  @Mixin SubstitutionOptions substitutions = new SubstitutionOptions();
 
   @Option(
       names = "--id",
@@ -60,7 +54,10 @@ final class SqlCommand implements Callable<Integer> {
             .createClient()
             .executeQuery(
                 new QueryRequest(
-                    chosenId == null ? RunIds.generateId() : chosenId, sql, parameters))) {
+                    chosenId == null ? RunIds.generateId() : chosenId,
+                    sql,
+                    substitutions.parameters,
+                    substitutions.variables))) {
       if (!result.columns().isEmpty()) {
         new ResultPrinter(result, output).printResult(format);
       }

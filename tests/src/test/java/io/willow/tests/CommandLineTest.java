@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,42 @@ class CommandLineTest {
     assertThat(cluster.runCommand("cluster", "status", "--cluster=" + directory))
         .contains("worker-1")
         .doesNotContain("down");
+  }
+
+  @Test
+  void runIdCoversTheVariablesOfHqlFiles(@TempDir Path directory) throws Exception {
+    Files.writeString(
+        directory.resolve("load.HQL"),
+        "CREATE TABLE ${table} AS SELECT '${path}' AS path, '${empty}' AS empty, array(${list}) AS list");
+    Files.writeString(directory.resolve("other.ddl"), "SELECT 1");
+    List<Object> command =
+        List.of(
+            "run",
+            directory,
+            "--id=cli-variables",
+            "--param=path=/a/it's",
+            "--param=empty=",
+            "--hivevar",
+            "table=cli_variables");
+    Function<List<String>, TestCluster.CommandResult> runner =
+        options -> cluster.tryCommand(Stream.concat(command.stream(), options.stream()).toArray());
+
+    TestCluster.CommandResult first = runner.apply(List.of("-d", "list=1,2"));
+
+    assertThat(first.exitCode()).as(first.errors()).isZero();
+    assertThat(first.errors()).contains("omitted 1 file with the extension .ddl");
+    assertThat(
+            cluster.runCommand(
+                "sql",
+                "--format=csv",
+                "--hiveconf",
+                "extra=size(list) AS n",
+                "SELECT path, empty, ${hiveconf:extra} FROM cli_variables"))
+        .isEqualToNormalizingNewlines("path,empty,n\n/a/it's,\"\",2\n");
+    assertThat(runner.apply(List.of("--define", "list=1,2")).exitCode()).isZero();
+    assertThat(runner.apply(List.of("--define", "list=3")).errors()).contains("already used");
+    assertThat(runner.apply(List.of("--define", "list=3", "--retry-failed")).errors())
+        .contains("needs the same parameters");
   }
 
   @Test

@@ -97,6 +97,8 @@ final class Normalizer {
                 FROM_JSON,
                 TO_JSON,
                 TO_NUMBER,
+                REFLECT,
+                TRY_REFLECT,
                 NUMBER_TO_CHAR,
                 SPLIT_CSV ->
                 actual;

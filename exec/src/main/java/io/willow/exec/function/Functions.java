@@ -85,6 +85,7 @@ public final class Functions {
       case IS_NOT_DISTINCT_FROM -> RowFunction.nullAware(row -> row.setBoolean(!isDistinct(row)));
       case IS_DISTINCT_FROM -> RowFunction.nullAware(row -> row.setBoolean(isDistinct(row)));
       case JSON_ROW -> RowFunction.nullAware(JsonWriter.createForResults(call)::writeRow);
+      case REFLECT, TRY_REFLECT -> new JavaMethodCall(call);
       case RAISE_ERROR ->
           RowFunction.nullAware(
               row -> {

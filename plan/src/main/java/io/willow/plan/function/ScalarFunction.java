@@ -186,6 +186,9 @@ public enum ScalarFunction {
 
   URL_ENCODE("url_encode", "VARCHAR -> VARCHAR"),
   URL_DECODE("url_decode", "VARCHAR -> VARCHAR"),
+  /** Takes the constant names of a class and one of {@link JavaMethods}, then its arguments. */
+  REFLECT("reflect java_method"),
+  TRY_REFLECT("try_reflect"),
 
   // Regular expressions.
   REGEXP_LIKE("regexp_like regexp rlike", "VARCHAR, VARCHAR -> BOOLEAN"),

@@ -125,6 +125,11 @@ final class AggregateCallBinder {
             instanceof FunctionMacros.Macro macro) {
       return expandMacro(macro, List.of(subtractMean(guardString(values.getFirst()), groups)));
     }
+    if (name.matches("skewness|kurtosis")) {
+      Errors.checkArgumentCount(name, values, 1, 1);
+    } else if (name.startsWith("regr_") && FunctionMacros.findMacro(name, 2) != null) {
+      Errors.checkArgumentCount(name, values, 2, 2);
+    }
     if (groups != null && name.equals("mode")) {
       return evaluateMeasure(createMode(values, keys, groups));
     }

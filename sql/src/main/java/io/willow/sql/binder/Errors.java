@@ -18,12 +18,17 @@ final class Errors {
 
   static void checkArgumentCount(String function, List<?> arguments, int minimum, int maximum) {
     if (arguments.size() < minimum || arguments.size() > maximum) {
-      throw createInvalid(
-          function
-              + " takes "
-              + (minimum == maximum ? minimum : minimum + " to " + maximum)
-              + " arguments, got "
-              + arguments.size());
+      throw createArgumentCountError(function, arguments, minimum, maximum);
     }
+  }
+
+  static WillowException createArgumentCountError(
+      String function, List<?> arguments, int minimum, int maximum) {
+    return createInvalid(
+        function
+            + " takes "
+            + (minimum == maximum ? minimum : minimum + " to " + maximum)
+            + " arguments, got "
+            + arguments.size());
   }
 }

@@ -8,9 +8,11 @@ import static io.willow.sql.logical.Expressions.createTypedCall;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
+import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.Call;
 import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.function.JavaMethods;
 import io.willow.plan.function.NumberPattern;
 import io.willow.plan.function.ScalarFunction;
 import io.willow.plan.function.TypeCoercion;
@@ -114,6 +116,7 @@ final class FunctionCalls {
                       value.type().equals(DataType.BOOLEAN)
                           ? createCast(value, DataType.BIGINT)
                           : value));
+      case "reflect", "java_method", "try_reflect" -> createJavaCall(name, arguments);
       case "try_url_decode" ->
           Expressions.returnNullOnError(createCall(ScalarFunction.URL_DECODE, arguments));
       case "try_parse_url" ->
@@ -218,9 +221,43 @@ final class FunctionCalls {
       default ->
           createCall(
               ScalarFunction.findBySqlName(name)
-                  .orElseThrow(() -> Errors.createUnsupported("The function " + name)),
+                  .orElseThrow(() -> createUnresolvedError(name, arguments)),
               arguments);
     };
+  }
+
+  /** Tells a wrong call of a function that is bound elsewhere from an unknown function. */
+  private static WillowException createUnresolvedError(String name, List<Expression> arguments) {
+    List<Integer> parameterCounts = FunctionMacros.listParameterCounts(name);
+    if (!parameterCounts.isEmpty()) {
+      return Errors.createArgumentCountError(
+          name, arguments, parameterCounts.getFirst(), parameterCounts.getLast());
+    }
+    if (HigherOrderFunctions.NAMES.contains(name)) {
+      return Errors.createInvalid(name + " needs a lambda argument");
+    }
+    if (WindowBinder.needsWindow(name)) {
+      return Errors.createInvalid(name + " needs an OVER clause");
+    }
+    if (Generators.isGeneratorName(name)) {
+      return Errors.createInvalid(
+          name + " is allowed only as a select item, in FROM and in LATERAL VIEW");
+    }
+    return name.matches("grouping(_id)?")
+        ? Errors.createInvalid(name + " needs GROUP BY")
+        : Errors.createUnsupported("The function " + name);
+  }
+
+  private static Expression createJavaCall(String name, List<Expression> arguments) {
+    if (arguments.size() < 2) {
+      throw Errors.createInvalid(name + " needs the names of a class and a method");
+    }
+    var _ =
+        JavaMethods.resolveMethod(
+            requireConstantString(arguments.get(0)),
+            requireConstantString(arguments.get(1)),
+            Lists.map(arguments.subList(2, arguments.size()), Expression::type));
+    return new Call(ScalarFunction.findBySqlName(name).orElseThrow(), arguments, DataType.VARCHAR);
   }
 
   private static Expression createAesCall(

@@ -39,6 +39,15 @@ final class FunctionMacros {
     return MACROS.get(new Overload(name, argumentCount));
   }
 
+  /** Returns the parameter counts of the overloads of {@code name}, in ascending order. */
+  static List<Integer> listParameterCounts(String name) {
+    return MACROS.keySet().stream()
+        .filter(overload -> overload.name.equals(name))
+        .map(Overload::parameterCount)
+        .sorted()
+        .toList();
+  }
+
   private static Map<Overload, Macro> loadMacros() {
     Map<Overload, Macro> macros = new HashMap<>();
     for (Matcher match = DEFINITION.matcher(Resources.readText("function-macros.txt"));

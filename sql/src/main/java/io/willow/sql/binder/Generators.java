@@ -36,8 +36,11 @@ final class Generators {
   private Generators() {}
 
   static boolean isGenerator(ExpressionNode node) {
-    return node instanceof FunctionCall call
-        && call.name().matches("stack|json_tuple|(inline|(pos)?explode)(_outer)?");
+    return node instanceof FunctionCall call && isGeneratorName(call.name());
+  }
+
+  static boolean isGeneratorName(String name) {
+    return name.matches("stack|json_tuple|(inline|(pos)?explode)(_outer)?");
   }
 
   /** Extends the binder's relation, and returns it with only the generated columns named. */

@@ -27,7 +27,7 @@ import java.util.function.Function;
 
 /** Binds the functions that take lambdas. All of them reduce to TRANSFORM or REDUCE. */
 final class HigherOrderFunctions {
-  private static final Set<String> NAMES =
+  static final Set<String> NAMES =
       Set.of(
           "transform",
           "filter",

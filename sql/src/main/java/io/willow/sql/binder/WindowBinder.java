@@ -212,6 +212,11 @@ final class WindowBinder {
     return output;
   }
 
+  /** {@code name} must not be an aggregate function. */
+  static boolean needsWindow(String name) {
+    return findFunction(name) != Function.AGGREGATE;
+  }
+
   private static Function findFunction(String name) {
     String fullName =
         name.equals("any_value") ? "first_value" : name.replaceFirst("^(first|last)$", "$1_value");

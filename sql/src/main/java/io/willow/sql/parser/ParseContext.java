@@ -46,7 +46,7 @@ final class ParseContext {
 
   /** Begins the next statement of {@code session}, whose variables {@code text} may contain. */
   static ParseContext beginStatement(String text, Session session) {
-    SourceText source = SqlLexer.createSource(session.substituteVariables(text));
+    SourceText source = SqlLexer.createSource(ParameterQuoter.substituteVariables(text, session));
     session.beginStatement(source);
     return new ParseContext(
         source, session.getSettings(), session.getParameters(), new GrammarExtensions());

@@ -7,6 +7,7 @@ import io.willow.columnar.WillowException;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.SessionSettings;
+import io.willow.sql.session.Variables;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.Statement;
 import java.util.List;
@@ -20,7 +21,7 @@ public final class StatementParser {
 
   /** Parses the text of a {@link Script.Job}. */
   public static ParsedStatement parseStatement(String sql, Map<String, String> parameters) {
-    parameters.forEach(SessionSettings::checkSetting);
+    Variables.checkSettings(parameters);
     return parseScript(sql, new Session(SessionSettings.addFormerDefaults(parameters)));
   }
 

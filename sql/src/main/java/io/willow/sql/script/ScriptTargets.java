@@ -5,6 +5,7 @@ import io.willow.sql.parser.SessionEffects;
 import io.willow.sql.parser.StatementSplitter;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.TableScope;
+import io.willow.sql.session.Variables;
 import io.willow.sql.syntax.SourceText;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +82,8 @@ public final class ScriptTargets {
     while (result.length() <= SourceText.MAX_CHARACTERS && variable.find()) {
       String value;
       try {
-        value = session.substituteVariables(variable.group());
+        Variables variables = session.getVariables();
+        value = variables.insertParameters(variables.expandReferences(variable.group()));
       } catch (WillowException missing) {
         value = UNKNOWN;
       }

@@ -2,8 +2,6 @@ package io.willow.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.willow.columnar.ErrorCode;
-import io.willow.columnar.WillowException;
 import io.willow.sql.syntax.IfExists;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.Select;
@@ -20,18 +18,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The variables, settings, current database and temporary views that apply to a statement. */
 public final class Session {
-  private static final String NAMESPACE = "(?:(?:hivevar|hiveconf|sparkconf|spark):)?";
-  private static final Pattern VARIABLE = Pattern.compile("\\$\\{" + NAMESPACE + "([^\\s{}]+)}");
-
   private final Map<String, String> parameters;
-  private final Map<String, String> variables = new HashMap<>();
+  private final Variables variables;
   private final Map<String, ParsedQuery> temporaryViews = new HashMap<>();
   private final Set<String> usedNames = new TreeSet<>();
   private final List<ViewColumns.Change> columnChanges = new ArrayList<>();
@@ -51,24 +44,26 @@ public final class Session {
 
   public Session(Map<String, String> parameters) {
     this.parameters = parameters;
+    variables = new Variables(parameters);
     settings = new SessionSettings(parameters);
   }
 
   public TableScope getTableScope() {
     String name = SessionSettings.FIRST_RELEASE_VIEW;
     return new TableScope(
-        database,
-        temporaryViews,
-        usedNames,
-        "true".equalsIgnoreCase(variables.getOrDefault(name, parameters.get(name))));
+        database, temporaryViews, usedNames, "true".equalsIgnoreCase(variables.findValue(name)));
   }
 
   /** Starts the statement with the text {@code statementSource}, and fixes its settings. */
   public void beginStatement(SourceText statementSource) {
-    Map<String, String> values = new HashMap<>(parameters);
-    values.putAll(variables);
     source = statementSource;
-    settings = new SessionSettings(values, definitions);
+    settings = resolveSettings();
+  }
+
+  /** Returns the settings of the next statement. */
+  public SessionSettings resolveSettings() {
+    Map<String, String> values = variables.resolveSettings();
+    return new SessionSettings(values, definitions);
   }
 
   public SessionSettings getSettings() {
@@ -146,7 +141,8 @@ public final class Session {
 
   public void addCacheEvent(CacheHistory.Kind kind, String name) {
     cacheHistory =
-        cacheHistory.addEvent(kind, name, SessionSettings.formatCallerSettings(variables));
+        cacheHistory.addEvent(
+            kind, name, SessionSettings.formatCallerSettings(variables.resolveSettings()));
   }
 
   /** Records which cached views Spark would discard or evaluate again after {@code statement}. */
@@ -213,9 +209,7 @@ public final class Session {
   }
 
   public void setVariable(String name, String value) {
-    String key = SessionSettings.getCurrentName(name.replaceFirst(NAMESPACE, ""));
-    SessionSettings.checkSetting(key, value);
-    variables.put(key, value);
+    variables.setValue(name, value);
   }
 
   public void setDefinition(String key, Definition definition) {
@@ -228,39 +222,10 @@ public final class Session {
 
   /** An empty {@code name} resets all variables. */
   public void resetVariable(String name) {
-    variables.keySet().removeIf(key -> name.isEmpty() || key.equals(name));
+    variables.removeValue(name);
   }
 
-  public String substituteVariables(String text) {
-    StringBuilder result = new StringBuilder();
-    Matcher matcher = VARIABLE.matcher(text);
-    // Variables can double each other. SourceText reports a text that has grown too long.
-    while (result.length() <= SourceText.MAX_CHARACTERS && matcher.find()) {
-      String name = matcher.group(1);
-      boolean isUnsetInHint =
-          !variables.containsKey(name)
-              && !parameters.containsKey(name)
-              && text.lastIndexOf("/*+", matcher.start()) > text.lastIndexOf("*/", matcher.start());
-      matcher.appendReplacement(
-          result, isUnsetInHint ? "" : Matcher.quoteReplacement(getVariable(name)));
-    }
-    return matcher.appendTail(result).toString();
-  }
-
-  /** Substitution is textual, so a parameter is restricted to characters that cannot add syntax. */
-  private String getVariable(String name) {
-    String value = variables.getOrDefault(name, parameters.get(name));
-    if (value == null) {
-      throw new WillowException(
-          ErrorCode.INVALID_QUERY,
-          "The variable ${%s} has no value; pass --param %s=VALUE".formatted(name, name));
-    }
-    if (!variables.containsKey(name) && !value.matches("\\w++(?:[.-]\\w++)*+")) {
-      throw new WillowException(
-          ErrorCode.INVALID_QUERY,
-          "The value of ${%s} must be a name, number or date; write :%s for other text"
-              .formatted(name, name));
-    }
-    return value;
+  public Variables getVariables() {
+    return variables;
   }
 }

@@ -62,6 +62,16 @@ class InvalidQueryTest {
           SELECT n,, s FROM t | column 10: Syntax error
           SELECT missing FROM t | column 8: Column missing does not exist
           SELECT my_udf(n) FROM t | column 8: The function my_udf is not supported
+          SELECT find_in_set('a') | find_in_set takes 2 arguments, got 1
+          SELECT regr_r2(n) FROM t | regr_r2 takes 2 arguments, got 1
+          SELECT skewness(n, n) FROM t | skewness takes 1 arguments, got 2
+          SELECT mask() | mask takes 1 to 5 arguments, got 0
+          SELECT transform(a, 1) FROM t | transform needs a lambda argument
+          SELECT rank() FROM t | rank needs an OVER clause
+          SELECT 1 + explode(a) FROM t | explode is allowed only as a select item
+          SELECT reflect('java.lang.System', 'getenv') | reflect of java.lang.System.getenv is not supported
+          SELECT try_reflect('java.lang.Math', 'random') | reflect of java.lang.Math.random is not supported
+          SELECT reflect('java.util.UUID', 'randomUUID') | use uuid()
           SELECT CAST(a AS INT) FROM t | column 8: Cannot cast ARRAY<INTEGER> to INTEGER
           SELECT TRY_CAST(n AS DATE) FROM t | Cannot cast INTEGER to DATE
           SELECT upper(s, s) FROM t | Cannot call upper with argument types [VARCHAR, VARCHAR]

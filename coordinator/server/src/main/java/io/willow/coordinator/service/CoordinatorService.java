@@ -185,7 +185,7 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public void submitRun(RunRequest request) {
-    submitter.submitRun(request);
+    submitter.submitRun(RequestVariables.mergeVariables(request));
   }
 
   @Override
@@ -237,12 +237,12 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public QueryResult executeQuery(QueryRequest request) {
-    return queryRunner.executeQuery(request);
+    return queryRunner.executeQuery(RequestVariables.mergeVariables(request));
   }
 
   @Override
   public SessionState resolveSession(QueryRequest request) {
-    return queryRunner.resolveSession(request);
+    return queryRunner.resolveSession(RequestVariables.mergeVariables(request));
   }
 
   @Override

@@ -7,4 +7,4 @@ Found by a model that did not write the code (execution-6).
 - **Fix:** A cached query breaks ties by all its columns. The random values of a stored view below it have [one seed](bug-cached-clock.md).
 - **Test:** `RepeatedEvaluationTest.cachedTableHasTheSameRowsInEachStatement`,
   `CachedViewTest.cachedStoredViewKeepsItsUuids`.
-- **Cost:** Its limits and windows sort all its columns.
+- **Superseded:** `CACHE TABLE` now [stores its rows](cache-table.md), so it needs neither.

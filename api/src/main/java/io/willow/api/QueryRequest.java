@@ -10,6 +10,9 @@ import java.util.Map;
  */
 public record QueryRequest(
     String id, String sql, Map<String, String> parameters, Map<String, String> variables) {
+  /** With this parameter, no later script continues the session, so its cached rows are freed. */
+  public static final String ENDS_SESSION = "willow.endsSession";
+
   public QueryRequest {
     Json.requireField(id, "id");
     Json.requireField(sql, "sql");

@@ -29,6 +29,14 @@ public final class RunIds {
     return writeIndex == 0 ? requestId : requestId + STATEMENT_SEPARATOR + "write-" + writeIndex;
   }
 
+  /**
+   * Returns the id of the run that stores a cached view of a script. The leading zero keeps it
+   * apart from the script's writes, whose numbers must not depend on it.
+   */
+  public static String deriveCacheId(String requestId, long key) {
+    return requestId + STATEMENT_SEPARATOR + "write-0" + Long.toUnsignedString(key);
+  }
+
   /** Returns whether {@code runId} has the suffix that {@link #deriveWriteId} adds. */
   public static boolean isWriteId(String runId) {
     return WRITE_SUFFIX.matcher(runId).find();

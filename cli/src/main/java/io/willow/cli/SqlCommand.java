@@ -12,7 +12,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,7 +59,7 @@ final class SqlCommand implements Callable<Integer> {
                 new QueryRequest(
                     chosenId == null ? RunIds.generateId() : chosenId,
                     sql,
-                    substitutions.parameters,
+                    addSessionEnd(sql),
                     substitutions.variables))) {
       if (!result.columns().isEmpty()) {
         new ResultPrinter(result, output).printResult(format);
@@ -65,6 +68,15 @@ final class SqlCommand implements Callable<Integer> {
       output.flush();
     }
     return 0;
+  }
+
+  /** Parameters are part of a request's identity, so only a script that caches a view gets one. */
+  private Map<String, String> addSessionEnd(String sql) {
+    Map<String, String> values = new HashMap<>(substitutions.parameters);
+    if (Pattern.compile("(?i)\\bcache\\s+(lazy|table)\\b").matcher(sql).find()) {
+      values.put(QueryRequest.ENDS_SESSION, "true");
+    }
+    return values;
   }
 
   private static String readStandardInput() throws IOException {

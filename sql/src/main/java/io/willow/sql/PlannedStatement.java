@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** A validated statement. {@link StatementSummary#target} names what it changes. */
 public sealed interface PlannedStatement {
 
+  /** The target is already as the statement asks. */
+  record NoEffect() implements PlannedStatement {}
+
   record Query(JobPlan plan) implements PlannedStatement {}
 
   /** With {@code analyze}, {@code plan} is that of a query, which runs for its statistics. */

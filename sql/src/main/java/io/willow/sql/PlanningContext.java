@@ -66,11 +66,6 @@ public interface PlanningContext {
     return names;
   }
 
-  /** Returns the SET statement of a cache history in which each event has its evaluation. */
-  default String formatCacheHistory() {
-    return "";
-  }
-
   /** Returns the value of {@code now()}. */
   Instant getStartTime();
 

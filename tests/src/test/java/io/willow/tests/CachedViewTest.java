@@ -1,7 +1,10 @@
 package io.willow.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.willow.api.ApiException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,16 +14,23 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The clock and the random values of CACHE TABLE. The expected counts are those of Spark. */
+/**
+ * The stored rows of CACHE TABLE, and when they are renewed or freed. The expected counts are those
+ * of Spark.
+ */
 class CachedViewTest {
   private static final String READ = "INSERT INTO cached_times SELECT t FROM cached_clock";
+
+  private static final String CACHE_BATCH =
+      "CACHE TABLE batch AS SELECT int(id) FROM range(3) WHERE id > (SELECT max(id) FROM cached_source)";
 
   private final TestCluster cluster = TestCluster.getShared();
 
@@ -89,7 +99,6 @@ class CachedViewTest {
   }
 
   @Test
-  @ExpectedToFail("Each job evaluates a cached view on the current tables")
   void cachedViewKeepsItsRowsAfterAWriteToTheTableOfItsSubquery() {
     assertThat(
             cluster.queryRows(
@@ -101,7 +110,6 @@ class CachedViewTest {
   }
 
   @Test
-  @ExpectedToFail("The history does not distinguish a changed definition from a write")
   void replacingTheViewOfASubqueryDiscardsTheCachedTime() {
     cluster.queryRows(
         """
@@ -113,7 +121,6 @@ class CachedViewTest {
   }
 
   @Test
-  @ExpectedToFail("A LATERAL subquery counts as a table in FROM")
   void writeToTheTableOfALateralSubqueryKeepsTheTime() {
     cluster.queryRows(
         """
@@ -195,6 +202,149 @@ class CachedViewTest {
             .formatted("SET spark.sql.legacy.timeParserPolicy=LEGACY");
     assertThat(cluster.queryRows(script + "; RESET; TABLE cached_date"))
         .containsExactly(List.of("2026-03-01"));
+  }
+
+  @Test
+  void incrementalLoadKeepsItsBatchInARetry() throws IOException {
+    Path file = cluster.getFilesDirectory().resolve("cached_load.sql");
+    String committed = CACHE_BATCH + "; INSERT INTO cached_source TABLE batch;";
+    Files.writeString(file, committed + "SELEKT");
+    assertThat(cluster.tryCommand("run", file, "--id", "cached-load").exitCode()).isNotZero();
+    String table = findCacheTable("cached-load");
+    // The check that frees the rows of this later run has also visited those of the failed one.
+    waitUntilFreed(findCacheTable(cluster.runJobs("CACHE TABLE c AS SELECT 1").id()));
+
+    Files.writeString(file, committed + "CREATE OR REPLACE TABLE cached_copy AS TABLE batch");
+    cluster.runCommand("run", file, "--id", "cached-load", "--retry-failed");
+    assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("2"));
+    waitUntilFreed(table);
+  }
+
+  @Test
+  void connectionKeepsItsBatchUntilUncacheOrClose() throws SQLException {
+    String secondTable;
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(CACHE_BATCH);
+      statement.execute("INSERT INTO cached_source TABLE batch");
+      assertThat(queryValue(statement, "TABLE batch")).isEqualTo("2");
+      String firstTable = queryCacheTable(statement);
+      assertThat(cluster.queryRows("TABLE `" + firstTable + "`")).hasSize(1);
+      assertThat(cluster.queryRows("SHOW TABLES").toString() + cluster.getClient().listTables())
+          .doesNotContain(firstTable);
+
+      statement.execute("UNCACHE TABLE batch");
+      waitUntilFreed(firstTable);
+      assertThat(queryValue(statement, "SELECT count(*) FROM batch")).isEqualTo("0");
+      statement.execute("CACHE TABLE batch");
+      secondTable = queryCacheTable(statement);
+    }
+    waitUntilFreed(secondTable);
+  }
+
+  @Test
+  void commandFreesItsRows() {
+    waitUntilFreed(
+        extractCacheTable(cluster.runCommand("sql", CACHE_BATCH + "; EXPLAIN TABLE batch")));
+  }
+
+  @Test
+  void connectionNoticesTheCommittedWriteOfAFailedScript() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CACHE TABLE c AS TABLE cached_source");
+      assertThatThrownBy(
+              () ->
+                  statement.execute(
+                      "INSERT INTO cached_source VALUES (2); SELECT raise_error('stop')"))
+          .hasMessageContaining("stop");
+      assertThat(queryValue(statement, "SELECT count(*) FROM c")).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void writeUnderAnotherNameRenewsTheRowsOfADirectory() {
+    assertThat(
+            cluster.queryRows(
+                """
+        CREATE TABLE cached_directory USING parquet LOCATION '%s' AS SELECT 1 AS id;
+        CACHE TABLE c AS SELECT * FROM parquet.`%1$s`;
+        INSERT INTO cached_directory VALUES (2); SELECT count(*) FROM c
+        """
+                    .formatted(cluster.getFilesDirectory().resolve("cached_directory"))))
+        .containsExactly(List.of("2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, -id AS id, NULL AS n, 1 + 1, map(id, array(id)) AS `a b` FROM range(5000) ORDER BY 2",
+        "SELECT INTERVAL 1 DAY AS d, make_interval(1, 2) AS i, TIMESTAMP_NTZ '2026-03-01' AS t, X'00' AS b",
+        "SELECT id FROM range(0)"
+      })
+  void cachedViewKeepsItsNamesTypesAndOrder(String query) {
+    for (String reader : List.of("TABLE c", "DESCRIBE c")) {
+      assertThat(cluster.queryRows("CACHE TABLE c AS " + query + ";" + reader))
+          .isEqualTo(cluster.queryRows("CREATE TEMP VIEW c AS " + query + ";" + reader));
+    }
+  }
+
+  @Test
+  void randomValuesAreStored() {
+    assertThat(
+            cluster.queryRows(
+                """
+        CACHE LAZY TABLE c AS SELECT uuid() AS u FROM range(3);
+        CREATE OR REPLACE TABLE cached_copy AS TABLE c;
+        SELECT count(*) FROM c JOIN cached_copy USING (u)
+        """))
+        .containsExactly(List.of("3"));
+  }
+
+  @Test
+  void tablesAndUnrelatedWritesAddNoJob() {
+    assertThat(
+            cluster
+                .runJobs(
+                    """
+        CACHE TABLE cached_source; CACHE TABLE cached_clock AS SELECT now() AS t FROM cached_source;
+        %s; %1$s; %1$s
+        """
+                        .formatted(READ))
+                .jobs())
+        .hasSize(4);
+  }
+
+  private String findCacheTable(String runId) {
+    return extractCacheTable(
+        cluster
+            .getClient()
+            .getJob(String.valueOf(cluster.awaitRun(runId).jobs().getFirst().id()))
+            .toString());
+  }
+
+  private static String queryCacheTable(Statement statement) throws SQLException {
+    StringBuilder plan = new StringBuilder();
+    try (ResultSet lines = statement.executeQuery("EXPLAIN TABLE batch")) {
+      while (lines.next()) {
+        plan.append(lines.getString(1));
+      }
+    }
+    return extractCacheTable(plan.toString());
+  }
+
+  private static String extractCacheTable(String text) {
+    Matcher name = Pattern.compile("cache_(run|session)_\\p{XDigit}{32}").matcher(text);
+    assertThat(name.find()).as(text).isTrue();
+    return "$" + name.group();
+  }
+
+  private void waitUntilFreed(String table) {
+    TestCluster.waitUntil(
+        table + " is dropped",
+        () ->
+            catchThrowable(() -> cluster.getClient().getTable(table)) instanceof ApiException e
+                && e.getKind() == ApiException.Kind.NOT_FOUND);
   }
 
   private Connection openConnection() throws SQLException {

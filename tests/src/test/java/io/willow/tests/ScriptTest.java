@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import io.willow.api.ColumnInfo;
 import io.willow.api.JobState;
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
+import io.willow.api.RunIds;
 import io.willow.api.RunReport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -147,7 +149,6 @@ class ScriptTest {
   }
 
   @Test
-  @ExpectedToFail("Only a statement of the view's own session logs the former schema")
   void temporaryViewKeepsItsColumnOrderWhenAnotherSessionReplacesItsTable() {
     String session =
         runInSession(
@@ -155,6 +156,40 @@ class ScriptTest {
             "CREATE TABLE other_order AS SELECT 1 AS a, 2 AS b; CREATE TEMP VIEW v AS SELECT * FROM other_order");
     cluster.queryRows("REPLACE TABLE other_order AS SELECT 2 AS b, 1 AS a");
     assertThat(queryText(session + "TABLE v")).isEqualTo("[[1, 2]]");
+  }
+
+  @Test
+  void temporaryViewWithAColumnListKeepsItsColumnsWhenAnotherSessionAddsOne() {
+    String session =
+        runInSession(
+            "",
+            "CREATE TABLE other_width AS SELECT 1 AS a, 2 AS b; CREATE TEMP VIEW v (x, y) AS SELECT * FROM other_width");
+    cluster.queryRows("REPLACE TABLE other_width AS SELECT 3 AS c, 2 AS b, 1 AS a");
+    assertThat(queryText(session + "SELECT x, y FROM v")).isEqualTo("[[1, 2]]");
+  }
+
+  @Test
+  void temporaryViewKeepsItsColumnOrderWhenItsTableIsReplacedDuringTheScript() {
+    cluster.queryRows("CREATE TABLE raced_order AS SELECT 1 AS a, 2 AS b");
+    String blockerId =
+        cluster.submitJobs(List.of("CREATE TABLE raced_gate AS " + TestCluster.ENDLESS_QUERY));
+    String requestId = RunIds.generateId();
+    String script =
+        "CREATE TEMP VIEW v AS SELECT * FROM raced_order; DROP TABLE IF EXISTS raced_gate; TABLE v";
+    CompletableFuture<QueryResult> result =
+        CompletableFuture.supplyAsync(
+            () -> cluster.getClient().executeQuery(new QueryRequest(requestId, script, Map.of())));
+    try {
+      TestCluster.waitUntil(
+          "the script waits for the gate",
+          () ->
+              cluster.getClient().listJobs(100).stream()
+                  .anyMatch(job -> job.runId().equals(requestId)));
+      cluster.queryRows("REPLACE TABLE raced_order (b INT, a INT)");
+    } finally {
+      cluster.getClient().cancelRun(blockerId);
+    }
+    assertThat(result.join().columns()).extracting(ColumnInfo::name).containsExactly("a", "b");
   }
 
   @Test
@@ -582,7 +617,7 @@ class ScriptTest {
         """;
     for (int run = 0; run < 2; run++) {
       assertThat(cluster.runJobs(script).jobs())
-          .hasSize(7)
+          .hasSize(8)
           .allMatch(job -> job.state() == JobState.COMMITTED);
       assertThat(queryText("SELECT total, day FROM mart.latest")).isEqualTo("[[4, 2026-03-01]]");
     }
@@ -615,23 +650,6 @@ class ScriptTest {
             + query);
     assertThat(queryText("SELECT DISTINCT string(m) FROM nested_by_name"))
         .isEqualTo("[[{0 -> [{2, 1}, null]}]]");
-  }
-
-  @Test
-  void cachingRandomValuesIsRefusedUnlessTheyHaveASeed() {
-    for (String script :
-        List.of(
-            "CACHE TABLE c AS SELECT uuid() AS u",
-            "CACHE TABLE c AS SELECT * FROM (SELECT 1) TABLESAMPLE (50 PERCENT)",
-            "CREATE TEMP VIEW v AS SELECT rand() AS r; CREATE TEMP VIEW c AS TABLE v; CACHE"
-                + " TABLE c")) {
-      assertThatThrownBy(() -> queryText(script + "; SELECT * FROM c"))
-          .hasMessageContaining("Use CREATE TABLE AS");
-    }
-    assertThat(
-            queryText(
-                "CACHE TABLE c AS SELECT rand(1) AS r DISTRIBUTE BY rand(); SELECT r < 1 FROM c"))
-        .isEqualTo("[[true]]");
   }
 
   @Test

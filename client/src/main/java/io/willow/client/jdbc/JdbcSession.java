@@ -8,6 +8,7 @@ import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
 import io.willow.api.RunIds;
 import io.willow.api.SessionState;
+import io.willow.client.ClientThreads;
 import io.willow.client.ResultRows;
 import io.willow.client.WillowClient;
 import java.io.IOException;
@@ -31,6 +32,8 @@ final class JdbcSession {
   /** Saves a request for the scripts that cannot change the session. */
   private static final Pattern SINGLE_JOB =
       Pattern.compile("(?i)\\s*+(SELECT|WITH|INSERT|MERGE|UPDATE|DELETE)\\b[^;]*+[;\\s]*+");
+
+  private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
   private static final Pattern PARAMETER_NAME = Pattern.compile("jdbc_\\d++");
 
@@ -76,11 +79,10 @@ final class JdbcSession {
     SessionState resolved = client.resolveSession(request);
     QueryResult rows =
         resolved.hasJobs()
-            ? client.executeQuery(request)
+            ? executeJobs(request, current)
             : new QueryResult(List.of(), InputStream.nullInputStream());
-    if (resolved.hasJobs()
-        && hasCachedView(resolved.statements())
-        && !current.statements.equals(resolved.statements())) {
+    if (resolved.hasJobs() && !current.statements.equals(resolved.statements())) {
+
       resolved = client.resolveSession(request);
     }
     State next = deriveState(current, request, resolved);
@@ -97,11 +99,53 @@ final class JdbcSession {
     return createResult(rows, next);
   }
 
-  /**
-   * The time of a cached view is that of a job, and changes when a job writes one of its tables.
-   */
+  private QueryResult executeJobs(QueryRequest request, State session) {
+    try {
+      return client.executeQuery(request);
+    } catch (ApiException failure) {
+      if (hasCachedView(session.statements)) {
+        recordCommittedWrites(request, session, failure);
+      }
+      throw failure;
+    }
+  }
+
+  private synchronized void recordCommittedWrites(
+      QueryRequest request, State session, ApiException failure) {
+    try {
+      String statements = client.resolveSession(request).statementsAfterFailure();
+      if (state.equals(session) && statements != null) {
+        state = new State(session.statements + statements, session.parameters);
+      }
+    } catch (ApiException unavailable) {
+      failure.addSuppressed(unavailable);
+    }
+  }
+
+  /** Frees the rows of the cached views. The cluster does that later if it cannot be reached. */
+  void close() {
+    State current = state;
+    state = new State("", RESULT_SETTINGS);
+    if (!hasCachedView(current.statements)) {
+      return;
+    }
+    QueryRequest request = createRequest(current, RunIds.generateId(), "CLEAR CACHE", Map.of());
+    try {
+      ClientThreads.callWithTimeout(
+          () -> {
+            try (QueryResult result = client.executeQuery(request)) {
+              return result.rows().readAllBytes();
+            }
+          },
+          CLOSE_TIMEOUT_SECONDS);
+    } catch (IOException | ApiException unavailable) {
+      // The rows expire.
+    }
+  }
+
+  /** The session of such a connection changes with each write. */
   private static boolean hasCachedView(@Nullable String statements) {
-    return statements != null && statements.contains("SET willow.cacheHistory=CACHE");
+    return statements != null && statements.contains("SET willow.cacheHistory=CACHED");
   }
 
   private static QueryRequest createRequest(

@@ -140,5 +140,6 @@ public final class WillowConnection extends BaseConnection {
     for (Statement statement : openStatements) {
       statement.close();
     }
+    session.close();
   }
 }

@@ -7,6 +7,7 @@ import io.willow.coordinator.driver.JobProgress;
 import io.willow.coordinator.driver.preparation.JobPreparer;
 import io.willow.coordinator.leader.BlockInventory;
 import io.willow.coordinator.leader.BlockRepairer;
+import io.willow.coordinator.leader.CacheExpiry;
 import io.willow.coordinator.leader.CompactionPolicy;
 import io.willow.coordinator.leader.DiskSeparation;
 import io.willow.coordinator.leader.JobDispatcher;
@@ -111,6 +112,7 @@ public final class ControlPlane {
   private final ClusterState state;
   private final BackgroundQueue background;
   private final Proposer proposer;
+  private final CacheExpiry cacheExpiry;
   private final WorkerRegistry workers;
   private final BlockLocator locator;
   private final DemandPredictor predictor;
@@ -137,6 +139,7 @@ public final class ControlPlane {
     EventRouter router = new EventRouter();
     state = new ClusterState(router);
     background = new BackgroundQueue(loop);
+    cacheExpiry = new CacheExpiry(state);
     proposer =
         new Proposer(self.sessionId(), loop, environment.log(), environment.lazyProposalMillis());
     workers = new WorkerRegistry(loop, environment.random(), state.getMembers(), router);
@@ -254,6 +257,12 @@ public final class ControlPlane {
           role.separation().onTick();
           role.timeLimits().cancelOverdueJobs(loop.getWallClockMillis());
         });
+    cacheExpiry
+        .listDueDrops(loop.getElapsedMillis())
+        .forEach(drop -> runIfLeader(_ -> proposer.propose(drop)));
+    cacheExpiry
+        .listDueDrops(loop.getElapsedMillis())
+        .forEach(drop -> runIfLeader(_ -> proposer.propose(drop)));
     environment.observer().onProgress();
     loop.schedule(TICK_MILLIS, this::runTick);
   }
@@ -469,6 +478,7 @@ public final class ControlPlane {
     public void onJobChanged(Job job) {
       drivers.reconcileJob(job.id());
       runIfLeader(role -> role.dispatcher().onJobChanged(job));
+      cacheExpiry.onJobChanged(job, loop.getElapsedMillis());
       runIfLeader(_ -> CompactionPolicy.submitIfDue(state, proposer, job));
       runIfLeader(role -> role.timeLimits().onJobChanged(job));
     }

@@ -134,6 +134,7 @@ public final class RowScopes {
     if ((statement instanceof Statement.Insert
             || statement instanceof Statement.CreateTable
             || statement instanceof Statement.WriteDirectory
+            || statement instanceof Statement.StoreCache
             || statement instanceof Statement.Select)
         && statement.query() instanceof QueryNode query) {
       collector.visitQuery(session.wrapQuery(query));

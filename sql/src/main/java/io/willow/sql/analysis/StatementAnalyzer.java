@@ -5,6 +5,7 @@ import io.willow.spi.TableSpec;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.SessionSettings;
 import io.willow.sql.syntax.IfExists;
@@ -23,7 +24,9 @@ public final class StatementAnalyzer {
       Statement statement, Session session, List<String> furtherInputs) {
     return new StatementSummary(
         statement.target(),
-        Lists.union(listInputs(statement, session), furtherInputs),
+        Lists.union(
+            Lists.union(listInputs(statement, session), furtherInputs),
+            listCacheInputs(session.getCachedViews())),
         statement instanceof Statement.Drop,
         statement instanceof Statement.CreateView,
         statement instanceof Statement.ChangeTable(_, TableChange.Rename(String name))
@@ -62,6 +65,20 @@ public final class StatementAnalyzer {
     };
   }
 
+  /**
+   * Each job of a session names all its cache tables, which keeps them from being freed. The job
+   * that writes one needs the locations of the changed tables too.
+   */
+  private static List<String> listCacheInputs(CachedViews views) {
+    return Stream.concat(
+            views.listTables().stream(),
+            Stream.ofNullable(views.findTarget())
+                .flatMap(entry -> entry.listPendingChanges().stream())
+                .map(CachedViews.Change::name)
+                .filter(name -> !CachedViews.isTemporaryName(name)))
+        .toList();
+  }
+
   private static boolean keepsRows(Statement statement) {
     return switch (statement) {
       case Statement.Insert insert -> !insert.overwrite();
@@ -82,7 +99,7 @@ public final class StatementAnalyzer {
           new TargetFiles(List.of(location), true, false);
       case Statement.CreateView view ->
           new TargetFiles(List.of(), view.ifExists() == IfExists.KEEP, false);
-      case Statement.Drop _ -> TargetFiles.NONE;
+      case Statement.Drop _, Statement.StoreCache _ -> TargetFiles.NONE;
       default -> new TargetFiles(List.of(), true, false);
     };
   }

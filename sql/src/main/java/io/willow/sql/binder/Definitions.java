@@ -101,7 +101,8 @@ final class Definitions {
             source,
             Map.of(),
             null,
-            caller.findCachedView().stream().toList(),
+            List.of(),
+            caller.cachedViews(),
             false);
     return environment
         .createDialect()

@@ -4,17 +4,15 @@ import io.willow.columnar.WillowException;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Dialect;
-import io.willow.sql.session.CacheHistory;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.SessionSettings;
 import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.QueryNode.CommonTable;
 import io.willow.sql.syntax.QueryNode.With;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outer the binder of the enclosing query's expression, inside a subquery
  * @param enclosingViews the views that are being expanded
+ * @param cachedViews those of the statement's session
  * @param isMacro whether the body of a macro is being bound, whose positions mean nothing to users
  */
 record Environment(
@@ -32,17 +31,11 @@ record Environment(
     Map<String, VisibleTable> commonTables,
     @Nullable ExpressionBinder outer,
     List<ViewReference> enclosingViews,
+    CachedViews cachedViews,
     boolean isMacro) {
-  /**
-   * @param offset the position of the view's name in the text that refers to it
-   * @param cacheHistory ends with the event that evaluated the view; null unless it is cached
-   */
-  record ViewReference(
-      String name, int offset, ParsedQuery query, @Nullable CacheHistory cacheHistory) {
-    CacheHistory.@Nullable Evaluation findEvaluation() {
-      return cacheHistory == null ? null : cacheHistory.events().getLast().evaluation();
-    }
-  }
+
+  /** {@code offset} is the position of the view's name in the text that refers to it. */
+  record ViewReference(String name, int offset) {}
 
   /** A WITH item. Each reference binds it again; equal stages are merged later. */
   record VisibleTable(CommonTable item, Environment environment) {}
@@ -53,23 +46,14 @@ record Environment(
       Map<String, VisibleTable> tables = new HashMap<>(environment.commonTables);
       tables.put(item.name(), new VisibleTable(item, environment));
       environment =
-          new Environment(context, allocator, source, tables, outer, enclosingViews, false);
+          new Environment(
+              context, allocator, source, tables, outer, enclosingViews, cachedViews, false);
     }
     return environment;
   }
 
-  /** Returns the innermost cached view that is being expanded. */
-  Optional<ViewReference> findCachedView() {
-    return enclosingViews.reversed().stream().filter(view -> view.cacheHistory != null).findFirst();
-  }
-
   Dialect createDialect() {
-    return getSettings()
-        .createDialect(
-            findCachedView()
-                .map(ViewReference::findEvaluation)
-                .map(evaluation -> Instant.ofEpochMilli(evaluation.timeMillis()))
-                .orElseGet(context::getStartTime));
+    return getSettings().createDialect(context.getStartTime());
   }
 
   SessionSettings getSettings() {
@@ -77,11 +61,13 @@ record Environment(
   }
 
   Environment withOuter(ExpressionBinder binder) {
-    return new Environment(context, allocator, source, commonTables, binder, enclosingViews, false);
+    return new Environment(
+        context, allocator, source, commonTables, binder, enclosingViews, cachedViews, false);
   }
 
   Environment enterMacro() {
-    return new Environment(context, allocator, source, Map.of(), null, enclosingViews, true);
+    return new Environment(
+        context, allocator, source, Map.of(), null, enclosingViews, cachedViews, true);
   }
 
   /** Gives an error of {@code action} the position of {@code node}, unless it has one. */

@@ -38,7 +38,15 @@ public final class QueryBinder {
 
   private static Environment createEnvironment(
       ParsedQuery source, PlanningContext context, ColumnAllocator allocator) {
-    return new Environment(context, allocator, source, Map.of(), null, List.of(), false);
+    return new Environment(
+        context,
+        allocator,
+        source,
+        Map.of(),
+        null,
+        List.of(),
+        source.getSettings().cachedViews(),
+        false);
   }
 
   /** Binds an expression that reads no column. */

@@ -5,9 +5,7 @@ import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createLong;
 
 import io.willow.columnar.DataType;
-import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Hashing;
-import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.plan.expression.Expression.Literal;
@@ -19,8 +17,6 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.logical.SourceColumns;
-import io.willow.sql.session.CacheHistory;
-import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.RelationNode.Sample;
@@ -102,9 +98,8 @@ final class RandomFunctions {
       ScalarFunction function, @Nullable Long givenSeed, Node call, ExpressionBinder binder) {
     Expression seed =
         createLong(givenSeed != null ? givenSeed : deriveSeed(call, binder.environment));
-    // A row's position is fixed for one job, but a given or cached seed must survive a compaction.
+    // A row's position is fixed for one job, but a given seed must survive a compaction.
     if (givenSeed == null
-        && binder.environment.findCachedView().isEmpty()
         && ScanMetadata.findScan(binder.getRelation()) instanceof Relation.Scan scan
         && scan.table().isColumnar()) {
       return createCall(
@@ -125,17 +120,7 @@ final class RandomFunctions {
   private static long deriveSeed(Node call, Environment environment) {
     long seed = environment.context().getRandomSeed();
     for (Environment.ViewReference view : environment.enclosingViews()) {
-      if (view.findEvaluation() instanceof CacheHistory.Evaluation evaluation) {
-        seed =
-            Hashing.hashLong(
-                Hashing.hashLong(Hashing.hashLong(evaluation.seed()) + evaluation.timeMillis())
-                    + view.name().hashCode());
-        continue;
-      }
-      // A job of an earlier release has no cache history.
-      if (view.query().isCached() && view.query().getSettings().hasEarlierReleaseRules()) {
-        throw new WillowException(ErrorCode.UNSUPPORTED, ParsedQuery.CACHED_RANDOM_ERROR);
-      }
+
       seed = Hashing.hashLong(Hashing.hashLong(seed + view.offset()) + view.name().hashCode());
     }
     return Hashing.hashLong(seed + call.span().start());

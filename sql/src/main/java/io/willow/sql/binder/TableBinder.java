@@ -13,28 +13,23 @@ import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.sql.CatalogEntry;
-import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.parser.StatementParser;
-import io.willow.sql.session.CacheHistory;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.QueryNode.CommonTable;
 import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.RelationNode.TableVersion;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -55,7 +50,7 @@ record TableBinder(Environment environment) {
     }
     TableScope scope = environment.source().getScope();
     if (scope.temporaryViews().get(writtenName) instanceof ParsedQuery view) {
-      return bindView(CacheHistory.formatTemporaryName(writtenName), table, view)
+      return bindView(CachedViews.formatTemporaryName(writtenName), table, view)
           .applyAlias(writtenName, List.of());
     }
     String name = scope.resolveName(table.parts());
@@ -265,45 +260,28 @@ record TableBinder(Environment environment) {
         : expansion.get();
   }
 
-  /**
-   * Returns the names whose change evaluates the cached {@code view} again. Spark looks into
-   * subquery expressions only for Iceberg tables.
-   */
-  private Set<String> listCacheInputs(ParsedQuery view) {
-    PlanningContext context = environment.context();
-    Map<String, Boolean> isViewByName = context.listEntries();
-    Set<String> inputs = new HashSet<>();
-    Deque<String> pending = new ArrayDeque<>(view.listTableNamesOutsideSubqueries());
-    while (pending.poll() instanceof String name) {
-      if (inputs.add(name)
-          && isViewByName.getOrDefault(name, false)
-          && context.findEntry(name).orElse(null) instanceof CatalogEntry.View inner) {
-        pending.addAll(StatementParser.parseView(inner.query()).listTableNamesOutsideSubqueries());
-      }
+  private BoundQuery bindCache(CachedViews.Entry cache) {
+    if (environment.context().findEntry(cache.table()).isEmpty()) {
+      throw Errors.createInvalid(
+          "The rows that CACHE TABLE stored for %s have been freed, because their session has ended or expired. Run UNCACHE TABLE and CACHE TABLE again, or submit the remaining statements under a new id"
+              .formatted(cache.listNameParts().getLast()));
     }
-    for (String name : context.expandViews(view.listTableNames())) {
-      if (!inputs.contains(name)
-          && context.findEntry(name).orElse(null) instanceof CatalogEntry.Table
-          && "iceberg".equals(context.getMetadata(name).properties().get("provider"))) {
-        inputs.add(name);
-      }
-    }
-    return inputs;
+    return CacheLayout.restoreQuery(
+        bindScan(cache.table(), ""),
+        environment.context().getMetadata(cache.table()).properties(),
+        environment.allocator());
   }
 
   private BoundQuery bindView(String name, TableName reference, ParsedQuery query) {
-    CacheHistory cacheHistory =
-        environment
-            .findCachedView()
-            .map(Environment.ViewReference::cacheHistory)
-            .orElseGet(() -> CacheHistory.parseJob(environment.context().formatCacheHistory()))
-            .findViewHistory(name, () -> listCacheInputs(query));
+    if (environment.cachedViews().findEntry(name) instanceof CachedViews.Entry cache
+        && !cache.isTarget()
+        && CacheStatus.findStatus(cache, query, environment.context()) == CacheStatus.CURRENT) {
+      return bindCache(cache);
+    }
     List<Environment.ViewReference> views =
         Lists.concat(
             environment.enclosingViews(),
-            List.of(
-                new Environment.ViewReference(
-                    name, reference.span().start(), query, cacheHistory)));
+            List.of(new Environment.ViewReference(name, reference.span().start())));
     List<String> names = Lists.map(views, Environment.ViewReference::name);
     if (Collections.frequency(names, name) > 1) {
       throw new WillowException(
@@ -313,27 +291,17 @@ record TableBinder(Environment environment) {
         new Environment(
             environment.context(),
             environment.allocator(),
-            query.applyCallerSettings(
-                cacheHistory == null
-                    ? environment.getSettings()
-                    : cacheHistory
-                        .events()
-                        .getLast()
-                        .restoreSettings(environment.context().getParameters())),
+            query.applyCallerSettings(environment.getSettings()),
             Map.of(),
             null,
             views,
+            environment.cachedViews(),
             false);
-    Supplier<BoundQuery> binder =
+    return expandDefinition(
+        name,
         () ->
-            expandDefinition(
-                name,
-                () ->
-                    viewEnvironment
-                        .createDialect()
-                        .runInScope(() -> ViewOutputs.bindView(viewEnvironment)));
-    return query.isCached() || cacheHistory != null
-        ? FromBinder.bindShared(binder, environment.allocator())
-        : binder.get();
+            viewEnvironment
+                .createDialect()
+                .runInScope(() -> ViewOutputs.bindView(viewEnvironment)));
   }
 }

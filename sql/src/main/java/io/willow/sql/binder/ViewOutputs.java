@@ -41,13 +41,14 @@ public final class ViewOutputs {
   }
 
   static BoundQuery bindView(Environment environment) {
-    if (environment.source().getOrigin() instanceof ViewOrigin origin
-        && environment.source().findOriginalQuery() instanceof ParsedQuery original
-        && origin.computeColumnNames(() -> listOriginalNames(original, environment))
-            instanceof List<String> names) {
+    if (environment.source().getOrigin() instanceof ViewOrigin origin) {
+      List<String> names = findCreationNames(origin, environment);
       BoundQuery query = QueryBinder.bindQuery(origin.getQuery(), environment);
       return FromBinder.applyAlias(
-          selectColumns(query, names), "", origin.getColumnAliases(), environment);
+          names == null ? query : selectColumns(query, names),
+          "",
+          origin.getColumnAliases(),
+          environment);
     }
     QueryNode root = environment.source().getRoot();
     if (!(environment.getSettings().findValue(SETTING).orElse(null) instanceof String queryNames)
@@ -62,6 +63,17 @@ public final class ViewOutputs {
         alias.name(),
         alias.columns(),
         environment);
+  }
+
+  /** Returns null if the columns of the temporary view's query are as at its creation. */
+  private static @Nullable List<String> findCreationNames(
+      ViewOrigin origin, Environment environment) {
+    if (origin.findPinnedNames() instanceof List<String> names) {
+      return names;
+    }
+    return environment.source().findOriginalQuery() instanceof ParsedQuery original
+        ? origin.computeColumnNames(() -> listOriginalNames(original, environment))
+        : null;
   }
 
   /**

@@ -6,7 +6,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression.Literal;
 import io.willow.sql.logical.IntervalLiteral;
-import io.willow.sql.session.CacheHistory;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.SessionSettings;
@@ -70,12 +70,18 @@ record SessionStatements(ParseContext context, Session session) {
       case UseNamespaceContext use -> useDatabase(use.identifierReference());
       case CacheTableContext cache -> applyCache(cache);
       case UncacheTableContext uncache ->
-          session.addCacheEvent(
-              CacheHistory.Kind.UNCACHE, readCacheName(uncache.identifierReference()));
+          applyUncache(readCacheName(uncache.identifierReference()));
       case RefreshTableContext refresh ->
-          session.addCacheEvent(
-              CacheHistory.Kind.CHANGE, readCacheName(refresh.identifierReference()));
-      case ClearCacheContext _ -> session.setCacheHistory(CacheHistory.EMPTY);
+          session.addCacheChange(
+              CachedViews.ChangeKind.WRITE, readCacheName(refresh.identifierReference()));
+      case RefreshResourceContext refresh ->
+          session.addCacheChange(
+              CachedViews.ChangeKind.WRITE,
+              TableScope.formatPathName(
+                  refresh.stringLit() == null
+                      ? getTextAfterKeyword(tree)
+                      : new ConstantBuilder(context).readString(refresh.stringLit())));
+      case ClearCacheContext _ -> session.setCachedViews(CachedViews.EMPTY);
       case CreateViewContext view when view.TEMPORARY() != null -> createView(view);
       case CreateTempViewUsingContext view ->
           defineView(
@@ -128,8 +134,8 @@ record SessionStatements(ParseContext context, Session session) {
     try {
       if (ViewColumns.parseSetting(name, value) instanceof ViewColumns.Change change) {
         session.addColumnChange(change);
-      } else if (name.equals(CacheHistory.SETTING)) {
-        session.setCacheHistory(CacheHistory.parseValue(value));
+      } else if (name.equals(CachedViews.SETTING)) {
+        session.setCachedViews(CachedViews.parseValue(value));
       } else {
         session.setVariable(name, value);
       }
@@ -155,19 +161,23 @@ record SessionStatements(ParseContext context, Session session) {
     if (tree.query() != null) {
       defineView(name, new QueryBuilder(context).buildQuery(tree.query()));
     }
-    if (getViews().get(name) instanceof ParsedQuery query && query.isNondeterministic()) {
-      throw context.createError(
-          ErrorCode.UNSUPPORTED, tree.identifierReference(), ParsedQuery.CACHED_RANDOM_ERROR);
+    session.cacheView(readCacheName(tree.identifierReference()), tree.LAZY() != null);
+  }
+
+  /** As in Spark, only a temporary view leaves the caches that read it. */
+  private void applyUncache(String name) {
+    if (CachedViews.isTemporaryName(name)) {
+      session.setCachedViews(session.getCachedViews().removeView(name));
+    } else {
+      session.addCacheChange(CachedViews.ChangeKind.UNCACHE, name);
     }
-    getViews().computeIfPresent(name, (_, query) -> query.toCached());
-    session.addCacheEvent(CacheHistory.Kind.CACHE, readCacheName(tree.identifierReference()));
   }
 
   private String readCacheName(IdentifierReferenceContext tree) {
     List<String> parts = context.readParts(tree);
     TableScope scope = session.getTableScope();
     return scope.isTemporaryView(parts)
-        ? CacheHistory.formatTemporaryName(TableScope.joinName(parts))
+        ? CachedViews.formatTemporaryName(TableScope.joinName(parts))
         : scope.resolveName(parts);
   }
 

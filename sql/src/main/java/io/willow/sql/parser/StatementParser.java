@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.SessionSettings;
 import io.willow.sql.session.Variables;
 import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.QueryNode.Select;
+import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.Statement;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +57,12 @@ public final class StatementParser {
     for (StatementSplitter.Part part : parts) {
       ParseContext context = ParseContext.beginStatement(part.formatAtPosition(), session);
       ParserRuleContext tree = parseTree(context);
+      if (session.getCachedViews().findTarget() instanceof CachedViews.Entry cache
+          && part.equals(parts.getLast())) {
+        TableName view = new TableName(ParseContext.getSpan(tree), cache.listNameParts());
+        return new ParsedStatement(
+            new Statement.StoreCache(cache.table(), Select.createAll(view)), session);
+      }
       if (!new SessionStatements(context, session).tryApplyStatement(tree)) {
         if (!part.equals(parts.getLast())) {
           throw new WillowException(
@@ -64,7 +73,8 @@ public final class StatementParser {
         context.checkExtensionsAreUsed();
         return new ParsedStatement(statement, session);
       }
-      hasMaintenance |= SessionStatements.isMaintenance(tree);
+      hasMaintenance |=
+          SessionStatements.isMaintenance(tree) || tree instanceof SqlBaseParser.CacheTableContext;
     }
     if (!hasMaintenance) {
       throw new WillowException(

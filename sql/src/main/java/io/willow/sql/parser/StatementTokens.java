@@ -1,7 +1,7 @@
 package io.willow.sql.parser;
 
 import io.willow.columnar.WillowException;
-import io.willow.sql.session.CacheHistory;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ViewColumns;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,6 +44,6 @@ public final class StatementTokens {
 
   /** Removes the SET statements that are no part of a statement's identity. */
   public static String removeGeneratedSettings(String sql) {
-    return CacheHistory.removeStatements(ViewColumns.removeReplacements(sql));
+    return CachedViews.removeStatements(ViewColumns.removeReplacements(sql));
   }
 }

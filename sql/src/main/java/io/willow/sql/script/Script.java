@@ -1,27 +1,40 @@
 package io.willow.sql.script;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.WillowException;
 import io.willow.sql.parser.SessionEffects;
 import io.willow.sql.parser.StatementSplitter;
 import io.willow.sql.parser.StatementSplitter.Part;
 import io.willow.sql.parser.StatementTokens;
-import io.willow.sql.session.CacheHistory;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.SourceText;
+import io.willow.sql.syntax.Statement;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
  * Cuts a file of statements into jobs. The text of each job starts with the SET, USE and temporary
  * view statements that precede it, so a job needs no session and any driver can plan it.
+ *
+ * @param jobs at least one. Parsing a job reports its errors, including those of the script
+ * @param cacheTables the hidden tables of all views that are cached at some point of the script
+ * @param initialViews the cached views of the session that the script continues
+ * @param finalViews those that it leaves
  */
-public final class Script {
+public record Script(
+    List<Job> jobs, List<String> cacheTables, CachedViews initialViews, CachedViews finalViews) {
+  /** Saves parsing the jobs of the scripts that cannot cache a view. */
+  private static final Pattern CACHE_KEYWORD = Pattern.compile("(?i)\\bcache\\b");
+
   private static final int MAX_TOTAL_JOB_CHARACTERS = 16 << 20;
 
   /** Padding grows with the square of a script's length, so a longer one uses position markers. */
@@ -37,13 +50,22 @@ public final class Script {
     private final Function<Part, String> formatter;
     private final int length;
     private final int branchCount;
+    private final CachedViews cachedViews;
+    private final Map<String, String> unpinnedViews;
+    private final int statementIndex;
 
     private Job(
         CharSequence prefix,
         Supplier<Part> part,
         Function<Part, String> formatter,
-        int branchCount) {
+        int branchCount,
+        CachedViews cachedViews,
+        Map<String, String> unpinnedViews,
+        int statementIndex) {
+      this.unpinnedViews = unpinnedViews;
+      this.statementIndex = statementIndex;
       this.branchCount = branchCount;
+      this.cachedViews = cachedViews;
       this.prefix = prefix;
       this.part = part;
       this.formatter = formatter;
@@ -63,6 +85,26 @@ public final class Script {
     /** Returns the number of consecutive jobs that this job's statement has. */
     public int getBranchCount() {
       return branchCount;
+    }
+
+    /** Returns the cached views before this job. It stores the rows of their target, if any. */
+    public CachedViews getCachedViews() {
+      return cachedViews;
+    }
+
+    /** Tells a job that stores a cached view from the script's others, whichever of those exist. */
+    public String formatCacheKey() {
+      return requireNonNull(cachedViews.findTarget()).table() + "@" + statementIndex;
+    }
+
+    /** See {@link Session#getUnpinnedViews}. */
+    public Map<String, String> getUnpinnedViews() {
+      return unpinnedViews;
+    }
+
+    /** Returns the session statements with which {@link #sql} starts. */
+    public String getPrefix() {
+      return prefix.toString();
     }
 
     /** Returns the length of {@link #sql}. */
@@ -87,11 +129,18 @@ public final class Script {
     }
   }
 
-  private Script() {}
-
-  /** Returns at least one job. Parsing a job reports its errors, including those of the script. */
+  /** Returns the jobs of a script that does not run. */
   public static List<Job> splitJobs(String script, Map<String, String> parameters) {
-    List<Job> whole = List.of(new Job("", () -> new Part(script, 0, 0), Part::text, 1));
+    return splitScript(script, parameters, CacheScope.DEFAULT).jobs;
+  }
+
+  public static Script splitScript(
+      String script, Map<String, String> parameters, CacheScope scope) {
+    List<Job> wholeText =
+        List.of(
+            new Job(
+                "", () -> new Part(script, 0, 0), Part::text, 1, CachedViews.EMPTY, Map.of(), 0));
+    Script whole = new Script(wholeText, List.of(), CachedViews.EMPTY, CachedViews.EMPTY);
     try {
       List<SplitStatement> statements = new ArrayList<>();
       long paddingLength = 0;
@@ -104,12 +153,24 @@ public final class Script {
           remainingLength -= text.get().length();
         }
       }
-      List<Job> jobs =
-          statements.size() > 1 || statements.getFirst().branches.size() > 1
-              ? createJobs(
-                  statements, paddingLength > MAX_TOTAL_PADDING_CHARACTERS, new Session(parameters))
-              : whole;
-      return jobs.isEmpty() ? whole : jobs;
+      boolean mayCache = CACHE_KEYWORD.matcher(script).find();
+      if (statements.size() == 1 && statements.getFirst().branches.size() == 1 && !mayCache) {
+        return whole;
+      }
+      JobBuilder builder =
+          new JobBuilder(
+              new Session(parameters),
+              scope,
+              mayCache,
+              paddingLength > MAX_TOTAL_PADDING_CHARACTERS);
+      if (!builder.tryAddStatements(statements)) {
+        return whole;
+      }
+      return new Script(
+          builder.jobs.isEmpty() ? wholeText : builder.jobs,
+          builder.caches.listTables(),
+          builder.initialViews,
+          builder.session.getCachedViews());
     } catch (WillowException invalid) {
       return whole;
     }
@@ -122,75 +183,122 @@ public final class Script {
   }
 
   /**
-   * Writes into the text of a script's job {@code index} the times that it shares with {@code
-   * committedJobs}, which are keyed by their index and are not its predecessors in a run.
+   * Writes into the text of a script's job {@code index} the time that it shares with the first
+   * clause of its multi-insert, if that is among {@code startTimes}. Those are the times of
+   * committed jobs, by their index, which are not its predecessors in a run.
    */
-  public static String inheritTimes(
-      String sql, int index, NavigableMap<Integer, CacheHistory.Evaluation> committedJobs) {
-    int statementIndex = index - BranchMarkers.findIndex(sql);
-    String resolved = CacheHistory.resolveJob(sql, statementIndex, committedJobs);
-    return committedJobs.get(statementIndex) instanceof CacheHistory.Evaluation first
-        ? BranchMarkers.replaceIndexByStart(resolved, first.timeMillis())
-        : resolved;
+  public static String inheritStartTime(String sql, int index, Map<Integer, Long> startTimes) {
+    return startTimes.get(index - BranchMarkers.findIndex(sql)) instanceof Long startMillis
+        ? BranchMarkers.replaceIndexByStart(sql, startMillis)
+        : sql;
   }
 
-  private static List<Job> createJobs(
-      List<SplitStatement> statements, boolean usesMarkers, Session session) {
-    List<Job> jobs = new ArrayList<>();
-    StringBuilder prefix = new StringBuilder();
-    int prefixLineCount = 0;
-    long totalLength = 0;
-    for (SplitStatement split : statements) {
-      int firstJobIndex = jobs.size();
-      CacheHistory history = session.getCacheHistory();
-      String cacheSetting = history.events().isEmpty() ? "" : history.formatStatement();
-      for (Supplier<Part> source : split.listParts()) {
-        Part part = source.get();
-        int lineOffset = part.line() - prefixLineCount;
-        Function<Part, String> formatter =
-            usesMarkers
-                ? Part::formatWithMarker
-                : statement ->
-                    new Part(statement.text(), lineOffset, statement.column()).formatAtPosition();
-        if (SessionEffects.tryApplyStatement(part.text(), session)) {
-          if (CacheHistory.isStatement(part.text())) {
-            continue;
-          }
-          String text = formatter.apply(part);
+  /** Collects the jobs of a script, and the session statements that precede the next one. */
+  private static final class JobBuilder {
+    final Session session;
+    final CacheTracker caches;
+    final List<Job> jobs = new ArrayList<>();
+    CachedViews initialViews = CachedViews.EMPTY;
+    private final boolean mayCache;
+    private final boolean usesMarkers;
+    private final StringBuilder prefix = new StringBuilder();
+    private int prefixLineCount;
+    private long totalLength;
+    private int statementIndex;
+
+    JobBuilder(Session session, CacheScope scope, boolean mayCache, boolean usesMarkers) {
+      this.session = session;
+      this.mayCache = mayCache;
+      this.usesMarkers = usesMarkers;
+      caches = new CacheTracker(session, scope);
+    }
+
+    /** Returns false if the jobs would be too long. */
+    boolean tryAddStatements(List<SplitStatement> statements) {
+      // The CACHE TABLE statements of a client's session have run in its earlier scripts.
+      int sessionEnd =
+          IntStream.range(0, statements.size())
+              .filter(index -> CachedViews.isStatement(statements.get(index).whole.text()))
+              .max()
+              .orElse(-1);
+      for (int index = 0; index < statements.size() && !isTooLong(); index++) {
+        statementIndex = index;
+        SplitStatement split = statements.get(index);
+        if (split.branches.size() > 1
+            || !SessionEffects.tryApplyStatement(split.whole.text(), session)) {
+          addJobs(split);
+          continue;
+        }
+        if (!CachedViews.isStatement(split.whole.text())) {
+          String text = createFormatter(split.whole).apply(split.whole);
           prefix.append(text).append(';');
           prefixLineCount += SourceText.countLineBreaks(text);
-        } else {
-          // The buffer is a view of the present characters, which later appends do not change.
-          jobs.add(
-              new Job(
-                  CharBuffer.wrap(prefix),
-                  source,
-                  formatter.andThen(cacheSetting::concat),
-                  split.branches.size()));
-          totalLength += jobs.getLast().length;
-          prefix.append(SessionEffects.applyEffectOnViews(part.text(), session));
         }
-        if (totalLength + prefix.length() > MAX_TOTAL_JOB_CHARACTERS) {
-          return List.of();
+        if (index < sessionEnd) {
+          session.takeEagerView();
+        } else if (mayCache) {
+          addCacheJobs(caches.followSessionStatement(split.whole.text()), split.whole);
+          initialViews = index == sessionEnd ? session.getCachedViews() : initialViews;
         }
       }
-      applyEffectOnCaches(jobs.subList(firstJobIndex, jobs.size()), session);
+      return !isTooLong();
     }
-    return jobs;
-  }
 
-  /** Adds the changes of one statement's {@code jobs} to the session's {@link CacheHistory}. */
-  private static void applyEffectOnCaches(List<Job> jobs, Session session) {
-    if (session.getCacheHistory().events().isEmpty()) {
-      return;
+    private boolean isTooLong() {
+      return totalLength + prefix.length() > MAX_TOTAL_JOB_CHARACTERS;
     }
-    session.setCacheHistory(session.getCacheHistory().addJobs(jobs.size()));
-    for (Job job : jobs) {
-      try {
-        session.addCacheEvents(SessionEffects.parseJob(job.statement(), session));
-      } catch (WillowException | StackOverflowError reportedByItsJob) {
-        return;
+
+    private void addJobs(SplitStatement split) {
+      List<Statement> statements = mayCache ? caches.parseJobs(split.listParts()) : List.of();
+      addCacheJobs(caches.listStaleViews(statements), split.whole);
+      for (Supplier<Part> part : split.listParts()) {
+        if (isTooLong()) {
+          return;
+        }
+        addJob(part, split.branches.size(), session.getCachedViews());
+        prefix.append(SessionEffects.applyEffectOnViews(part.get().text(), session));
       }
+      statements.forEach(caches::followJob);
+    }
+
+    private void addCacheJobs(List<String> views, Part cause) {
+      for (String view : views) {
+        CachedViews cachedViews = caches.beginStorage(view);
+        String name = requireNonNull(cachedViews.findTarget()).listNameParts().getLast();
+        Part part =
+            new Part("CACHE TABLE " + TableScope.quoteName(name), cause.line(), cause.column());
+        addJob(() -> part, 1, cachedViews);
+      }
+    }
+
+    private void addJob(Supplier<Part> part, int branchCount, CachedViews cachedViews) {
+      Function<Part, String> formatter =
+          createFormatter(part.get())
+              .andThen(
+                  text ->
+                      cachedViews.entries().isEmpty()
+                          ? text
+                          : cachedViews.formatStatement() + text);
+      // The buffer is a view of the present characters, which later appends do not change.
+      jobs.add(
+          new Job(
+              CharBuffer.wrap(prefix),
+              part,
+              formatter,
+              branchCount,
+              cachedViews,
+              session.getUnpinnedViews(),
+              statementIndex));
+      totalLength += jobs.getLast().length;
+    }
+
+    private Function<Part, String> createFormatter(Part part) {
+      // The prefix of a cache's job may already include the last line of its CACHE TABLE statement.
+      int lineOffset = Math.max(0, part.line() - prefixLineCount);
+      return usesMarkers
+          ? Part::formatWithMarker
+          : statement ->
+              new Part(statement.text(), lineOffset, statement.column()).formatAtPosition();
     }
   }
 }

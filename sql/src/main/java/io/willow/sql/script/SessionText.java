@@ -2,7 +2,7 @@ package io.willow.sql.script;
 
 import io.willow.sql.parser.SessionEffects;
 import io.willow.sql.parser.StatementSplitter;
-import io.willow.sql.session.CacheHistory;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.ViewColumns;
 import java.util.LinkedHashMap;
@@ -22,7 +22,8 @@ public final class SessionText {
   /**
    * Returns valid session {@code statements} without padding and without those that have no effect.
    */
-  public static String compactStatements(String statements, Map<String, String> parameters) {
+  public static String compactStatements(
+      String statements, Map<String, String> parameters, CachedViews cachedViews) {
 
     Session session = new Session(parameters);
     StringBuilder compacted = new StringBuilder();
@@ -35,7 +36,7 @@ public final class SessionText {
         continue;
       }
       SessionEffects.Kind kind = SessionEffects.applyStatement(text, session);
-      if (CacheHistory.isStatement(text)) {
+      if (CachedViews.isStatement(text)) {
         continue;
       }
       hasCacheStatement |= kind == SessionEffects.Kind.CACHES_VIEW;
@@ -48,9 +49,9 @@ public final class SessionText {
         compacted.append(text).append(';');
       }
     }
-    // Even an empty history must override the CACHE TABLE statements before it.
+    // Even an empty value must override the CACHE TABLE statements before it.
     return compacted
         + String.join("", assignments.values())
-        + (hasCacheStatement ? CacheHistory.parseJob(statements).formatStatement() : "");
+        + (hasCacheStatement ? cachedViews.formatStatement() : "");
   }
 }

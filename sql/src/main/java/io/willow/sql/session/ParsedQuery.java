@@ -11,7 +11,7 @@ import io.willow.sql.syntax.ExpressionNode.Subquery;
 import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.RelationNode.FileTable;
-import io.willow.sql.syntax.RelationNode.Sample;
+import io.willow.sql.syntax.RelationNode.JoinedRelation;
 import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.SourceText;
 import java.util.ArrayDeque;
@@ -24,33 +24,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The syntax tree of a query, with the text and the session that it was parsed in. */
 public final class ParsedQuery {
-  public static final String CACHED_RANDOM_ERROR =
-      "CACHE TABLE with uuid(), or rand() or TABLESAMPLE without a seed, is not supported: each"
-          + " statement would get different values. Use CREATE TABLE AS";
 
   private final QueryNode root;
   private final SourceText source;
   private final SessionSettings settings;
   private final TableScope scope;
-  private final Reuse reuse;
+  private final boolean isMultiJob;
   private final @Nullable ViewOrigin origin;
   private final List<ViewColumns.Change> laterChanges;
 
-  /** Which parts of a query other jobs also evaluate, and expect to give the same rows. */
-  private enum Reuse {
-    NONE,
-    DEFINITIONS,
-    RESULT
-  }
-
   public ParsedQuery(
       QueryNode root, SourceText source, SessionSettings settings, TableScope scope) {
-    this(root, source, settings, scope, Reuse.NONE, null, List.of());
+    this(root, source, settings, scope, false, null, List.of());
   }
 
   private ParsedQuery(
@@ -58,12 +47,12 @@ public final class ParsedQuery {
       SourceText source,
       SessionSettings settings,
       TableScope scope,
-      Reuse reuse,
+      boolean isMultiJob,
       @Nullable ViewOrigin origin,
       List<ViewColumns.Change> laterChanges) {
     this.origin = origin;
     this.laterChanges = laterChanges;
-    this.reuse = reuse;
+    this.isMultiJob = isMultiJob;
     this.root = root;
     this.source = source;
     this.settings = settings;
@@ -72,7 +61,7 @@ public final class ParsedQuery {
 
   /** Returns another query in the same text and session. */
   public ParsedQuery withRoot(QueryNode newRoot) {
-    return new ParsedQuery(newRoot, source, settings, scope, reuse, null, laterChanges);
+    return new ParsedQuery(newRoot, source, settings, scope, isMultiJob, null, laterChanges);
   }
 
   /** Returns this view or function as a text with the settings {@code caller} uses it. */
@@ -87,13 +76,13 @@ public final class ParsedQuery {
         source,
         new SessionSettings(values, settings.definitions()),
         scope,
-        reuse,
+        isMultiJob,
         origin,
         laterChanges);
   }
 
   public ParsedQuery withOrigin(ViewOrigin viewOrigin) {
-    return new ParsedQuery(root, source, settings, scope, reuse, viewOrigin, laterChanges);
+    return new ParsedQuery(root, source, settings, scope, isMultiJob, viewOrigin, laterChanges);
   }
 
   /** Returns null unless this is a temporary view. */
@@ -126,7 +115,7 @@ public final class ParsedQuery {
             source,
             settings,
             scope.withViews(origin.getViews()),
-            Reuse.NONE,
+            false,
             null,
             origin.listLaterChanges());
   }
@@ -179,20 +168,11 @@ public final class ParsedQuery {
 
   /** Marks one of several queries of a statement, which read the same CTEs and views. */
   public ParsedQuery toMultiJob() {
-    return new ParsedQuery(root, source, settings, scope, Reuse.DEFINITIONS, origin, laterChanges);
+    return new ParsedQuery(root, source, settings, scope, true, origin, laterChanges);
   }
 
   public boolean isMultiJob() {
-    return reuse == Reuse.DEFINITIONS;
-  }
-
-  /** Marks the query of CACHE TABLE. */
-  public ParsedQuery toCached() {
-    return new ParsedQuery(root, source, settings, scope, Reuse.RESULT, origin, laterChanges);
-  }
-
-  public boolean isCached() {
-    return reuse == Reuse.RESULT;
+    return isMultiJob;
   }
 
   public String getText() {
@@ -242,9 +222,17 @@ public final class ParsedQuery {
     return List.copyOf(collectInputs().tables);
   }
 
-  /** Like {@link #listTableNames}, without the names that only subquery expressions read. */
-  public List<String> listTableNamesOutsideSubqueries() {
-    return List.copyOf(collectInputs(/* includesSubqueries= */ false).tables);
+  /**
+   * Like {@link #listTableNames}, with the temporary views under their names in {@link
+   * CachedViews}. A LATERAL subquery counts as a subquery expression.
+   */
+  public Set<String> listCacheInputs(boolean includesSubqueries) {
+    Inputs inputs = collectInputs(includesSubqueries);
+    inputs
+        .temporaryViews
+        .values()
+        .forEach(name -> inputs.tables.add(CachedViews.formatTemporaryName(name)));
+    return inputs.tables;
   }
 
   /** Returns the owner of each name like {@code table.history}, unless the query also names it. */
@@ -252,19 +240,6 @@ public final class ParsedQuery {
     Inputs inputs = collectInputs();
     inputs.owners.values().removeAll(inputs.namedTables);
     return inputs.owners;
-  }
-
-  /** Returns whether the query, or a temporary view that it reads, has unseeded random values. */
-  public boolean isNondeterministic() {
-    return Stream.concat(Stream.of(this), collectInputs().temporaryViews.stream())
-        .anyMatch(query -> query.root.containsNode(ParsedQuery::isUnseeded));
-  }
-
-  private static boolean isUnseeded(Node node) {
-    return (node instanceof Sample sample && sample.seed() == null)
-        || (node instanceof FunctionCall call
-            && call.isRandom()
-            && (call.arguments().isEmpty() || call.name().matches("randstr|uniform|shuffle")));
   }
 
   public static boolean callsRand(Node root) {
@@ -293,7 +268,7 @@ public final class ParsedQuery {
 
   private record Inputs(
       Set<String> tables,
-      Set<ParsedQuery> temporaryViews,
+      Map<ParsedQuery, String> temporaryViews,
       Set<String> namedTables,
       Map<String, String> owners,
       boolean includesSubqueries) {}
@@ -306,7 +281,7 @@ public final class ParsedQuery {
     Inputs inputs =
         new Inputs(
             new LinkedHashSet<>(),
-            new HashSet<>(),
+            new HashMap<>(),
             new HashSet<>(),
             new HashMap<>(),
             includesSubqueries);
@@ -317,6 +292,8 @@ public final class ParsedQuery {
   private void collectInputs(Node node, Set<String> localNames, Inputs inputs) {
     switch (node) {
       case Subquery _ when !inputs.includesSubqueries -> {}
+      case JoinedRelation join when !inputs.includesSubqueries && join.isLateral() ->
+          collectInputs(join.left(), localNames, inputs);
       case TableName table when localNames.contains(TableScope.joinName(table.parts())) -> {}
       case TableName table -> {
         if (!(scope.temporaryViews().get(TableScope.joinName(table.parts()))
@@ -328,7 +305,7 @@ public final class ParsedQuery {
             inputs.tables.add(owner);
             inputs.owners.put(name, owner);
           }
-        } else if (inputs.temporaryViews.add(view)) {
+        } else if (inputs.temporaryViews.put(view, TableScope.joinName(table.parts())) == null) {
           view.collectInputs(view.root, Set.of(), inputs);
           if (view.findOriginalQuery() instanceof ParsedQuery original) {
             original.collectInputs(original.root, Set.of(), inputs);
@@ -356,6 +333,12 @@ public final class ParsedQuery {
   /** Returns this query without the variables and temporary functions of its session. */
   public ParsedQuery withoutDefinitions() {
     return new ParsedQuery(
-        root, source, new SessionSettings(settings.values()), scope, reuse, origin, laterChanges);
+        root,
+        source,
+        new SessionSettings(settings.values()),
+        scope,
+        isMultiJob,
+        origin,
+        laterChanges);
   }
 }

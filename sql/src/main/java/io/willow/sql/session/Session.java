@@ -11,13 +11,16 @@ import io.willow.sql.syntax.Statement;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +37,15 @@ public final class Session {
    */
   private final Set<String> viewTables = new HashSet<>();
 
-  private CacheHistory cacheHistory = CacheHistory.EMPTY;
+  private CachedViews cachedViews = CachedViews.EMPTY;
+  private @Nullable String eagerView;
   private SourceText source = new SourceText("");
   private SessionSettings settings;
+  private final Map<String, List<String>> pinnedNamesByKey = new HashMap<>();
+
+  /** Copied on each change, because each job of a script keeps its value. */
+  private Map<String, String> unpinnedViewsByKey = Map.of();
+
   private boolean hasViewWithStar;
   private String viewsDigest = "";
   private String database = "";
@@ -63,7 +72,7 @@ public final class Session {
   /** Returns the settings of the next statement. */
   public SessionSettings resolveSettings() {
     Map<String, String> values = variables.resolveSettings();
-    return new SessionSettings(values, definitions);
+    return new SessionSettings(values, definitions, cachedViews);
   }
 
   public SessionSettings getSettings() {
@@ -111,6 +120,7 @@ public final class Session {
     hasViewWithStar |= definition.hasStar();
     viewsDigest = computeDigest(viewsDigest + normalizedText);
     int changeCount = columnChanges.size();
+    String viewKey = viewsDigest;
     QueryNode root =
         columnAliases.isEmpty()
             ? query
@@ -124,46 +134,57 @@ public final class Session {
                     query,
                     columnAliases,
                     readViews,
-                    () -> columnChanges.subList(changeCount, columnChanges.size()))));
+                    () -> columnChanges.subList(changeCount, columnChanges.size()),
+                    () -> pinnedNamesByKey.get(viewKey),
+                    () -> viewKey.equals(variables.findValue(ViewColumns.PROBED_VIEW)))));
+    if (definition.hasStar()
+        && ParsedQuery.listWrittenNames(query).stream()
+            .anyMatch(input -> !readViews.containsKey(input) && !input.contains("/"))) {
+      updateUnpinnedViews(views -> views.put(viewKey, name));
+    }
+  }
+
+  /**
+   * Returns, by their key, the temporary views whose stars would follow another session's change of
+   * a table. See {@link ViewColumns#formatPin}.
+   */
+  public Map<String, String> getUnpinnedViews() {
+    return unpinnedViewsByKey;
+  }
+
+  private void updateUnpinnedViews(Consumer<Map<String, String>> update) {
+    Map<String, String> views = new LinkedHashMap<>(unpinnedViewsByKey);
+    update.accept(views);
+    unpinnedViewsByKey = Collections.unmodifiableMap(views);
   }
 
   private static String computeDigest(String text) {
     return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
-  public CacheHistory getCacheHistory() {
-    return cacheHistory;
+  public CachedViews getCachedViews() {
+    return cachedViews;
   }
 
-  public void setCacheHistory(CacheHistory history) {
-    cacheHistory = history;
+  public void setCachedViews(CachedViews views) {
+    cachedViews = views;
   }
 
-  public void addCacheEvent(CacheHistory.Kind kind, String name) {
-    cacheHistory =
-        cacheHistory.addEvent(
-            kind, name, SessionSettings.formatCallerSettings(variables.resolveSettings()));
+  /** Applies CACHE TABLE to {@code view}, which is named as in {@link CachedViews.Entry}. */
+  public void cacheView(String view, boolean isLazy) {
+    cachedViews = cachedViews.addView(view);
+    eagerView = isLazy ? null : view;
   }
 
-  /** Records which cached views Spark would discard or evaluate again after {@code statement}. */
-  public void addCacheEvents(Statement statement) {
-    if (!(statement.target() instanceof String target)) {
-      return;
-    }
-    switch (statement) {
-      case Statement.Insert _,
-          Statement.WriteDirectory _,
-          Statement.ChangeRows _,
-          Statement.DeletePartitions _,
-          Statement.AddPartitions _ ->
-          addCacheEvent(CacheHistory.Kind.CHANGE, target);
-      default -> {
-        if (removesDefinition(statement)) {
-          addCacheEvent(CacheHistory.Kind.UNCACHE, target);
-          addCacheEvent(CacheHistory.Kind.CHANGE, target);
-        }
-      }
-    }
+  /** Returns, once, the view whose rows the last CACHE TABLE must store at once. */
+  public @Nullable String takeEagerView() {
+    String view = eagerView;
+    eagerView = null;
+    return view;
+  }
+
+  public void addCacheChange(CachedViews.ChangeKind kind, String name) {
+    cachedViews = cachedViews.addChange(kind, name);
   }
 
   private static boolean removesDefinition(Statement statement) {
@@ -176,8 +197,12 @@ public final class Session {
 
   /** Returns false if there is no temporary view {@code name}. */
   public boolean dropView(String name) {
-    addCacheEvent(CacheHistory.Kind.UNCACHE, CacheHistory.formatTemporaryName(name));
-    return temporaryViews.remove(name) != null;
+    if (temporaryViews.remove(name) == null) {
+      return false;
+    }
+    updateUnpinnedViews(views -> views.values().remove(name));
+    addCacheChange(CachedViews.ChangeKind.REDEFINE, CachedViews.formatTemporaryName(name));
+    return true;
   }
 
   public void addColumnChange(ViewColumns.Change change) {
@@ -209,6 +234,11 @@ public final class Session {
   }
 
   public void setVariable(String name, String value) {
+    if (ViewColumns.findPinnedKey(name) instanceof String viewKey) {
+      pinnedNamesByKey.put(viewKey, ViewColumns.parsePin(value));
+      updateUnpinnedViews(views -> views.remove(viewKey));
+      return;
+    }
     variables.setValue(name, value);
   }
 

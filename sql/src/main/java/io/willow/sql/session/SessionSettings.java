@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definitions the declared variables and temporary functions
  */
-public record SessionSettings(Map<String, String> values, Map<String, Definition> definitions) {
+public record SessionSettings(
+    Map<String, String> values, Map<String, Definition> definitions, CachedViews cachedViews) {
   public static final SessionSettings DEFAULT = new SessionSettings(Map.of());
 
   public static final String TIME_ZONE = "spark.sql.session.timeZone";
@@ -106,6 +107,10 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
 
   public SessionSettings(Map<String, String> values) {
     this(values, Map.of());
+  }
+
+  public SessionSettings(Map<String, String> values, Map<String, Definition> definitions) {
+    this(values, definitions, CachedViews.EMPTY);
   }
 
   public SessionSettings {
@@ -265,16 +270,6 @@ public record SessionSettings(Map<String, String> values, Map<String, Definition
       merged.put(CALLER_TIME_ZONE, caller.getCurrentTimeZone());
     }
     return new SessionSettings(merged, definitions);
-  }
-
-  /**
-   * Returns a line {@code name=value} for those {@code values} that a view takes from its caller.
-   */
-  public static String formatCallerSettings(Map<String, String> values) {
-    return Stream.concat(CALLER_SETTINGS.stream(), Stream.of(TIME_ZONE))
-        .filter(values::containsKey)
-        .map(name -> name + "=" + values.get(name))
-        .collect(joining("\n"));
   }
 
   /** Returns the value of {@code current_timezone()}. */

@@ -3,6 +3,7 @@ package io.willow.sql.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.willow.sql.logical.Lists;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.List;
@@ -16,8 +17,18 @@ import org.jspecify.annotations.Nullable;
 public final class ViewColumns {
   private static final String ADDITION_PREFIX = "willow.addedColumns.";
   private static final String REPLACEMENT_PREFIX = "willow.formerSchema.";
+  private static final String PIN_PREFIX = "willow.viewColumns.";
+
+  /** Names the view whose query gives its own column names, for {@link #formatPin}. */
+  static final String PROBED_VIEW = "willow.probedView";
+
   private static final Pattern REPLACEMENT_STATEMENT =
-      Pattern.compile("SET " + Pattern.quote(REPLACEMENT_PREFIX) + "[^;\\s]*+;");
+      Pattern.compile(
+          "SET (?:"
+              + Pattern.quote(REPLACEMENT_PREFIX)
+              + "|"
+              + Pattern.quote(PIN_PREFIX)
+              + ")[^;\\s]*+;");
 
   public sealed interface Change {
     String table();
@@ -45,12 +56,40 @@ public final class ViewColumns {
         + ";";
   }
 
+  /**
+   * Returns the statement that fixes the names of the query's columns in the view with {@code key},
+   * whoever changes its tables.
+   */
+  public static String formatPin(String key, List<String> names) {
+    return names.stream()
+        .map(ViewColumns::encodeText)
+        .collect(joining(",", "SET " + PIN_PREFIX + key + "=", ";"));
+  }
+
+  /** Returns a query without rows, whose columns have the names for {@link #formatPin}. */
+  public static String formatProbe(String view, String key) {
+    return "SET %s=%s;%sTABLE %s LIMIT 0"
+        .formatted(
+            PROBED_VIEW, key, CachedViews.EMPTY.formatStatement(), TableScope.quoteName(view));
+  }
+
+  /** Returns the key of the view that the setting {@code name} pins, or null. */
+  static @Nullable String findPinnedKey(String name) {
+    return name.startsWith(PIN_PREFIX) ? name.substring(PIN_PREFIX.length()) : null;
+  }
+
+  static List<String> parsePin(String value) {
+    return Lists.map(List.of(value.split(",", -1)), name -> URLDecoder.decode(name, UTF_8));
+  }
+
   public static String removeReplacements(String sql) {
     return REPLACEMENT_STATEMENT.matcher(sql).replaceAll("");
   }
 
   public static boolean containsSetting(String text) {
-    return text.contains(ADDITION_PREFIX) || text.contains(REPLACEMENT_PREFIX);
+    return text.contains(ADDITION_PREFIX)
+        || text.contains(REPLACEMENT_PREFIX)
+        || text.contains(PIN_PREFIX);
   }
 
   public static String encodeText(String text) {

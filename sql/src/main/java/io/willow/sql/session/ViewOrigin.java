@@ -4,6 +4,7 @@ import io.willow.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ public final class ViewOrigin {
   private final List<String> columnAliases;
   private final Map<String, ParsedQuery> views;
   private final Supplier<List<ViewColumns.Change>> laterChanges;
+  private final Supplier<@Nullable List<String>> pinnedNames;
+  private final BooleanSupplier isProbed;
 
   /** Holds the result of {@link #computeColumnNames}, which may be null, once it is known. */
   private final List<@Nullable List<String>> columnNames = new ArrayList<>(1);
@@ -21,7 +24,11 @@ public final class ViewOrigin {
       QueryNode query,
       List<String> columnAliases,
       Map<String, ParsedQuery> views,
-      Supplier<List<ViewColumns.Change>> laterChanges) {
+      Supplier<List<ViewColumns.Change>> laterChanges,
+      Supplier<@Nullable List<String>> pinnedNames,
+      BooleanSupplier isProbed) {
+    this.pinnedNames = pinnedNames;
+    this.isProbed = isProbed;
     this.query = query;
     this.columnAliases = columnAliases;
     this.views = views;
@@ -33,8 +40,13 @@ public final class ViewOrigin {
     return query;
   }
 
+  /** Is empty under {@link ViewColumns#formatProbe}, which needs the names of the query itself. */
   public List<String> getColumnAliases() {
-    return columnAliases;
+    return isProbed.getAsBoolean() ? List.of() : columnAliases;
+  }
+
+  public @Nullable List<String> findPinnedNames() {
+    return pinnedNames.get();
   }
 
   /** Calls {@code binder} only once, or each view of a chain would double the statement's work. */

@@ -18,10 +18,13 @@ import io.willow.spi.TableSpec;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.binder.BoundQuery;
+import io.willow.sql.binder.CacheLayout;
+import io.willow.sql.binder.CacheStatus;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.binder.ViewOutputs;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.TimestampParameters;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.SessionSettings;
 import io.willow.sql.session.TableScope;
@@ -202,6 +205,27 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
               .formatted(like.source(), create.spec().schema().names()));
     }
     return create;
+  }
+
+  PlannedStatement planCache(Statement.StoreCache store) {
+    ParsedQuery view = session.withRoot(store.query());
+    CachedViews.Entry cache = requireNonNull(session.getSettings().cachedViews().findTarget());
+    if (CacheStatus.findStatus(cache, view, context) != CacheStatus.STALE) {
+      return new PlannedStatement.NoEffect();
+    }
+    JobPlanner planner = new JobPlanner(context);
+    BoundQuery query = planner.bindQuery(view);
+    CacheLayout layout = CacheLayout.create(query);
+    return new PlannedStatement.CreateTable(
+        planner.planWrite(
+            new BoundQuery(query.relation(), query.columns(), List.of()),
+            layout.values(),
+            layout.schema(),
+            List.of(),
+            Map.of(),
+            /* checksLengths= */ false),
+        new TableSpec(layout.schema(), List.of(), "", null, layout.properties(), true),
+        IfExists.REPLACE);
   }
 
   PlannedStatement planDirectory(Statement.WriteDirectory write) {

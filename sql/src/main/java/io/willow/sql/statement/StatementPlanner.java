@@ -30,6 +30,7 @@ public record StatementPlanner(PlanningContext context, ParsedQuery session) {
       case Statement.Explain explain -> planExplain(explain);
       case Statement.CreateTable create -> creations.planTable(create);
       case Statement.CreateTableLike like -> creations.planTableLike(like);
+      case Statement.StoreCache cache -> creations.planCache(cache);
       case Statement.CreateView view -> creations.planView(view);
       case Statement.WriteDirectory write -> creations.planDirectory(write);
       case Statement.Insert insert -> insertions.planInsert(insert);

@@ -64,6 +64,12 @@ public sealed interface Statement {
       QueryNode query)
       implements Statement {}
 
+  /**
+   * Brings the hidden table {@code target} up to date with the cached view that {@code query}
+   * reads.
+   */
+  record StoreCache(String target, QueryNode query) implements Statement {}
+
   /** INSERT OVERWRITE DIRECTORY. {@code target} is the name under which queries read the files. */
   record WriteDirectory(String target, TableSpec spec, QueryNode query) implements Statement {}
 

@@ -34,7 +34,6 @@ import io.willow.spi.PartitionField;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSpec;
 import io.willow.spi.WriteMode;
-import io.willow.sql.session.CacheHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -274,8 +273,7 @@ public final class LargeTableBenchmark {
                 WORKER_COUNT,
                 1L << 30,
                 0,
-                Map.of(),
-                CacheHistory.EMPTY))
+                Map.of()))
         .join();
   }
 }

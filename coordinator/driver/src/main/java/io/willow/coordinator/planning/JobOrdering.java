@@ -18,6 +18,7 @@ import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.StatementTokens;
 import io.willow.sql.script.Script;
 import io.willow.sql.script.ScriptTargets;
+import io.willow.sql.session.CacheOwner;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -113,7 +114,10 @@ public final class JobOrdering {
       this.statement = statement;
       listedStatement = statement;
       this.summary = summary;
-      name = Objects.requireNonNullElse(summary.target(), queryName);
+      name =
+          CacheOwner.isCacheTable(summary.target())
+              ? queryName
+              : Objects.requireNonNullElse(summary.target(), queryName);
       statementHash =
           statement instanceof JobSpec.Sql(String text)
               ? TextHash.computeHash(StatementTokens.normalizeScript(text))

@@ -129,6 +129,7 @@ final class JobPreparation {
 
   private PreparedJob planSql(String sql) {
     return switch (SqlPlanner.planStatement(sql, context)) {
+      case PlannedStatement.NoEffect _ -> TableStatements.NO_EFFECT;
       case PlannedStatement.Query query ->
           statements.prepareQuery(query.plan(), new PreparedJob.Rows(query.plan().schema()));
       case PlannedStatement.Explain explain ->

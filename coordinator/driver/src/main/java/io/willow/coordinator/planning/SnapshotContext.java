@@ -36,6 +36,7 @@ import io.willow.sql.BroadcastPolicy;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.parser.StatementParser;
+import io.willow.sql.session.CacheOwner;
 import io.willow.sql.session.SessionSettings;
 import io.willow.sql.statement.SqlPlanner;
 import java.time.Instant;
@@ -336,7 +337,7 @@ final class SnapshotContext implements PlanningContext {
         .forEach(
             (name, table) -> {
               // The other keys are those of earlier versions, which may have an earlier name.
-              if (name.equals(table.name())) {
+              if (name.equals(table.name()) && !CacheOwner.isCacheTable(name)) {
                 entries.put(name, table.definition() instanceof TableDefinition.View);
               }
             });
@@ -424,11 +425,6 @@ final class SnapshotContext implements PlanningContext {
             && table.definition() instanceof TableDefinition.View view
         ? view.referencedTables()
         : List.of();
-  }
-
-  @Override
-  public String formatCacheHistory() {
-    return request.cacheHistory().formatStatement();
   }
 
   @Override

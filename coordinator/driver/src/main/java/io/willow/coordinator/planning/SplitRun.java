@@ -1,10 +1,16 @@
 package io.willow.coordinator.planning;
 
 import io.willow.api.RunRequest;
+import io.willow.sql.script.CacheScope;
 import io.willow.sql.script.Script;
+import io.willow.sql.session.CacheOwner;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The jobs of a run before their text is built, so it takes about as much heap as the request.
@@ -15,14 +21,32 @@ import java.util.concurrent.atomic.AtomicLong;
 public record SplitRun(
     RunRequest request, List<List<Script.Job>> scripts, long jobCount, long characterCount) {
   /** Throws as soon as the jobs exceed the limits of one run. */
-  public static SplitRun splitScripts(RunRequest request) {
+  public static SplitRun splitScripts(
+      RunRequest request, Function<String, CacheScope.NameKind> kindFinder) {
     AtomicLong jobCount = new AtomicLong();
     AtomicLong characterCount = new AtomicLong();
+    Map<String, Integer> occurrences = new HashMap<>();
+    List<CacheScope> scopes = new ArrayList<>();
+    for (RunRequest.JobSource source : request.jobs()) {
+      String key =
+          request.id()
+              + '\0'
+              + source.name()
+              + '\0'
+              + occurrences.merge(source.name(), 1, Integer::sum);
+      scopes.add(new CacheScope(CacheOwner.RUN, key, kindFinder));
+    }
     List<List<Script.Job>> scripts =
-        request.jobs().parallelStream()
-            .map(
-                source -> {
-                  List<Script.Job> jobs = splitScript(source.sql(), request.parameters());
+        IntStream.range(0, scopes.size())
+            .parallel()
+            .mapToObj(
+                index -> {
+                  List<Script.Job> jobs =
+                      splitScript(
+                              request.jobs().get(index).sql(),
+                              request.parameters(),
+                              scopes.get(index))
+                          .jobs();
                   JobTextLimit.checkRunFits(
                       jobCount.addAndGet(jobs.size()),
                       characterCount.addAndGet(
@@ -33,7 +57,8 @@ public record SplitRun(
     return new SplitRun(request, scripts, jobCount.get(), characterCount.get());
   }
 
-  public static List<Script.Job> splitScript(String sql, Map<String, String> parameters) {
-    return PlanningHeap.SHARED.callWithinBudget(sql, () -> Script.splitJobs(sql, parameters));
+  public static Script splitScript(String sql, Map<String, String> parameters, CacheScope scope) {
+    return PlanningHeap.SHARED.callWithinBudget(
+        sql, () -> Script.splitScript(sql, parameters, scope));
   }
 }

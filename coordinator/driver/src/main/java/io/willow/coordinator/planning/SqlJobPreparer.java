@@ -13,7 +13,6 @@ import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.plan.CancellableThread;
-import io.willow.sql.session.CacheHistory;
 import io.willow.sql.session.TableScope;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -210,15 +209,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
                 .map(
                     job ->
                         prepareJob(
-                            new Request(
-                                job,
-                                run,
-                                Map.of(),
-                                0,
-                                0,
-                                job.startedAtMillis(),
-                                Map.of(),
-                                CacheHistory.EMPTY)))
+                            new Request(job, run, Map.of(), 0, 0, job.startedAtMillis(), Map.of())))
                 .toArray(CompletableFuture<?>[]::new))
         .exceptionally(
             failure -> {

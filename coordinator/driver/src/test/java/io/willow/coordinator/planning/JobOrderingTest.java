@@ -8,6 +8,7 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
+import io.willow.sql.script.CacheScope;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -347,7 +348,8 @@ class JobOrderingTest {
                 index -> new RunRequest.JobSource(sourceName.apply(index), statements.get(index)))
             .toList();
     return new JobOrdering(
-            SplitRun.splitScripts(new RunRequest("run", sources, 0, 0, Map.of())),
+            SplitRun.splitScripts(
+                new RunRequest("run", sources, 0, 0, Map.of()), CacheScope.DEFAULT.kindFinder()),
             _ ->
                 new NameDefinitions(
                     Map.of("stored_view", List.of("t")),

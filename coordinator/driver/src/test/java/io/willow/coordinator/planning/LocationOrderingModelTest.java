@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.RunRequest;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.sql.script.CacheScope;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -155,7 +156,9 @@ class LocationOrderingModelTest {
             .toList();
     List<JobSpec> jobs =
         new JobOrdering(
-                SplitRun.splitScripts(new RunRequest("run", sources, 0, 0, Map.of())),
+                SplitRun.splitScripts(
+                    new RunRequest("run", sources, 0, 0, Map.of()),
+                    CacheScope.DEFAULT.kindFinder()),
                 _ ->
                     new NameDefinitions(
                         Map.of("sales_view", List.of("sales")),

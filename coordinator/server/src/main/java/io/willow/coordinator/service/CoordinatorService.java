@@ -45,6 +45,7 @@ import io.willow.rpc.data.DataClient;
 import io.willow.spi.JobContext;
 import io.willow.spi.TableRecord;
 import io.willow.sql.TargetFiles;
+import io.willow.sql.session.CacheOwner;
 import io.willow.sql.session.TableScope;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -248,6 +249,7 @@ public final class CoordinatorService implements CoordinatorApi {
   @Override
   public List<TableInfo> listTables() {
     return access.readLatest(() -> state.getCatalog().listTables()).stream()
+        .filter(table -> !CacheOwner.isCacheTable(table.name()))
         .map(table -> describeTable(table, List.of()))
         .toList();
   }

@@ -13,6 +13,7 @@ import io.willow.coordinator.state.TableVersion;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.spi.TableRecord;
 import io.willow.sql.TargetFiles;
+import io.willow.sql.script.CacheScope;
 import io.willow.sql.session.TableScope;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.ArrayList;
@@ -102,6 +103,19 @@ public final class DefinitionLoader {
         storedTables,
         location -> storage.resolveLocation(TableScope.formatPathName(location)),
         new PartitionLinks(storage)::listTargets);
+  }
+
+  CacheScope.NameKind findNameKind(String name) {
+    return access.callOnLoop(
+        () -> {
+          if (!(state.getCatalog().findTable(name) instanceof TableVersion table)
+              || table.definition() instanceof TableDefinition.View) {
+            return CacheScope.NameKind.UNKNOWN;
+          }
+          return findDefinitions(state, name).locations().isEmpty()
+              ? CacheScope.NameKind.TABLE
+              : CacheScope.NameKind.DIRECTORY;
+        });
   }
 
   private static Definitions findDefinitions(ClusterState state, String name) {

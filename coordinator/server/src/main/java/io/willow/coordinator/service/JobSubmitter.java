@@ -29,6 +29,7 @@ import io.willow.coordinator.state.TableVersion;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.script.BranchMarkers;
+import io.willow.sql.script.CacheScope;
 import io.willow.sql.script.Script;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -134,7 +135,7 @@ public final class JobSubmitter {
   private record PendingJobs(long characterCount, Supplier<List<JobSpec>> builder) {}
 
   private PendingJobs splitRun(RunRequest request) {
-    SplitRun run = SplitRun.splitScripts(request);
+    SplitRun run = SplitRun.splitScripts(request, this::findNameKind);
     return new PendingJobs(
         run.characterCount(),
         () -> {
@@ -150,6 +151,10 @@ public final class JobSubmitter {
     RequestFence fence = RequestFence.forRun(access, state, id);
     fence.readVersions();
     return fence;
+  }
+
+  CacheScope.NameKind findNameKind(String name) {
+    return definitions.findNameKind(name);
   }
 
   private List<JobSpec> orderJobs(SplitRun run) {
@@ -168,7 +173,7 @@ public final class JobSubmitter {
   }
 
   private void submitOrRetryRun(RequestFence fence, RunSpec spec, RunRequest request) {
-    SplitRun run = SplitRun.splitScripts(request);
+    SplitRun run = SplitRun.splitScripts(request, this::findNameKind);
     List<Command> commands =
         JobTextLimit.callWithReservation(
             run.characterCount(), () -> commitNextAttempt(fence, spec, run));

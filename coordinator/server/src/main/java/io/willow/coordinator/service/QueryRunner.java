@@ -16,18 +16,14 @@ import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.preparation.PreparedJob;
 import io.willow.coordinator.planning.BranchOrder;
 import io.willow.coordinator.planning.JobOrdering;
-import io.willow.coordinator.planning.SplitRun;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.JobSpec;
-import io.willow.coordinator.state.JobTable;
-import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.rpc.data.DataClient;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.script.Script;
-import io.willow.sql.script.SessionText;
-import io.willow.sql.session.CacheHistory;
+import io.willow.sql.session.CacheOwner;
 import io.willow.sql.statement.SqlPlanner;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -36,22 +32,17 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** Runs single statements and exports, and streams their results from the workers. */
 final class QueryRunner {
   /** A query does not queue behind writers, so an overwrite may delete the files that it reads. */
   private static final int MAX_SELECT_ATTEMPTS = 5;
-
-  /** A client asks for its session right after its query has started, so that is a recent job. */
-  private static final int MAX_SEARCHED_JOB_COUNT = 2_000;
 
   private final EventLoopClient access;
   private final ClusterState state;
@@ -59,6 +50,7 @@ final class QueryRunner {
   private final DriverManager drivers;
   private final JobSubmitter submitter;
   private final DataClient dataClient;
+  private final SessionResolver sessions;
 
   QueryRunner(
       EventLoopClient access,
@@ -73,6 +65,7 @@ final class QueryRunner {
     this.access = access;
     this.submitter = submitter;
     this.dataClient = dataClient;
+    sessions = new SessionResolver(access, state, proposer, submitter);
   }
 
   /**
@@ -82,27 +75,83 @@ final class QueryRunner {
   QueryResult executeQuery(QueryRequest request) {
     JobSubmitter.checkId(request.id());
     RequestFence fence = submitter.openFence(request.id());
-    List<Script.Job> statements = SplitRun.splitScript(request.sql(), request.parameters());
+    Script script = sessions.splitScript(request);
+    try {
+      return executeJobs(
+          fence, request, script.jobs(), () -> sessions.freeTablesAfterSuccess(request, script));
+    } catch (ApiException e) {
+      if (e.getKind() != ApiException.Kind.UNAVAILABLE) {
+        sessions.freeTablesAfterFailure(script);
+      }
+      throw e;
+    }
+  }
+
+  SessionState resolveSession(QueryRequest request) {
+    RequestFence fence = submitter.openFence(request.id());
+    return sessions.resolveSession(
+        request, createPins(fence, request, submitter.getCurrentDefaults()));
+  }
+
+  private ViewPins createPins(
+      RequestFence fence, QueryRequest request, Map<String, String> defaults) {
+    return new ViewPins(
+        sql ->
+            executeSelect(
+                fence,
+                request,
+                createJob(sql, summarizeStatement(sql, request.parameters())),
+                defaults,
+                1,
+                () -> {}));
+  }
+
+  /** Calls {@code onCompletion} once the client has no reason to repeat the request. */
+  private QueryResult executeJobs(
+      RequestFence fence,
+      QueryRequest request,
+      List<Script.Job> statements,
+      Runnable onCompletion) {
     int writeCount = 0;
     boolean isResuming = true;
     // Each job is a run of its own. Only the writes have the same time in a repeated request.
-    NavigableMap<Integer, CacheHistory.Evaluation> writes = new TreeMap<>();
+    Map<Integer, Long> writes = new TreeMap<>();
     IntFunction<String> jobFormatter = _ -> "";
     int nextStatementIndex = 0;
     // The first write retains them, so that a repeated request continues with the same ones.
     Map<String, String> defaults = submitter.getCurrentDefaults();
+    ViewPins pins = createPins(fence, request, defaults);
     for (int index = 0; ; index++) {
       if (index == nextStatementIndex) {
         nextStatementIndex += statements.get(index).getBranchCount();
         jobFormatter =
             orderJobs(request, statements.subList(index, nextStatementIndex), index, writeCount);
       }
-      String sql = Script.inheritTimes(jobFormatter.apply(index), index, writes);
-      StatementSummary summary = summarizeStatement(sql, request.parameters());
-      JobSpec job = createJob(sql, summary);
       boolean isLast = index == statements.size() - 1;
       String writeId = RunIds.deriveWriteId(request.id(), writeCount);
-      if (job.target() != null) {
+      // In a repeated request, a later statement may already have changed the views' tables.
+      if (!isLast
+          && !statements.get(index).getUnpinnedViews().isEmpty()
+          && !submitter.isSubmitted(writeId)) {
+        pins.pinViews(statements.get(index));
+      }
+      String sql =
+          pins.addPins(
+              statements.get(index),
+              Script.inheritStartTime(jobFormatter.apply(index), index, writes));
+      StatementSummary summary = summarizeStatement(sql, request.parameters());
+      JobSpec job = createJob(sql, summary);
+      if (CacheOwner.isCacheTable(job.target())
+          && statements.get(index).getCachedViews().findTarget() != null) {
+        submitter.executeJob(
+            fence,
+            SessionResolver.deriveCacheId(request, statements.get(index)),
+            request.sql(),
+            job,
+            summary.targetFiles(),
+            request.parameters(),
+            createDefaultsRecorder(defaults, false));
+      } else if (job.target() != null) {
         String earlierId = isLast ? request.id() : request.id() + "#" + index;
         isResuming =
             isResuming
@@ -120,19 +169,21 @@ final class QueryRunner {
                       summary.targetFiles(),
                       request.parameters(),
                       createDefaultsRecorder(defaults, retainsDefaults))
-                  .getCacheEvaluation());
+                  .startedAtMillis());
           if (retainsDefaults) {
             defaults = submitter.readDefaults(writeId);
           }
         }
         writeCount++;
-        if (isLast) {
-          return new QueryResult(List.of(), InputStream.nullInputStream());
-        }
+
       } else if (isLast) {
-        return executeSelect(fence, request, job, defaults, 1);
+        return executeSelect(fence, request, job, defaults, 1, onCompletion);
       } else {
         discardResult(fence, request, job, defaults, writeId);
+      }
+      if (isLast) {
+        onCompletion.run();
+        return new QueryResult(List.of(), InputStream.nullInputStream());
       }
     }
   }
@@ -168,78 +219,13 @@ final class QueryRunner {
             : order.formatJob(jobs, index - firstIndex);
   }
 
-  /** A job's text starts with the session, so that of an appended query is the final session. */
-  SessionState resolveSession(QueryRequest request) {
-    String query = "SELECT 'end of script'";
-    List<Script.Job> jobs =
-        SplitRun.splitScript(request.sql() + "\n;" + query, request.parameters());
-    if (!jobs.getLast().statement().equals(query)) {
-      return new SessionState(null, true);
-    }
-    String sql = jobs.getLast().sql();
-    if (CacheHistory.parseJob(sql).events().stream()
-        .anyMatch(event -> event.evaluation() == null)) {
-      sql =
-          CacheHistory.resolveJob(
-              sql, jobs.size() - 1, findEvaluations(request, jobs.subList(0, jobs.size() - 1)));
-    }
-    return new SessionState(
-        SessionText.compactStatements(
-            sql.substring(0, sql.length() - query.length()), request.parameters()),
-        jobs.size() > 1);
-  }
-
-  /**
-   * Returns, by index, the evaluations of the writes and of the final query among {@code jobs}, as
-   * far as {@code request} has run them, followed by one with the current time.
-   */
-  private NavigableMap<Integer, CacheHistory.Evaluation> findEvaluations(
-      QueryRequest request, List<Script.Job> jobs) {
-    List<Integer> writeIndexes =
-        IntStream.range(0, jobs.size())
-            .filter(index -> isWrite(jobs.get(index), request))
-            .boxed()
-            .toList();
-    return access.readLatest(
-        () -> {
-          JobTable table = state.getJobs();
-          NavigableMap<Integer, CacheHistory.Evaluation> evaluations = new TreeMap<>();
-          if (!jobs.isEmpty()) {
-            LongStream.rangeClosed(1, MAX_SEARCHED_JOB_COUNT)
-                .mapToObj(age -> table.findJob(table.getNextJobId() - age))
-                .filter(Objects::nonNull)
-                .filter(job -> RunIds.removeSuffix(job.runId()).equals(request.id()))
-                .findFirst()
-                .ifPresent(job -> evaluations.put(jobs.size() - 1, job.getCacheEvaluation()));
-          }
-          for (int index = 0; index < writeIndexes.size(); index++) {
-            if (table.findRun(RunIds.deriveWriteId(request.id(), index)) instanceof Run run
-                && run.jobCount() > 0) {
-              evaluations.put(
-                  writeIndexes.get(index), table.getJob(run.firstJobId()).getCacheEvaluation());
-            }
-          }
-          evaluations.values().removeIf(evaluation -> evaluation.timeMillis() == 0);
-          evaluations.put(jobs.size(), CacheHistory.Evaluation.createCurrent());
-          return evaluations;
-        });
-  }
-
-  private static boolean isWrite(Script.Job job, QueryRequest request) {
-    try {
-      return SqlPlanner.summarizeStatement(job.sql(), request.parameters()).target() != null;
-    } catch (WillowException reportedByItsExecution) {
-      return false;
-    }
-  }
-
   private void discardResult(
       RequestFence fence,
       QueryRequest request,
       JobSpec job,
       Map<String, String> defaults,
       String nextWriteId) {
-    try (QueryResult result = executeSelect(fence, request, job, defaults, 1)) {
+    try (QueryResult result = executeSelect(fence, request, job, defaults, 1, () -> {})) {
       result.rows().transferTo(OutputStream.nullOutputStream());
     } catch (IOException e) {
       throw new ApiException(
@@ -256,7 +242,9 @@ final class QueryRunner {
 
   static JobSpec createJob(String sql, StatementSummary summary) {
     return new JobSpec(
-        Objects.requireNonNullElse(summary.target(), "query"),
+        CacheOwner.isCacheTable(summary.target())
+            ? "cache"
+            : Objects.requireNonNullElse(summary.target(), "query"),
         new JobSpec.Sql(sql),
         summary.target(),
         summary.inputs(),
@@ -278,7 +266,8 @@ final class QueryRunner {
       QueryRequest request,
       JobSpec job,
       Map<String, String> defaults,
-      int attempt) {
+      int attempt,
+      Runnable onDelivery) {
     QuerySession session =
         new QuerySession(
             access,
@@ -298,10 +287,12 @@ final class QueryRunner {
                   try (session) {
                     session.copyRows(dataClient, target);
                     session.markDelivered();
+                    onDelivery.run();
                   }
                 }));
       }
       session.markDelivered();
+      onDelivery.run();
       return createTextResult(
           result instanceof PreparedJob.PlanText plan
               ? plan.text()
@@ -317,7 +308,7 @@ final class QueryRunner {
         session.close();
       }
     }
-    return executeSelect(fence, request, job, defaults, attempt + 1);
+    return executeSelect(fence, request, job, defaults, attempt + 1, onDelivery);
   }
 
   private static QueryResult createTextResult(String text) {

@@ -8,7 +8,6 @@ import io.willow.api.ApiException;
 import io.willow.api.JobState;
 import io.willow.api.QueryRequest;
 import io.willow.api.RunRequest;
-import io.willow.coordinator.planning.SplitRun;
 import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.runtime.ReplicatedLog;
@@ -143,7 +142,7 @@ class JobSubmitterTest {
   @Timeout(60)
   void scriptThatAnEarlierReleaseCommittedDoesNotRunAgain() {
     String script = "INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)";
-    List<Script.Job> statements = SplitRun.splitScript(script, Map.of());
+    List<Script.Job> statements = Script.splitJobs(script, Map.of());
     commitAsEarlierRelease("load#0", statements.getFirst().sql());
     commitAsEarlierRelease("load", statements.getLast().sql());
     Coordinator coordinator = new Coordinator(1, false);

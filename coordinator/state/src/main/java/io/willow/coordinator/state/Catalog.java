@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -40,7 +41,7 @@ public final class Catalog {
 
   private final StateListener listener;
   private final BlockCatalog blocks;
-  private final Map<String, Long> currentVersionIds = new TreeMap<>();
+  private final NavigableMap<String, Long> currentVersionIds = new TreeMap<>();
   private final Map<Long, TableVersion> versions = new LinkedHashMap<>();
   private final Map<Long, Integer> referenceCounts = new LinkedHashMap<>();
 
@@ -71,6 +72,12 @@ public final class Catalog {
 
   public List<TableVersion> listTables() {
     return currentVersionIds.values().stream().map(this::getVersion).toList();
+  }
+
+  public List<TableVersion> listTables(String prefix) {
+    return currentVersionIds.subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
+        .map(this::getVersion)
+        .toList();
   }
 
   public TableVersion getVersion(long versionId) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
 import io.willow.sql.script.Script;
-import io.willow.sql.session.CacheHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -15,11 +14,7 @@ import java.util.regex.Pattern;
  * @param textHash the only identity of a job without an {@link JobSpec.Origin}
  */
 public record FinishedJob(
-    long id,
-    JobSpec spec,
-    JobOutcome outcome,
-    long textHash,
-    CacheHistory.Evaluation cacheEvaluation) {
+    long id, JobSpec spec, JobOutcome outcome, long textHash, long startedAtMillis) {
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
   public static List<FinishedJob> listJobs(Run run, JobTable jobs) {
@@ -32,11 +27,7 @@ public record FinishedJob(
               : run.statementHashes().get(finished.size());
       finished.add(
           new FinishedJob(
-              jobId,
-              job.spec(),
-              requireNonNull(job.outcome()),
-              textHash,
-              job.getCacheEvaluation()));
+              jobId, job.spec(), requireNonNull(job.outcome()), textHash, job.startedAtMillis()));
     }
     return finished;
   }

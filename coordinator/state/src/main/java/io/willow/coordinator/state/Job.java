@@ -1,7 +1,6 @@
 package io.willow.coordinator.state;
 
 import io.willow.api.JobState;
-import io.willow.sql.session.CacheHistory;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +46,6 @@ public record Job(
     return spec.origin() instanceof JobSpec.Origin origin && origin.predecessorDistance() > 0
         ? id - origin.predecessorDistance()
         : 0;
-  }
-
-  /** Returns the time and the seed of the views that are cached just before this job. */
-  public CacheHistory.Evaluation getCacheEvaluation() {
-    return new CacheHistory.Evaluation(startedAtMillis, id);
   }
 
   Job withExecution(Execution newExecution) {

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.willow.api.ApiException;
 import io.willow.spi.RowScope;
 import io.willow.sql.script.Script;
-import io.willow.sql.session.CacheHistory;
+import io.willow.sql.session.CacheOwner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -62,25 +61,23 @@ public final class RetrySelection {
     return linkPredecessors(selected);
   }
 
-  /**
-   * The remaining jobs keep the times of cached views and multi-inserts that committed ones used.
-   */
+  /** The remaining jobs keep the times of the multi-inserts that committed ones began. */
   private List<JobSpec> listRemainingJobs() {
     Map<String, Integer> jobCounts = new HashMap<>();
-    Map<String, NavigableMap<Integer, CacheHistory.Evaluation>> committedByFile = new HashMap<>();
+    Map<String, Map<Integer, Long>> committedByFile = new HashMap<>();
     List<JobSpec> remaining = new ArrayList<>();
     for (int index = 0; index < jobs.size(); index++) {
       JobSpec job = jobs.get(index);
       int indexInFile = jobCounts.merge(getFileKey(job), 1, Integer::sum) - 1;
-      NavigableMap<Integer, CacheHistory.Evaluation> committed =
+      Map<Integer, Long> committed =
           committedByFile.computeIfAbsent(getFileKey(job), _ -> new TreeMap<>());
       if (committedJobsByIndex.get(index) instanceof FinishedJob finished) {
-        committed.put(indexInFile, finished.cacheEvaluation());
-      } else {
+        committed.put(indexInFile, finished.startedAtMillis());
+      } else if (!committedIndexes.get(index)) {
         remaining.add(
             job.statement() instanceof JobSpec.Sql(String text)
                 ? job.withStatement(
-                    new JobSpec.Sql(Script.inheritTimes(text, indexInFile, committed)))
+                    new JobSpec.Sql(Script.inheritStartTime(text, indexInFile, committed)))
                 : job);
       }
     }
@@ -99,8 +96,10 @@ public final class RetrySelection {
       List<FinishedJob> finishedJobs, List<JobSpec> jobs, boolean isSameRequest) {
     finishedJobs.forEach(RetrySelection::checkOutcomeKnown);
     RetrySelection selection = new RetrySelection(jobs);
-    selection.addEarlierJobs(finishedJobs, isSameRequest);
+    selection.addEarlierJobs(
+        finishedJobs.stream().filter(job -> !storesCache(job.spec())).toList(), isSameRequest);
     selection.matchFiles();
+    selection.matchCacheJobs(finishedJobs.stream().allMatch(FinishedJob::isCommitted));
     return selection;
   }
 
@@ -167,7 +166,7 @@ public final class RetrySelection {
                 candidates.get(index),
                 job.outcome(),
                 job.textHash(),
-                job.cacheEvaluation()));
+                job.startedAtMillis()));
       }
     }
   }
@@ -197,20 +196,53 @@ public final class RetrySelection {
         });
     files.forEach(
         (newKey, indexes) -> {
+          List<Integer> statementIndexes =
+              indexes.stream().filter(index -> !storesCache(jobs.get(index))).toList();
           String key =
               !earlierFiles.containsKey(newKey)
-                      && missingKeys.get(sortHashes(indexes.stream().map(jobs::get)))
+                      && missingKeys.get(sortHashes(statementIndexes.stream().map(jobs::get)))
                           instanceof Deque<String> keys
                       && !keys.isEmpty()
                   ? keys.remove()
                   : newKey;
-          matchStatements(requireNonNullElse(earlierFiles.remove(key), List.of()), indexes);
+          matchStatements(
+              requireNonNullElse(earlierFiles.remove(key), List.of()), statementIndexes);
           for (int index : indexes) {
             JobSpec job = jobs.get(index);
             jobs.set(index, job.withOrigin(new JobSpec.Origin(key, getHash(job), 0)));
           }
         });
     earlierFiles.values().forEach(file -> matchStatements(file, List.of()));
+  }
+
+  private static boolean storesCache(JobSpec job) {
+    return CacheOwner.isCacheTable(job.target());
+  }
+
+  /**
+   * The jobs that store cached views depend on the catalog, so they have no identity. One has
+   * committed if the next statement of its file has. Otherwise no job has used its rows, and it can
+   * run again.
+   */
+  private void matchCacheJobs(boolean hasRunCommitted) {
+    Map<String, Boolean> isNextCommitted = new HashMap<>();
+    Set<String> filesWithLaterCommit = new HashSet<>();
+    for (int index = jobs.size() - 1; index >= 0; index--) {
+      String fileKey = getFileKey(jobs.get(index));
+      if (!storesCache(jobs.get(index))) {
+        isNextCommitted.put(fileKey, committedIndexes.get(index));
+        if (committedIndexes.get(index)) {
+          filesWithLaterCommit.add(fileKey);
+        }
+      } else if (isNextCommitted.getOrDefault(fileKey, hasRunCommitted)) {
+        committedIndexes.set(index);
+      } else if (filesWithLaterCommit.contains(fileKey)) {
+        throw new ApiException(
+            ApiException.Kind.CONFLICT,
+            "The retry would store a cached view of %s again, although later statements have committed. Move the new statements after those, or submit the remaining jobs under a new id"
+                .formatted(fileKey));
+      }
+    }
   }
 
   private static List<Long> sortHashes(Stream<JobSpec> file) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.ApiException;
 import io.willow.api.JobState;
-import io.willow.sql.session.CacheHistory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +44,7 @@ class RetrySelectionTest {
         createJob(text),
         new JobOutcome(state, null, null, JobOutcome.Counters.ZERO),
         FinishedJob.hashText(text),
-        CacheHistory.Evaluation.createCurrent());
+        0);
   }
 
   private static JobSpec createJob(String text) {

@@ -6,7 +6,6 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
-import io.willow.sql.session.CacheHistory;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,7 @@ public interface JobPreparer {
       int workerCount,
       long minPoolBytes,
       long statementStartMillis,
-      Map<String, Schema> formerSchemas,
-      CacheHistory cacheHistory) {}
+      Map<String, Schema> formerSchemas) {}
 
   /** No worker with a copy of an input file is reachable now. The driver tries again later. */
   final class InputUnavailableException extends RuntimeException {

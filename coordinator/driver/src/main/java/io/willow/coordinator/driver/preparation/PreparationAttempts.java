@@ -12,14 +12,12 @@ import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.script.BranchMarkers;
-import io.willow.sql.session.CacheHistory;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -74,8 +72,7 @@ public final class PreparationAttempts {
                 members.getActiveWorkerCount(),
                 minPoolBytes,
                 findStatementStartMillis(),
-                state.getJobs().getFormerSchemas().getSchemas(),
-                findCacheHistory()));
+                state.getJobs().getFormerSchemas().getSchemas()));
     var _ =
         attempt.whenComplete(
             (result, failure) -> {
@@ -105,21 +102,6 @@ public final class PreparationAttempts {
     // A client can write a marker too, so it never moves the time forward.
     return Math.min(
         first.startedAtMillis(), BranchMarkers.findStartMillis(sql).orElse(Long.MAX_VALUE));
-  }
-
-  private CacheHistory findCacheHistory() {
-    String sql = job.spec().describeStatement();
-    CacheHistory history = CacheHistory.parseJob(sql);
-    if (history.events().isEmpty()) {
-      return history;
-    }
-    NavigableMap<Integer, CacheHistory.Evaluation> startedJobs = new TreeMap<>();
-    for (Job started = job;
-        started != null;
-        started = state.getJobs().findJob(started.getPredecessorId())) {
-      startedJobs.put(-startedJobs.size(), started.getCacheEvaluation());
-    }
-    return history.resolveEvents(-BranchMarkers.findIndex(sql), startedJobs);
   }
 
   public static Throwable unwrapFailure(Throwable failure) {

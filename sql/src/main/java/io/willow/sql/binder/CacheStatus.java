@@ -1,0 +1,110 @@
+package io.willow.sql.binder;
+
+import io.willow.spi.TableRecord;
+import io.willow.spi.TableSnapshot;
+import io.willow.sql.CatalogEntry;
+import io.willow.sql.PlanningContext;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.StatementParser;
+import io.willow.sql.session.CachedViews;
+import io.willow.sql.session.ParsedQuery;
+import io.willow.sql.session.TableScope;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Whether a query may read the stored rows of a cached view, by the rules of Spark's cache. */
+public enum CacheStatus {
+  CURRENT,
+  /** A job must store the rows again. */
+  STALE,
+  /** The name is no longer cached, or is a table, whose rows need no copy. */
+  UNCACHED;
+
+  /** {@code query} is the definition of the view of {@code cache}, or reads only that view. */
+  public static CacheStatus findStatus(
+      CachedViews.Entry cache, ParsedQuery query, PlanningContext context) {
+    if (!cache.isTemporary()
+        && context.findEntry(cache.view()).orElse(null) instanceof CatalogEntry.Table) {
+      return UNCACHED;
+    }
+    List<CachedViews.Change> changes = listRelevantChanges(cache, query, context);
+    if (changes.stream().anyMatch(change -> change.kind().discardsRows())) {
+      return UNCACHED;
+    }
+    return cache.isStored() && changes.isEmpty() ? CURRENT : STALE;
+  }
+
+  private static List<CachedViews.Change> listRelevantChanges(
+      CachedViews.Entry cache, ParsedQuery query, PlanningContext context) {
+    if (cache.changes().isEmpty()) {
+      return List.of();
+    }
+    Collection<String> allInputs = context.expandViews(List.copyOf(query.listCacheInputs(true)));
+    Set<String> directInputs = listDirectInputs(query, context);
+    directInputs.add(cache.view());
+    List<String> directories =
+        directInputs.stream().flatMap(name -> findDirectory(name, context).stream()).toList();
+    return Lists.filter(
+        cache.changes(),
+        change ->
+            directInputs.contains(change.name())
+                || (allInputs.contains(change.name())
+                    && (change.kind().reachesSubqueries() || isIceberg(change.name(), context)))
+                || (change.kind() == CachedViews.ChangeKind.WRITE
+                    && !directories.isEmpty()
+                    && findDirectory(change.name(), context).orElse(null) instanceof String written
+                    && directories.stream()
+                        .anyMatch(read -> read.startsWith(written) || written.startsWith(read))));
+  }
+
+  /** Returns the names that {@code query} reaches outside subquery expressions. */
+  private static Set<String> listDirectInputs(ParsedQuery query, PlanningContext context) {
+    Map<String, Boolean> isViewByName = context.listEntries();
+    Set<String> inputs = new HashSet<>();
+    Deque<String> pending = new ArrayDeque<>(query.listCacheInputs(false));
+    while (pending.poll() instanceof String name) {
+      if (inputs.add(name)
+          && isViewByName.getOrDefault(name, false)
+          && context.findEntry(name).orElse(null) instanceof CatalogEntry.View inner) {
+        pending.addAll(StatementParser.parseView(inner.query()).listCacheInputs(false));
+      }
+    }
+    return inputs;
+  }
+
+  /** Spark's plan of such a table names its snapshot, so a write ends a match in a subquery too. */
+  private static boolean isIceberg(String name, PlanningContext context) {
+    return findTable(name, context)
+        .filter(table -> "iceberg".equals(table.properties().get("provider")))
+        .isPresent();
+  }
+
+  /** Returns the directory of a path or a directory table, with a slash and before any pattern. */
+  private static Optional<String> findDirectory(String name, PlanningContext context) {
+    return (name.contains("/")
+            ? Optional.of(name)
+            : findTable(name, context)
+                .filter(table -> table.directoryFormat() != null || table.isAttached())
+                .map(table -> table.properties().get(TableRecord.LOCATION)))
+        .map(
+            location ->
+                (TableScope.formatPathName(location) + "/")
+                    .replaceFirst("^s3[an]:", "s3:")
+                    .replaceFirst("[^/]*[*?\\[{].*", ""));
+  }
+
+  private static Optional<TableSnapshot.Metadata> findTable(String name, PlanningContext context) {
+    return CachedViews.isTemporaryName(name) || name.contains("/")
+        ? Optional.empty()
+        : context
+            .findEntry(name)
+            .filter(CatalogEntry.Table.class::isInstance)
+            .map(_ -> context.getMetadata(name));
+  }
+}

@@ -1,0 +1,194 @@
+package io.willow.sql.script;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.WillowException;
+import io.willow.spi.TableChange;
+import io.willow.sql.parser.SessionEffects;
+import io.willow.sql.parser.StatementSplitter;
+import io.willow.sql.parser.StatementTokens;
+import io.willow.sql.script.CacheScope.NameKind;
+import io.willow.sql.session.CachedViews;
+import io.willow.sql.session.CachedViews.ChangeKind;
+import io.willow.sql.session.CachedViews.Entry;
+import io.willow.sql.session.Session;
+import io.willow.sql.session.TableScope;
+import io.willow.sql.syntax.IfExists;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.RelationNode.TableName;
+import io.willow.sql.syntax.Span;
+import io.willow.sql.syntax.Statement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the cached views of a script, and decides before which statements a job stores their
+ * rows: at CACHE TABLE, and before the first reader after a write that may concern the view.
+ */
+final class CacheTracker {
+  private final Session session;
+  private final CacheScope scope;
+
+  /** Names that the script has made views, whatever the catalog says. */
+  private final Set<String> definedViews = new HashSet<>();
+
+  private final Set<String> tables = new LinkedHashSet<>();
+
+  /** Stands for the session statements so far, which stay the same in a retry. */
+  private String latestTable;
+
+  CacheTracker(Session session, CacheScope scope) {
+    this.session = session;
+    this.scope = scope;
+    latestTable = scope.owner().deriveTableName(scope.key());
+  }
+
+  /** Returns the tables of all views that have been cached at some point. */
+  List<String> listTables() {
+    return List.copyOf(tables);
+  }
+
+  /** Call once the session has applied {@code text}. Returns the views to store now. */
+  List<String> followSessionStatement(String text) {
+    latestTable =
+        scope.owner().deriveTableName(latestTable + StatementTokens.normalizeScript(text));
+    for (Entry entry : session.getCachedViews().entries()) {
+      if (entry.table().isEmpty()
+          && !entry.isTemporary()
+          && findKind(entry.view()) != NameKind.UNKNOWN) {
+        session.setCachedViews(session.getCachedViews().removeView(entry.view()));
+      }
+    }
+    session.setCachedViews(session.getCachedViews().assignTables(latestTable));
+    tables.addAll(session.getCachedViews().listTables());
+    return session.takeEagerView() instanceof String view
+            && session.getCachedViews().findEntry(view) instanceof Entry entry
+        ? listStaleViews(listInputs(entry))
+        : List.of();
+  }
+
+  /** Returns the statements of {@code parts}, up to the first one that is invalid. */
+  List<Statement> parseJobs(List<Supplier<StatementSplitter.Part>> parts) {
+    List<Statement> statements = new ArrayList<>();
+    try {
+      parts.forEach(part -> statements.add(SessionEffects.parseJob(part.get().text(), session)));
+    } catch (WillowException | StackOverflowError reportedByItsJob) {
+      // No later job of the script runs.
+    }
+    return statements;
+  }
+
+  /** Returns the views to store before {@code statements}, each after the views that it reads. */
+  List<String> listStaleViews(List<Statement> statements) {
+    Set<String> inputs = new HashSet<>();
+    for (Statement statement : statements) {
+      if (findQuery(statement) instanceof QueryNode query) {
+        inputs.addAll(session.wrapQuery(query).listCacheInputs(true));
+      }
+    }
+    return listStaleViews(inputs);
+  }
+
+  private static @Nullable QueryNode findQuery(Statement statement) {
+    return switch (statement) {
+      case Statement.Explain explain -> findQuery(explain.explained());
+      case Statement.ChangeRows change -> change.operands();
+      case Statement.CreateView _ -> null;
+      default -> statement.query();
+    };
+  }
+
+  private List<String> listStaleViews(Set<String> inputs) {
+    if (session.getCachedViews().entries().isEmpty()) {
+      return List.of();
+    }
+    boolean mayReadStoredView =
+        inputs.stream().anyMatch(name -> findKind(name) == NameKind.UNKNOWN);
+    return session.getCachedViews().entries().stream()
+        .filter(
+            entry -> inputs.contains(entry.view()) || (mayReadStoredView && !entry.isTemporary()))
+        .filter(this::mayBeStale)
+        .sorted(Comparator.comparingInt(entry -> listInputs(entry).size()))
+        .map(Entry::view)
+        .toList();
+  }
+
+  private boolean mayBeStale(Entry entry) {
+    if (!entry.isStored() || entry.listPendingChanges().isEmpty()) {
+      return !entry.isStored();
+    }
+    Set<String> inputs = listInputs(entry);
+    return entry.listPendingChanges().stream().anyMatch(change -> inputs.contains(change.name()))
+        || inputs.stream().anyMatch(name -> findKind(name) != NameKind.TABLE);
+  }
+
+  /** Includes the view itself. */
+  private Set<String> listInputs(Entry entry) {
+    return session
+        .wrapQuery(QueryNode.Select.createAll(new TableName(new Span(0, 0), entry.listNameParts())))
+        .listCacheInputs(true);
+  }
+
+  private NameKind findKind(String name) {
+    if (CachedViews.isTemporaryName(name)) {
+      return NameKind.TABLE;
+    }
+    if (name.contains("/")) {
+      return NameKind.DIRECTORY;
+    }
+    return definedViews.contains(name) ? NameKind.UNKNOWN : scope.kindFinder().apply(name);
+  }
+
+  /** Returns the cached views for the job that stores {@code view}, and takes that job as done. */
+  CachedViews beginStorage(String view) {
+    CachedViews views = session.getCachedViews();
+    Entry entry = requireNonNull(views.findEntry(view));
+    session.setCachedViews(views.replaceEntry(entry.markStored()));
+    return views.replaceEntry(entry.markTarget());
+  }
+
+  /** Records what Spark's cache would do after {@code statement}. */
+  void followJob(Statement statement) {
+    if (!(statement.target() instanceof String target)) {
+      return;
+    }
+    if (statement instanceof Statement.CreateView) {
+      definedViews.add(target);
+    } else if (statement instanceof Statement.ChangeTable(_, TableChange.Rename(String name))) {
+      definedViews.add(name);
+    }
+    if (findChangeKind(statement) instanceof ChangeKind kind) {
+      session.addCacheChange(kind, target);
+    }
+    if (statement instanceof Statement.CreateTable create
+        && create.query() != null
+        && create.spec().location() instanceof String location) {
+      session.addCacheChange(ChangeKind.WRITE, TableScope.formatPathName(location));
+    }
+  }
+
+  private static @Nullable ChangeKind findChangeKind(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateTable create ->
+          create.ifExists() == IfExists.REPLACE ? ChangeKind.UNCACHE : null;
+      case Statement.CreateView create ->
+          create.ifExists() == IfExists.REPLACE ? ChangeKind.REDEFINE : null;
+      case Statement.CreateTableLike _ -> null;
+      case Statement.Drop drop -> drop.view() ? ChangeKind.REDEFINE : ChangeKind.UNCACHE;
+      case Statement.DropColumns _ -> ChangeKind.REDEFINE;
+      case Statement.ChangeTable change ->
+          switch (change.change()) {
+            case TableChange.AlterColumns _, TableChange.Rename _ -> ChangeKind.REDEFINE;
+            case TableChange.AlterProperties _ -> null;
+            default -> ChangeKind.WRITE;
+          };
+      default -> ChangeKind.WRITE;
+    };
+  }
+}

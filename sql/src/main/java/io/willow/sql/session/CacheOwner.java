@@ -1,0 +1,38 @@
+package io.willow.sql.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What the hidden table of a cached view belongs to. Its name tells. */
+public enum CacheOwner {
+  /** A file of a run, whose unfinished and retryable jobs keep the table. */
+  RUN("$cache_run_"),
+  /** A script or a client's session, which frees the table itself unless it is abandoned. */
+  SESSION("$cache_session_");
+
+  public static final String TABLE_PREFIX = "$cache_";
+
+  private static final Pattern TABLE_NAME = Pattern.compile("\\$cache_(run|session)_[0-9a-f]{32}");
+
+  private final String prefix;
+
+  CacheOwner(String prefix) {
+    this.prefix = prefix;
+  }
+
+  /** Returns a table name that is unique for {@code key}. */
+  public String deriveTableName(String key) {
+    return prefix + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).toString().replace("-", "");
+  }
+
+  public boolean ownsTable(String name) {
+    return name.startsWith(prefix) && isCacheTable(name);
+  }
+
+  public static boolean isCacheTable(@Nullable String name) {
+    return name != null && name.startsWith(TABLE_PREFIX) && TABLE_NAME.matcher(name).matches();
+  }
+}

@@ -17,7 +17,10 @@
     <module>filesystem/local</module>
     <module>filesystem/s3</module>
     <module>filesystem/s3-credentials</module>
-    <module>format</module>
+    <module>format/core</module>
+    <module>format/parquet</module>
+    <module>format/text</module>
+    <module>format/bundle</module>
     <module>exec</module>
     <module>rpc</module>
     <module>spi</module>

@@ -35,6 +35,11 @@
       <artifactId>jmh-core</artifactId>
       <version>${jmh.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.willow</groupId>
+      <artifactId>willow-format-bundle</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>

@@ -9,14 +9,13 @@ import io.willow.columnar.Vector;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.filesystem.OutputFileFactory;
+import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.format.RowWriter;
-import io.willow.format.parquet.write.ParquetWriter;
-import io.willow.format.text.TextWriter;
+import io.willow.format.WriteContext;
 import io.willow.memory.NativeMemory;
 import io.willow.plan.file.ColumnMetrics;
 import io.willow.plan.file.FieldMapping;
-import io.willow.plan.file.TableTarget;
 import io.willow.plan.node.StageOutput;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -67,10 +66,13 @@ public final class TableWriter {
             .toArray();
     Schema fileSchema =
         new Schema(Arrays.stream(fileColumns).mapToObj(table.schema()::field).toList());
+    FileOptions options = FileOptions.of(table.target().encoding().options());
     try (RowWriter writer =
-        table.target().text() instanceof TableTarget.Text text
-            ? new TextWriter(context.task(), fileSchema.names(), text, files)
-            : new ParquetWriter(context.task(), fileSchema, fields, files, metricsListener)) {
+        options
+            .getFileFormat()
+            .createWriter(
+                new WriteContext(
+                    context.task(), fileSchema, fields, options, files, metricsListener))) {
       TableWriter tableWriter = new TableWriter(writer, table, fileColumns);
       input.produce(
           table.partitionColumns().isEmpty()

@@ -1,14 +1,21 @@
 package io.willow.plan.file;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 
 /** How the bytes of a {@link DataFile} are decoded. */
-public sealed interface FileFormat {
+public sealed interface FileFormat extends FormatTraits {
   FileFormat PARQUET = new Parquet();
 
   /** Apache Parquet. */
-  record Parquet() implements FileFormat {}
+  record Parquet() implements FileFormat {
+    @Override
+    public String getName() {
+      return "parquet";
+    }
+  }
 
   /**
    * Parquet in a table whose columns may have changed and whose rows may have been deleted.
@@ -16,7 +23,17 @@ public sealed interface FileFormat {
    * @param columns one for each column of the scan
    */
   record MappedParquet(List<FieldMapping> columns, List<PositionDeletes> deletes)
-      implements FileFormat {}
+      implements FileFormat {
+    @Override
+    public String getName() {
+      return "parquet";
+    }
+
+    @Override
+    public boolean hasDeletes() {
+      return !deletes.isEmpty();
+    }
+  }
 
   /** Positions of deleted rows, as Iceberg stores them. */
   sealed interface PositionDeletes {
@@ -30,7 +47,12 @@ public sealed interface FileFormat {
   record DeletionVector(DataFile file, long offset, long length) implements PositionDeletes {}
 
   /** No bytes at all: the rows of a {@link RangeTable}. */
-  record Range() implements FileFormat {}
+  record Range() implements FileFormat {
+    @Override
+    public String getName() {
+      return "range";
+    }
+  }
 
   /**
    * CSV, JSON or other text.
@@ -45,5 +67,23 @@ public sealed interface FileFormat {
       List<Integer> fieldIndexes,
       boolean readsAllFields,
       int decoderHeapBytes)
-      implements FileFormat {}
+      implements FileFormat {
+    /** The buffers for one record of the largest size. */
+    private static final int RECORD_BYTES = 2560 << 10;
+
+    @Override
+    public String getName() {
+      return requireNonNull(options.get("format"));
+    }
+
+    @Override
+    public long getHeapBytes() {
+      return (long) RECORD_BYTES + decoderHeapBytes;
+    }
+
+    @Override
+    public boolean hasMeasuredSplits() {
+      return false;
+    }
+  }
 }

@@ -10,20 +10,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param directory null for the replicated store
  * @param fields if not empty, the files have exactly this many leading columns
- * @param text null for Parquet
  * @param keepsEmptyPartitionValues whether the empty string differs from NULL in a partition column
  */
 public record TableTarget(
     @Nullable Directory directory,
     boolean omitsPartitionColumns,
     List<FieldMapping> fields,
-    @Nullable Text text,
+    Encoding encoding,
     boolean keepsEmptyPartitionValues) {
   public static final TableTarget STORE = new TableTarget(null, false, List.of());
 
   public TableTarget(
       @Nullable Directory directory, boolean omitsPartitionColumns, List<FieldMapping> fields) {
-    this(directory, omitsPartitionColumns, fields, null);
+    this(directory, omitsPartitionColumns, fields, Encoding.PARQUET);
   }
 
   /** Iceberg tells the empty string from NULL. Spark's other tables do not. */
@@ -31,17 +30,19 @@ public record TableTarget(
       @Nullable Directory directory,
       boolean omitsPartitionColumns,
       List<FieldMapping> fields,
-      @Nullable Text text) {
+      Encoding encoding) {
     this(
         directory,
         omitsPartitionColumns,
         fields,
-        text,
+        encoding,
         directory != null && !omitsPartitionColumns);
   }
 
-  /** CSV, JSON or other text. {@code options} are the table's, with its format. */
-  public record Text(Map<String, String> options, int encoderHeapBytes) {}
+  /** The format of the files. {@code options} are the table's, with the option {@code format}. */
+  public record Encoding(Map<String, String> options, int encoderHeapBytes) {
+    public static final Encoding PARQUET = new Encoding(Map.of("format", "parquet"), 0);
+  }
 
   /**
    * Files outside the cluster. Each is written in {@code location} under a name that no other

@@ -4,9 +4,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.ExpressionSizes;
-import io.willow.plan.file.FileFormat;
 import io.willow.plan.file.ScanSplit;
-import io.willow.plan.file.TableTarget;
 import io.willow.plan.node.PlanNode;
 import io.willow.plan.node.Stage;
 import io.willow.plan.node.StageOutput;
@@ -31,9 +29,6 @@ public final class HeapEstimate {
   private static final int LITERAL_BYTES_PER_CHARACTER = 6;
   private static final int STATEFUL_CALL_BYTES = 1 << 10;
 
-  /** The buffers for one CSV or JSON record of the largest size. */
-  private static final int TEXT_SCAN_BYTES = 2560 << 10;
-
   /** A compiled pattern with the DFA states of ordinary text. */
   private static final int REGEX_BYTES = 32 << 10;
 
@@ -46,14 +41,10 @@ public final class HeapEstimate {
 
   public static long estimateTaskBytes(
       Stage stage, Function<PlanNode.Scan, List<ScanSplit>> splits) {
-    long textBytes =
+    long decoderBytes =
         stage.findNodes(PlanNode.Scan.class).stream()
             .flatMap(scan -> splits.apply(scan).stream())
-            .mapToLong(
-                split ->
-                    split.format() instanceof FileFormat.Text text
-                        ? TEXT_SCAN_BYTES + text.decoderHeapBytes()
-                        : 0)
+            .mapToLong(split -> split.format().getHeapBytes())
             .max()
             .orElse(0);
     long splitCount =
@@ -62,10 +53,9 @@ public final class HeapEstimate {
             .sum();
     return estimatePlanBytes(stage)
         + splitCount * SPLIT_BYTES
-        + textBytes
+        + decoderBytes
         + (stage.output() instanceof StageOutput.Table table
-                && table.target().text() instanceof TableTarget.Text text
-            ? text.encoderHeapBytes()
+            ? table.target().encoding().encoderHeapBytes()
             : 0);
   }
 

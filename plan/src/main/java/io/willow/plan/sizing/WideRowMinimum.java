@@ -3,7 +3,6 @@ package io.willow.plan.sizing;
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
 import io.willow.plan.expression.Expression;
-import io.willow.plan.file.FileFormat;
 import io.willow.plan.file.ScanSplit;
 import io.willow.plan.node.PlanNode;
 import io.willow.plan.node.Stage;
@@ -14,8 +13,9 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * A lower bound, from Parquet footers, on the memory that a stage needs for its widest row. It is 0
- * wherever an operator may drop or shorten rows, so that admission refuses no job that could run.
+ * A lower bound, from the footers of files, on the memory that a stage needs for its widest row. It
+ * is 0 wherever an operator may drop or shorten rows, so that admission refuses no job that could
+ * run.
  */
 public final class WideRowMinimum {
   /** A shuffled row is in its batch, in the writer's buffer and in an encoded block at once. */
@@ -33,9 +33,9 @@ public final class WideRowMinimum {
     return Math.max(shuffleBytes, computeDecodedBytes(stage.root(), splits));
   }
 
-  /** Returns 0 for text, whose row count is an estimate. */
+  /** Returns 0 if the row count is an estimate. */
   public static long getMeanRowBytes(ScanSplit split) {
-    return split.format() instanceof FileFormat.Text || split.estimatedRowCount() == 0
+    return !split.format().hasMeasuredSplits() || split.estimatedRowCount() == 0
         ? 0
         : split.estimatedBytes() / split.estimatedRowCount();
   }
@@ -95,7 +95,7 @@ public final class WideRowMinimum {
    */
   private static long computeMeanRowBytes(List<ScanSplit> splits) {
     long rowCount = splits.stream().mapToLong(ScanSplit::estimatedRowCount).sum();
-    return rowCount == 0 || splits.getFirst().format() instanceof FileFormat.Text
+    return rowCount == 0 || !splits.getFirst().format().hasMeasuredSplits()
         ? 0
         : splits.stream().mapToLong(ScanSplit::estimatedBytes).sum() / rowCount;
   }

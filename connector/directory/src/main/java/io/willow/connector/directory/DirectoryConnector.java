@@ -10,7 +10,6 @@ import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
 import io.willow.format.table.FileCatalog;
 import io.willow.format.text.CsvTableDialect;
-import io.willow.format.text.TextSplitter;
 import io.willow.spi.CommitLog;
 import io.willow.spi.Connector;
 import io.willow.spi.JobContext;
@@ -47,7 +46,7 @@ public final class DirectoryConnector implements Connector {
   /** Returns the files of {@code spec} as a table without a catalog entry. */
   public TableSnapshot loadFiles(TableSpec spec, JobContext job, DirectorySnapshot snapshot) {
     DirectoryDefinition given = toDefinition(spec);
-    boolean isQuick = given.options().isSparkDialect() && given.options().isParquet();
+    boolean isQuick = given.options().isSparkDialect() && given.options().isSelfDescribing();
     return createTable(
         inferTable(
             given, isQuick ? TableSample.Budget.QUERY : TableSample.Budget.THOROUGH, snapshot),
@@ -64,9 +63,8 @@ public final class DirectoryConnector implements Connector {
     TableInference.Result result =
         ConcurrentIo.callUnchecked(
             () -> new TableInference(store, catalog, budget, snapshot).inferTable(given));
-    if (!result.definition().options().isParquet()) {
-      TextSplitter.checkTable(result.definition().options(), result.definition().getDataColumns());
-    }
+    FileOptions options = result.definition().options();
+    options.getFileFormat().checkTable(options, result.definition().getDataColumns());
     return result;
   }
 

@@ -9,11 +9,12 @@ import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
 import io.willow.format.InferredSchema;
+import io.willow.format.SampledFormat;
+import io.willow.format.SelfDescribingFormat;
+import io.willow.format.TableFile;
 import io.willow.format.table.FileCatalog;
 import io.willow.format.table.SplitPlanner;
-import io.willow.format.table.TableFile;
 import io.willow.format.text.CsvTableDialect;
-import io.willow.format.text.TextSplitter;
 import io.willow.plan.file.ColumnProfile;
 import io.willow.plan.file.FieldMapping;
 import io.willow.plan.file.FileFormat;
@@ -91,7 +92,7 @@ final class DirectoryTable implements TableSnapshot {
             TableSample.Budget.REFRESH);
     readOptions =
         CsvTableDialect.isFromEarlierRelease(fixed.options())
-            ? catalog.addCsvDialect(
+            ? catalog.addProvenOptions(
                 sample.getDataFiles(),
                 CsvTableDialect.markEarlierRelease(fixed.options(), fixed.getDataColumns()))
             : fixed.options();
@@ -105,7 +106,8 @@ final class DirectoryTable implements TableSnapshot {
                     sample,
                     inspectedFiles.entrySet().stream()
                         .filter(
-                            entry -> fixed.options().isParquet() || isNew(fixed, entry.getKey()))
+                            entry ->
+                                fixed.options().isSelfDescribing() || isNew(fixed, entry.getKey()))
                         .map(entry -> entry.getValue().schema())));
     sizeBytes = Math.max(sample.getSizeBytes(), sample.isTruncated() ? record.sizeBytes() : 0);
     fileCount = Math.max(sample.getFileCount(), sample.isTruncated() ? record.fileCount() : 0);
@@ -133,15 +135,17 @@ final class DirectoryTable implements TableSnapshot {
         IntStream.range(0, files.size())
             .filter(
                 index ->
-                    table.options().isParquet()
+                    table.options().isSelfDescribing()
                         || index >= files.size() - MEASURED_TEXT_FILE_COUNT
                         || isNew(table, files.get(index)))
             .mapToObj(files::get);
-    boolean isParquet = table.options().isParquet();
+    boolean isSelfDescribing = table.options().isSelfDescribing();
     selected
         .gather(
             Gatherers.mapConcurrent(
-                isParquet ? TableSample.Budget.REFRESH.fileCount() : CONCURRENT_TEXT_FILE_COUNT,
+                isSelfDescribing
+                    ? TableSample.Budget.REFRESH.fileCount()
+                    : CONCURRENT_TEXT_FILE_COUNT,
                 file -> Map.entry(file, tryInspectFile(catalog, file, readOptions))))
         .forEachOrdered(
             entry ->
@@ -149,8 +153,9 @@ final class DirectoryTable implements TableSnapshot {
                     .getValue()
                     .ifPresent(
                         inferred -> {
-                          // The columns of a Parquet file share the heap of its cached footer.
-                          if (!isParquet) {
+                          // The columns of a self-describing file share the heap of its cached
+                          // footer.
+                          if (!isSelfDescribing) {
                             directory.getSnapshot().addSchema(inferred.schema());
                           }
                           inspectedFiles.put(entry.getKey(), inferred);
@@ -193,7 +198,7 @@ final class DirectoryTable implements TableSnapshot {
         definition.partitionColumns().stream().map(PartitionField::ofColumn).toList(),
         Math.round(sizeBytes * rowsPerByte),
         sizeBytes,
-        definition.options().isParquet(),
+        definition.options().getFileFormat().isColumnar(),
         properties,
         definition.options().getFormat(),
         !definition.options().isSparkDialect());
@@ -231,11 +236,12 @@ final class DirectoryTable implements TableSnapshot {
             request
                 .partitionFilter()
                 .test(selector.getKnownValues(segments, request::hasEqualityFilter));
+    FileFormat format = createScanFormat(request.columns());
     Stream<TableFile> files =
         directory
             .omitLaterFiles(selector.listFiles(directory, mayMatch), mayMatch)
             .filter(file -> request.fileFilter().test(file.entry().location()))
-            .map(file -> toTableFile(file, selector));
+            .map(file -> toTableFile(file, selector, format));
     return Stream.concat(
         planSplits(files, request),
         Stream.of(selector).mapMulti((finished, _) -> rejectSkippedSubdirectory(finished)));
@@ -253,7 +259,7 @@ final class DirectoryTable implements TableSnapshot {
 
   private Stream<ScanSplit> planSplits(Stream<TableFile> files, ScanRequest request) {
     List<String> columnsWithDefault = listColumnsWithDefault(request.columns());
-    if (definition.options().isParquet()) {
+    if (!(definition.options().getFileFormat() instanceof SampledFormat format)) {
       return splitPlanner.planSplits(
           UnsampledColumns.checkFiles(
               rejectMissingColumns(files, columnsWithDefault),
@@ -274,17 +280,25 @@ final class DirectoryTable implements TableSnapshot {
           options.withDefaults(
               Map.of(FileOptions.COLUMNS_WITH_DEFAULT, String.join("\n", columnsWithDefault)));
     }
-    TextSplitter splitter =
-        new TextSplitter(options, definition.getRecordFields(), request.columns(), rowsPerByte);
+    SampledFormat.Splitter splitter =
+        format.createSplitter(
+            options, definition.getRecordFields(), request.columns(), rowsPerByte);
     return files.flatMap(file -> splitter.splitFile(file.file(), file.partitionValues()).stream());
   }
 
+  /** The splitter of a sampled format ignores the result, and decides for each file. */
+  private FileFormat createScanFormat(Schema scanned) {
+    return readOptions.getFileFormat() instanceof SelfDescribingFormat format
+        ? format.createScanFormat(readOptions, definition.getDataColumns(), scanned)
+        : FileFormat.PARQUET;
+  }
+
   /** The row count is an estimate, and at least 1, so that the file is read. */
-  private TableFile toTableFile(Node file, PartitionSelector selector) {
+  private TableFile toTableFile(Node file, PartitionSelector selector, FileFormat format) {
     DirectoryLog.rejectMarker(file.entry());
     return new TableFile(
         file.entry().toDataFile(),
-        FileFormat.PARQUET,
+        format,
         selector.getFileValues(file),
         Math.max(1, Math.round(file.entry().length() * rowsPerByte)));
   }
@@ -294,10 +308,11 @@ final class DirectoryTable implements TableSnapshot {
     PartitionSelector selector = new PartitionSelector(definition, zone);
     long rowCount = getMetadata().rowCount();
     try {
+      FileFormat format = createScanFormat(Schema.of(column));
       return splitPlanner.profileColumn(
           inspectedFiles.keySet().stream()
-              .filter(_ -> definition.options().isParquet())
-              .map(file -> toTableFile(file, selector))
+              .filter(_ -> definition.options().isSelfDescribing())
+              .map(file -> toTableFile(file, selector, format))
               .toList(),
           column,
           rowCount);

@@ -4,14 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.filesystem.FileStores;
 import io.willow.format.HivePartitions;
-import io.willow.format.parquet.write.ParquetWriter;
-import io.willow.format.text.TextWriter;
 import io.willow.plan.file.DataFile;
 import io.willow.plan.file.TableTarget;
 import io.willow.plan.file.WrittenFile;
@@ -114,7 +113,7 @@ final class DirectoryWrite implements ExternalTransaction {
             .names()
             .subList(table.getDataColumns().size(), table.schema().size())
             .equals(table.partitionColumns())
-        && !table.options().isParquet()) {
+        && !table.options().isSelfDescribing()) {
       return "its partition columns are not its last columns";
     }
     if (root == null
@@ -285,7 +284,7 @@ final class DirectoryWrite implements ExternalTransaction {
             kind == Kind.EXPORT ? null : createPublication()),
         true,
         List.of(),
-        table.options().isParquet() ? null : TextWriter.createFormat(table.options()));
+        table.options().getFileFormat().createEncoding(table.options(), table.getDataColumns()));
   }
 
   private TableTarget.Publication createPublication() {
@@ -322,7 +321,7 @@ final class DirectoryWrite implements ExternalTransaction {
   }
 
   private String getSuffix() {
-    return table.options().isParquet() ? ".parquet" : TextWriter.getSuffix(table.options());
+    return table.options().getFileFormat().getSuffix(table.options());
   }
 
   /**
@@ -362,10 +361,10 @@ final class DirectoryWrite implements ExternalTransaction {
     }
     if (paths.isEmpty() && kind != Kind.INSERT && (columns.isEmpty() || kind == Kind.EXPORT)) {
       String location = log.getStagingDirectory(job.id()) + "/" + UUID.randomUUID();
+      Schema fileColumns =
+          table.options().isSelfDescribing() ? table.schema() : table.getDataColumns();
       byte[] content =
-          table.options().isParquet()
-              ? ParquetWriter.encodeEmptyFile(table.schema())
-              : TextWriter.encodeEmptyFile(table.options(), table.getDataColumns().names());
+          table.options().getFileFormat().encodeEmptyFile(table.options(), fileColumns);
       String path = pattern.formatted(0);
       paths.put(path, store.writeStagedFile(location, table.location() + "/" + path, content));
     }

@@ -11,7 +11,6 @@ import io.willow.connector.directory.PartitionNames.Segment;
 import io.willow.filesystem.FileEntry;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
-import io.willow.format.text.TextSplitter;
 import io.willow.plan.file.ScanSplit;
 import java.time.ZoneId;
 import java.util.LinkedHashMap;
@@ -51,7 +50,7 @@ final class PartitionSelector {
         isHiveText || table.options().get(FileOptions.FORMAT).orElse("").equals("csv");
     unpartitionedColumns =
         columns.isEmpty() && table.options().has(DirectoryDefinition.DECLARED_COLUMNS)
-            ? TextSplitter.removeCorruptColumn(table.options(), table.schema())
+            ? table.options().removeCorruptColumn(table.schema())
             : Schema.of();
     partitionLocations = table.partitionLocations();
   }

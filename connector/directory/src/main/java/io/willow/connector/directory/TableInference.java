@@ -115,7 +115,7 @@ final class TableInference {
     sample.getFiles().forEach(file -> DirectoryLog.rejectMarker(file.entry()));
     InferredSchema inferred =
         catalog.inferSchema(sample.getDataFiles(), sample.hasAllFiles(), layout.options());
-    if (inferred.options().isParquet()
+    if (inferred.options().isSelfDescribing()
         && !sample.hasAllFiles()
         && options.getFlag("mergeschema", options.has("sample"))) {
       inferred = mergeFooters(inferred, directory.getWalker().listFiles(roots.stream(), isData));

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.Schema;
-import io.willow.format.table.TableFile;
+import io.willow.format.TableFile;
 import io.willow.plan.file.FieldMapping;
 import io.willow.plan.file.FileFormat;
 import io.willow.plan.file.MetadataColumns;

@@ -12,8 +12,8 @@ import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.Segment;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.format.TableFile;
 import io.willow.format.table.SplitPlanner;
-import io.willow.format.table.TableFile;
 import io.willow.plan.file.ColumnProfile;
 import io.willow.plan.file.DataFile;
 import io.willow.plan.file.FieldMapping;
@@ -258,7 +258,11 @@ final class ManagedTable implements TableSnapshot {
 
   private TableTarget createTarget() {
     return new TableTarget(
-        null, false, definition.fields(), null, version.hasEmptyPartitionValue());
+        null,
+        false,
+        definition.fields(),
+        TableTarget.Encoding.PARQUET,
+        version.hasEmptyPartitionValue());
   }
 
   /** If the job has locked the whole table, the positions still hold when it commits. */

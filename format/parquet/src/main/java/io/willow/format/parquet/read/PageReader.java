@@ -1,0 +1,241 @@
+package io.willow.format.parquet.read;
+
+import io.willow.filesystem.InputFile;
+import io.willow.format.MalformedDataException;
+import io.willow.format.buffer.Buffer;
+import io.willow.format.buffer.BufferAllocator;
+import io.willow.format.buffer.ByteSource;
+import io.willow.format.buffer.ByteWindow;
+import io.willow.format.parquet.Decompressor;
+import io.willow.format.parquet.RowGroupMetadata.Chunk;
+import io.willow.format.parquet.Thrift;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
+import io.willow.memory.PageCache;
+import io.willow.plan.file.DataFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.LongConsumer;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.PageHeader;
+
+/**
+ * Reads the pages of one column chunk: a header, then either {@link #skipBody} or {@link
+ * #openBody}. Large pages are decompressed incrementally, so memory does not depend on page size.
+ */
+final class PageReader {
+  /** The window over a large page. It stays in the L2 cache between decompression and use. */
+  static final int WINDOW_BYTES = 256 << 10;
+
+  /** The read-ahead, the codec's context and small buffers. */
+  private static final int FIXED_OVERHEAD_BYTES = 320 << 10;
+
+  private static final int STREAM_READ_BYTES = 128 << 10;
+
+  /** Above the best ratio of any codec but Brotli; rejects a corrupt size before allocating it. */
+  private static final long MAX_COMPRESSION_RATIO = 1 << 16;
+
+  /** The checksum tells apart versions of a file that have the same size and modification time. */
+  private record PageKey(DataFile file, long endOffset, int pageBytes, long storedChecksum) {}
+
+  private final InputFile file;
+  private final DataFile dataFile;
+  private final PageCache cache;
+  private final int readAheadBytes;
+  private final int maxWholePageBytes;
+  private final Chunk chunk;
+  private final Decompressor decompressor;
+  private final Buffer inputBuffer;
+  private final Buffer pageBuffer;
+  private final Buffer streamWorkspace;
+  private final Buffer sharedInputBuffer;
+  private ByteWindow input;
+  private PageHeader header = new PageHeader();
+  private long nextHeaderOffset;
+
+  /** Whether {@code inputBuffer} still holds the bytes of {@code input}. */
+  private boolean isInputValid;
+
+  PageReader(ReadContext context, Chunk chunk) {
+    this.chunk = chunk;
+    file = context.file();
+    dataFile = context.dataFile();
+    cache = context.task().getPageCache();
+    maxWholePageBytes = context.maxWholePageBytes();
+    readAheadBytes = context.readAheadBytes();
+    decompressor = context.decompressor();
+    sharedInputBuffer = context.compressedPage();
+    BufferAllocator allocator = context.allocator();
+    inputBuffer = allocator.newBuffer();
+    pageBuffer = allocator.newBuffer();
+    streamWorkspace = allocator.newBuffer();
+    input = new ByteWindow(0, 0);
+    nextHeaderOffset = chunk.offset();
+  }
+
+  /** Assumes that the chunk is a single page, since a footer has no page sizes. */
+  static long estimateBytes(Chunk chunk) {
+    return Page.roundUpSize(Math.min(chunk.uncompressedBytes(), Page.MAX_BYTES))
+        + Page.roundUpSize(chunk.length())
+        + FIXED_OVERHEAD_BYTES;
+  }
+
+  PageHeader readHeader() {
+    if (nextHeaderOffset == getChunkEnd()) {
+      throw new MalformedDataException("a column chunk has fewer values than the footer says");
+    }
+    if (!isInputValid) {
+      input = openRange(nextHeaderOffset, getChunkEnd(), inputBuffer, readAheadBytes);
+      isInputValid = true;
+    }
+    header = new PageHeader();
+    Thrift.decode("page header", input.asInputStream(), input.getRemainingBytes(), header::read);
+    long storedBytes = header.getCompressed_page_size();
+    long pageBytes = header.getUncompressed_page_size();
+    if (storedBytes < 0
+        || storedBytes > input.getRemainingBytes()
+        || pageBytes < 0
+        || (pageBytes > storedBytes * MAX_COMPRESSION_RATIO
+            && chunk.codec() != CompressionCodec.BROTLI)) {
+      throw new MalformedDataException(
+          "invalid page sizes: compressed=" + storedBytes + ", uncompressed=" + pageBytes);
+    }
+    nextHeaderOffset = getInputOffset() + storedBytes;
+    return header;
+  }
+
+  void skipBody() {
+    long bytes = nextHeaderOffset - getInputOffset();
+    if (bytes <= input.getBufferedBytes()) {
+      input.take(bytes);
+    } else {
+      isInputValid = false;
+    }
+  }
+
+  /**
+   * Returns the decompressed body, valid until the next header is read.
+   *
+   * @param prefixBytes leading bytes that are never compressed; they go to {@code prefix} instead
+   */
+  ByteWindow openBody(long prefixBytes, Buffer prefix, boolean isCompressed) {
+    long storedBytes = header.getCompressed_page_size() - prefixBytes;
+    int pageBytes = (int) (header.getUncompressed_page_size() - prefixBytes);
+    if (storedBytes < 0 || pageBytes < 0) {
+      throw new MalformedDataException("a page's levels are longer than the page");
+    }
+    CompressionCodec codec = chunk.codec();
+    boolean isRaw = !isCompressed || pageBytes == 0 || codec == CompressionCodec.UNCOMPRESSED;
+    if (pageBytes > maxWholePageBytes
+        && (isRaw || Decompressor.prefersStreaming(codec, pageBytes))) {
+      return openLargeBody(prefixBytes, prefix, isRaw, pageBytes);
+    }
+    long body = readBody(isRaw ? pageBuffer : sharedInputBuffer);
+    verifyChecksum(new ByteWindow(body, header.getCompressed_page_size()));
+    if (prefixBytes > 0) {
+      NativeMemory.copy(body, prefix.ensureCapacity(prefixBytes), prefixBytes);
+    }
+    if (isRaw) {
+      return new ByteWindow(body + prefixBytes, Math.min(storedBytes, pageBytes));
+    }
+    decompressBody(body + prefixBytes, (int) storedBytes, pageBytes);
+    return new ByteWindow(pageBuffer.getAddress(), pageBytes);
+  }
+
+  private void decompressBody(long source, int storedBytes, int pageBytes) {
+    LongConsumer loader =
+        target -> decompressor.decompress(chunk.codec(), source, storedBytes, target, pageBytes);
+    // A page that barely shrank is mostly literals, which decompress about as fast as a copy.
+    if (pageBytes >= PageCache.MIN_CONTENT_BYTES && storedBytes < pageBytes / 16 * 15) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(NativeMemory.asByteBuffer(source, storedBytes));
+      PageKey key = new PageKey(dataFile, nextHeaderOffset, pageBytes, checksum.getValue());
+      if (pageBuffer.tryShare(cache, key, pageBytes, loader)) {
+        return;
+      }
+    }
+    loader.accept(pageBuffer.ensureCapacity(pageBytes));
+  }
+
+  /** Returns the address of the stored body: in the read-ahead, or else read to {@code target}. */
+  private long readBody(Buffer target) {
+    int bytes = header.getCompressed_page_size();
+    if (bytes <= input.getBufferedBytes()) {
+      return input.take(bytes);
+    }
+    isInputValid = false;
+    int bufferedBytes = (int) input.getBufferedBytes();
+    long body = target.ensureCapacity(bytes);
+    NativeMemory.copy(input.take(bufferedBytes), body, bufferedBytes);
+    readFile(getInputOffset(), body + bufferedBytes, bytes - bufferedBytes);
+    return body;
+  }
+
+  private ByteWindow openLargeBody(long prefixBytes, Buffer prefix, boolean isRaw, int pageBytes) {
+    long bodyOffset = getInputOffset();
+    long start = bodyOffset + prefixBytes;
+    long end = nextHeaderOffset;
+    isInputValid = false;
+    verifyChecksum(openRange(bodyOffset, end, inputBuffer, STREAM_READ_BYTES));
+    if (prefixBytes > 0) {
+      readFile(bodyOffset, prefix.ensureCapacity(prefixBytes), prefixBytes);
+    }
+    if (isRaw) {
+      return openRange(start, end, pageBuffer, WINDOW_BYTES);
+    }
+    ByteSource stream =
+        Decompressor.openStream(
+            chunk.codec(),
+            () -> openRange(start, end, inputBuffer, STREAM_READ_BYTES),
+            pageBytes,
+            streamWorkspace);
+    return new ByteWindow(stream, pageBytes, pageBuffer, WINDOW_BYTES);
+  }
+
+  /** Frees the current body. A dictionary page is often much larger than the pages after it. */
+  void freeBody() {
+    pageBuffer.free();
+    streamWorkspace.free();
+  }
+
+  private void verifyChecksum(ByteWindow body) {
+    if (!header.isSetCrc()) {
+      return;
+    }
+    CRC32 checksum = new CRC32();
+    while (body.getRemainingBytes() > 0) {
+      body.fill(1);
+      int bytes = (int) body.getBufferedBytes();
+      checksum.update(NativeMemory.asByteBuffer(body.take(bytes), bytes));
+    }
+    if ((int) checksum.getValue() != header.getCrc()) {
+      throw new MalformedDataException(
+          "the page that ends at offset " + nextHeaderOffset + " does not match its checksum");
+    }
+  }
+
+  private long getChunkEnd() {
+    return chunk.offset() + chunk.length();
+  }
+
+  private long getInputOffset() {
+    return getChunkEnd() - input.getRemainingBytes();
+  }
+
+  private ByteWindow openRange(long start, long end, Buffer buffer, int windowBytes) {
+    return new ByteWindow(
+        ByteSource.startingAt(this::readFile, start), end - start, buffer, windowBytes);
+  }
+
+  private void readFile(long position, long target, long length) {
+    try {
+      if (!file.tryReadCached(position, target, (int) length)) {
+        file.read(position, NativeMemory.asByteBuffer(target, (int) length));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -18,16 +18,6 @@
     </dependency>
     <dependency>
       <groupId>io.willow</groupId>
-      <artifactId>willow-connector-directory</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.willow</groupId>
-      <artifactId>willow-connector-iceberg</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.willow</groupId>
       <artifactId>willow-coordinator-state</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

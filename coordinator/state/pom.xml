@@ -33,7 +33,7 @@
     </dependency>
     <dependency>
       <groupId>io.willow</groupId>
-      <artifactId>willow-connector-directory</artifactId>
+      <artifactId>willow-format</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,6 +1,8 @@
 package io.willow.spi;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One kind of table. Thread-safe. */
@@ -12,8 +14,40 @@ public interface Connector {
    */
   @Nullable TableSnapshot loadTable(String name, @Nullable TableRecord record, JobContext job);
 
-  /** Creates a table, or replaces one of that name, with the files that the job writes. */
-  Transaction beginCreate(String name, TableSpec spec, boolean mayReplace, JobContext job);
+  /**
+   * Like {@link #loadTable(String, TableRecord, JobContext)}, for a job that pins {@code listings}.
+   */
+  default @Nullable TableSnapshot loadTable(
+      String name, TableRecord record, JobContext job, PinnedListings listings) {
+    return loadTable(name, record, job);
+  }
+
+  /** Returns whether this connector creates the table {@code spec} in Willow's own catalog. */
+  boolean acceptsTable(TableSpec spec);
+
+  default Set<TableCapability> getCapabilities() {
+    return Set.of();
+  }
+
+  /** Returns the external catalogs that the connector's factory has accepted. */
+  default List<ExternalCatalog> listCatalogs() {
+    return List.of();
+  }
+
+  /** Creates a table that has no entry in Willow's catalog. */
+  default Transaction beginCreate(String name, TableSpec spec, boolean mayReplace, JobContext job) {
+    return beginCreate(name, spec, mayReplace, null, job);
+  }
+
+  /**
+   * Creates a table, or replaces the entry {@code replaced}, with the files that the job writes.
+   */
+  Transaction beginCreate(
+      String name,
+      TableSpec spec,
+      boolean mayReplace,
+      @Nullable TableRecord replaced,
+      JobContext job);
 
   /** Drops a table without loading it, so that one with missing files can be dropped too. */
   Transaction beginDrop(String name, JobContext job);

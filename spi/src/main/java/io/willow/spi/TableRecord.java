@@ -21,4 +21,18 @@ public record TableRecord(
     long fileCount) {
   /** The property with the path that is shown to users. */
   public static final String LOCATION = "location";
+
+  /** The property that changes whenever the table may lose rows or columns. */
+  public static final String CONTENT_ID = "content_id";
+
+  /** Returns whether the table is a plain directory, whose files no change of its entry removes. */
+  public boolean isDirectory() {
+    return connector.equals(FileConnector.NAME);
+  }
+
+  /** Returns true only if {@code later} has the rows and all columns of this version. */
+  public boolean hasSameContent(TableRecord later) {
+    return properties.get(CONTENT_ID) instanceof String id
+        && id.equals(later.properties.get(CONTENT_ID));
+  }
 }

@@ -30,7 +30,25 @@ public interface TableSnapshot {
       boolean isColumnar,
       Map<String, String> properties,
       @Nullable String directoryFormat,
-      boolean isAttached) {
+      boolean isAttached,
+      Set<TableCapability> capabilities) {
+    public Metadata withCapabilities(Set<TableCapability> newCapabilities) {
+      return new Metadata(
+          schema,
+          partitionFields,
+          rowCount,
+          sizeBytes,
+          isColumnar,
+          properties,
+          directoryFormat,
+          isAttached,
+          newCapabilities);
+    }
+
+    public boolean hasCapability(TableCapability capability) {
+      return capabilities.contains(capability);
+    }
+
     public Metadata(
         Schema schema,
         List<PartitionField> partitionFields,
@@ -38,7 +56,16 @@ public interface TableSnapshot {
         long sizeBytes,
         boolean isColumnar,
         Map<String, String> properties) {
-      this(schema, partitionFields, rowCount, sizeBytes, isColumnar, properties, null, false);
+      this(
+          schema,
+          partitionFields,
+          rowCount,
+          sizeBytes,
+          isColumnar,
+          properties,
+          null,
+          false,
+          Set.of());
     }
   }
 

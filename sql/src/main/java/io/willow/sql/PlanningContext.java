@@ -5,6 +5,7 @@ import io.willow.columnar.Schema;
 import io.willow.plan.file.ColumnProfile;
 import io.willow.plan.node.PlanNode;
 import io.willow.spi.SnapshotSelector;
+import io.willow.spi.TableCapability;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import java.time.Instant;
@@ -12,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Everything besides a statement's text that determines its plan. */
 public interface PlanningContext {
@@ -83,4 +85,16 @@ public interface PlanningContext {
 
   /** Returns estimates about a column of a table that {@link #findEntry} has returned. */
   ColumnProfile getColumnProfile(String table, Field column);
+
+  /** Adds what the catalog of the new table {@code name} chooses, such as its location. */
+  default TableSpec resolveSpec(String name, TableSpec spec) {
+    return spec;
+  }
+
+  /**
+   * Returns the capabilities that the table {@code name} has if it is created with {@code spec}.
+   */
+  default Set<TableCapability> getCapabilities(String name, TableSpec spec) {
+    return Set.of();
+  }
 }

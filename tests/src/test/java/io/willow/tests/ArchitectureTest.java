@@ -73,6 +73,19 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyWiringNamesConnectorImplementations() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("io.willow.connector..", "io.willow.bench..")
+        .and()
+        .doNotHaveSimpleName("ConnectorWiring")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.willow.connector..")
+        .check(CLASSES);
+  }
+
+  @Test
   void packagesFormNoCycle() {
     slices().matching("io.willow.(**)").should().beFreeOfCycles().check(CLASSES);
   }

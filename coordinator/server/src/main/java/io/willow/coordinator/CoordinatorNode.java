@@ -1,6 +1,7 @@
 package io.willow.coordinator;
 
 import io.willow.api.CoordinatorApi;
+import io.willow.coordinator.catalog.CatalogManager;
 import io.willow.coordinator.driver.JobProgress;
 import io.willow.coordinator.history.HistoryStore;
 import io.willow.coordinator.history.HistoryWriter;
@@ -11,7 +12,6 @@ import io.willow.coordinator.peer.PeerCatalogs;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.peer.PeerReply;
 import io.willow.coordinator.peer.PeerRequest;
-import io.willow.coordinator.planning.Connectors;
 import io.willow.coordinator.planning.PlannerSettings;
 import io.willow.coordinator.planning.PlanningCrashes;
 import io.willow.coordinator.planning.SqlJobPreparer;
@@ -111,7 +111,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final ExternalStorage storage;
   private final CredentialRefresher credentials;
   private final FileCatalog files;
-  private final Connectors connectors;
+  private final CatalogManager catalogs;
   private final PeerCatalogs peerCatalogs;
   private final SqlJobPreparer preparer;
   private final BatchingSender commandSender = new BatchingSender();
@@ -147,11 +147,13 @@ public final class CoordinatorNode implements AutoCloseable {
                     new PeerRequest.StoreJobs(jobs), PeerReply.StoredJobs.class));
     telemetry = new WorkerTelemetry(loop, historyWriter::addSamples);
     files = new FileCatalog(this::openFile);
-    connectors = new Connectors(storage, files, config.properties(), this::findCatalogCoordinator);
-    peerCatalogs = new PeerCatalogs(peers, config.nodeId(), connectors.listOutsideCatalogs());
+    catalogs =
+        ConnectorWiring.createCatalogManager(
+            storage, files, config.properties(), this::findCatalogCoordinator);
+    peerCatalogs = new PeerCatalogs(peers, config.nodeId(), catalogs.listCatalogNames());
     preparer =
         new SqlJobPreparer(
-            connectors,
+            catalogs,
             this::runSubquery,
             PlannerSettings.readConfig(config),
             new PlanningCrashes(
@@ -223,7 +225,7 @@ public final class CoordinatorNode implements AutoCloseable {
             sessionId,
             controlPlane.getState(),
             controlPlane.getProposer(),
-            new DefinitionLoader(access, controlPlane.getState(), storage),
+            new DefinitionLoader(access, controlPlane.getState(), catalogs),
             unshardedJobCount,
             PlannerSettings.readConfig(config).sparkDefaults());
     inspector = new TaskInspector(access, loop, controlPlane.getWorkers());
@@ -284,8 +286,7 @@ public final class CoordinatorNode implements AutoCloseable {
             history,
             peers,
             dataClient,
-            storage,
-            files);
+            catalogs.getFileConnector());
     servers.push(
         HttpEndpoint.start(
             new InetSocketAddress(config.host(), self.httpPort()),
@@ -460,7 +461,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
     @Override
     public void onBackupApplied(Runnable onHandled) {
-      loop.execute(() -> controlPlane.failRestoredJobs(connectors::isOutsideName, onHandled));
+      loop.execute(() -> controlPlane.failRestoredJobs(catalogs::isOutsideName, onHandled));
     }
   }
 

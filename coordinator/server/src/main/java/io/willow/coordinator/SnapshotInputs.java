@@ -1,7 +1,6 @@
 package io.willow.coordinator;
 
 import io.willow.columnar.Field;
-import io.willow.connector.iceberg.IcebergConnector;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
@@ -55,10 +54,10 @@ final class SnapshotInputs {
     }
     if (pinned.definition().findRecord() instanceof TableRecord record) {
       // A directory keeps its files. An Iceberg record does not tell an append from an overwrite.
-      return record.connector().equals(IcebergConnector.NAME)
+      return !record.isDirectory()
           && !(current != null
               && current.definition().findRecord() instanceof TableRecord later
-              && IcebergConnector.hasSameContent(record, later));
+              && record.hasSameContent(later));
     }
     // The job may read any version of the history.
     if (!pinned.history().isEmpty()

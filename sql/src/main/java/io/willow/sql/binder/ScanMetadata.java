@@ -71,13 +71,7 @@ final class ScanMetadata {
   static List<SortKey> bindPositions(ExpressionBinder binder) {
     if (!(findScan(binder.getRelation()) instanceof Relation.Scan scan)
         || RangeTable.parseName(scan.name()).isPresent()
-        || binder
-            .environment
-            .context()
-            .getMetadata(scan.name())
-            .properties()
-            .getOrDefault("provider", "iceberg")
-            .equals("iceberg")) {
+        || binder.environment.context().getMetadata(scan.name()).directoryFormat() == null) {
       return List.of();
     }
     Expression file = bindColumn(MetadataColumns.FILE_NAME, binder);

@@ -10,6 +10,7 @@ import io.willow.plan.expression.Expression.Literal;
 import io.willow.plan.node.JobPlan;
 import io.willow.spi.CompactionSelector;
 import io.willow.spi.SnapshotSelector;
+import io.willow.spi.TableCapability;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableChange.AlterColumns;
 import io.willow.spi.TableChange.AlterProperties;
@@ -105,7 +106,7 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
     }
     removals.removeIf(key -> updates.containsKey(key) || !table.properties().containsKey(key));
     // Another engine's NOT NULL is in the Iceberg schema, and has no property.
-    if (InsertPlanner.isIceberg(table)) {
+    if (table.hasCapability(TableCapability.NATIVE_COLUMN_RULES)) {
       removals.addAll(alter.properties().removals());
     }
     AlterProperties properties = new AlterProperties(updates, removals);

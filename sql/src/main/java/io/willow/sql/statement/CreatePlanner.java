@@ -12,6 +12,7 @@ import io.willow.plan.expression.Expression.Literal;
 import io.willow.plan.file.TableOptions;
 import io.willow.plan.function.TypeCoercion;
 import io.willow.spi.PartitionField;
+import io.willow.spi.TableCapability;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
@@ -48,17 +49,22 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
 
   PlannedStatement planTable(Statement.CreateTable create) {
     JobPlanner planner = new JobPlanner(context);
-    TableSpec declared = create.spec();
+    TableSpec declared = context.resolveSpec(create.target(), create.spec());
     BoundQuery query =
         create.query() != null
             ? planner.bindQuery(session.withRoot(create.query()))
             : JobPlanner.createEmptyQuery(declared.schema());
     Schema schema = requireDistinctNames(getStoredSchema(query));
     Map<String, String> properties = new TreeMap<>(declared.properties());
-    boolean isIceberg =
-        declared.format().equals("iceberg") || TableScope.hasCatalog(create.target());
+    Set<TableCapability> capabilities = context.getCapabilities(create.target(), declared);
+    boolean hasNativeRules = capabilities.contains(TableCapability.NATIVE_COLUMN_RULES);
+    boolean hasHiddenPartitioning = capabilities.contains(TableCapability.HIDDEN_PARTITIONING);
+    boolean isDirectory =
+        declared.location() != null && !capabilities.contains(TableCapability.DATA_SOURCE_V2);
     boolean inheritsDefaults =
-        !isIceberg && !create.target().isEmpty() && !session.getSettings().hasEarlierReleaseRules();
+        !hasNativeRules
+            && !create.target().isEmpty()
+            && !session.getSettings().hasEarlierReleaseRules();
     for (NamedColumn column : query.columns()) {
       ColumnRules rules = planner.findInheritedRules(column, inheritsDefaults);
       rules.writeProperties(properties, column.name());
@@ -67,7 +73,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
       }
     }
     InsertPlanner.checkProperties(schema, properties, context, session);
-    if (!isIceberg && declared.location() != null) {
+    if (isDirectory) {
       boolean isParquet = declared.format().isEmpty() || declared.format().equals("parquet");
       markNullDefaults(schema, properties, isParquet);
     }
@@ -75,12 +81,15 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
         schema.size() == 0
             ? declared.partitionFields()
             : declared.partitionFields().stream()
-                .map(field -> resolveField(field, schema, isIceberg, declared.location() != null))
+                .map(
+                    field ->
+                        resolveField(
+                            field, schema, hasHiddenPartitioning, declared.location() != null))
                 .distinct()
                 .toList();
     // Outside Iceberg, the partition columns become the last columns.
     List<String> lastColumns =
-        isIceberg || schema.size() == 0
+        hasHiddenPartitioning || schema.size() == 0
             ? List.of()
             : PartitionField.listIdentityColumns(partitionFields);
     List<Integer> indexes =
@@ -96,7 +105,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             declared.location(),
             properties,
             declared.hasQuery());
-    if (!isIceberg && spec.location() != null) {
+    if (isDirectory) {
       planner.setDirectoryFormat(spec.format(), properties, session);
     }
     return new PlannedStatement.CreateTable(
@@ -106,14 +115,15 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
                 InsertPlanner.replaceEmptyPartitions(
                     Lists.map(indexes, JobPlanner.listValues(query)::get),
                     spec.schema(),
-                    isIceberg || session.getSettings().isInFirstReleaseView()
+                    capabilities.contains(TableCapability.EMPTY_PARTITION_VALUES)
+                            || session.getSettings().isInFirstReleaseView()
                         ? List.of()
                         : partitionFields,
                     properties),
                 spec.schema(),
                 partitionFields,
                 // Iceberg has no CHAR, so an inherited length pads nothing.
-                isIceberg ? declared.properties() : properties,
+                hasNativeRules ? declared.properties() : properties,
                 /* checksLengths= */ false)
             : null,
         spec,
@@ -143,8 +153,10 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
 
   /** Gives the field its column's spelling. Iceberg validates its own fields further. */
   private static PartitionField resolveField(
-      PartitionField field, Schema schema, boolean isIceberg, boolean hasLocation) {
-    if (isIceberg && field.column().contains(".") && schema.indexOf(field.column()) < 0) {
+      PartitionField field, Schema schema, boolean hasHiddenPartitioning, boolean hasLocation) {
+    if (hasHiddenPartitioning
+        && field.column().contains(".")
+        && schema.indexOf(field.column()) < 0) {
       return field;
     }
     Field column = schema.field(JobPlanner.getColumnIndex(schema, field.column()));
@@ -152,7 +164,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     if (type.isNested()
         || type.isInterval()
         || (field.transform() == PartitionField.Transform.IDENTITY
-            && ((type.isFloatingPoint() && (isIceberg || !hasLocation))
+            && ((type.isFloatingPoint() && (hasHiddenPartitioning || !hasLocation))
                 || type.equals(DataType.BINARY)))) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED, "Cannot partition by " + column.name() + " of type " + type);

@@ -13,6 +13,7 @@ import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.Literal;
 import io.willow.plan.function.ScalarFunction;
 import io.willow.spi.PartitionField;
+import io.willow.spi.TableCapability;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
@@ -77,7 +78,7 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
     boolean isStatic =
         constants.size() == table.partitionFields().size()
             // In dynamic mode, Spark changes no Iceberg partition that receives no rows.
-            ? !isIceberg(table)
+            ? !table.hasCapability(TableCapability.DATA_SOURCE_V2)
                 || session.getSettings().hasEarlierReleaseRules()
                 || !insert.overwrite()
                 || !isDynamicBySetting(table)
@@ -96,7 +97,8 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
   /** Refuses a query whose columns Spark would store elsewhere, because it matches them by name. */
   private void checkPositionalInsert(
       TableSnapshot.Metadata table, List<Field> targets, List<NamedColumn> columns) {
-    if (!isIceberg(table) || !Boolean.parseBoolean(table.properties().get(ACCEPT_ANY_SCHEMA))) {
+    if (!table.hasCapability(TableCapability.DATA_SOURCE_V2)
+        || !Boolean.parseBoolean(table.properties().get(ACCEPT_ANY_SCHEMA))) {
       return;
     }
     boolean addsColumns =
@@ -118,11 +120,7 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
   }
 
   static boolean storesEmptyPartitionAsNull(TableSnapshot.Metadata table) {
-    return !isIceberg(table);
-  }
-
-  static boolean isIceberg(TableSnapshot.Metadata table) {
-    return "iceberg".equals(table.properties().get("provider"));
+    return !table.hasCapability(TableCapability.EMPTY_PARTITION_VALUES);
   }
 
   private static Map<String, @Nullable String> formatConstants(
@@ -181,7 +179,7 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
   private Optional<String> findOverwriteMode(TableSnapshot.Metadata table) {
     Optional<String> property = findOverwriteMode(table.properties());
     Optional<String> setting = session.getSettings().findValue(SessionSettings.OVERWRITE_MODE);
-    if (isIceberg(table)
+    if (table.hasCapability(TableCapability.DATA_SOURCE_V2)
         && property.isPresent()
         && setting.isPresent()
         && !property.get().equalsIgnoreCase(setting.get())) {

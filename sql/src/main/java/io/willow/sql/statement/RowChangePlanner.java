@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.willow.columnar.Field;
 import io.willow.plan.file.MetadataColumns;
 import io.willow.plan.node.JobPlan;
+import io.willow.spi.TableCapability;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
@@ -75,7 +76,7 @@ final class RowChangePlanner {
     clauses.refuseWindows();
     if (isInsertOnly()) {
       JobPlan rows = planRows(change.target());
-      return InsertPlanner.isIceberg(table)
+      return table.hasCapability(TableCapability.DATA_SOURCE_V2)
           ? new PlannedStatement.InsertUnmatched(rows)
           : new PlannedStatement.Insert(rows, /* overwrite= */ false, null, Map.of());
     }

@@ -6,9 +6,9 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.connector.iceberg.IcebergConnector;
+import io.willow.coordinator.ConnectorWiring;
 import io.willow.coordinator.driver.preparation.JobPreparer;
 import io.willow.coordinator.driver.preparation.PreparedJob;
-import io.willow.coordinator.planning.Connectors;
 import io.willow.coordinator.planning.PlannerSettings;
 import io.willow.coordinator.planning.PlanningCrashes;
 import io.willow.coordinator.planning.SqlJobPreparer;
@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -86,7 +87,7 @@ public final class LargeTableBenchmark {
     FileCatalog footers = new FileCatalog(_ -> storage.open(sample));
     preparer =
         new SqlJobPreparer(
-            new Connectors(storage, footers, Map.of()),
+            ConnectorWiring.createCatalogManager(storage, footers, Map.of(), _ -> Optional.empty()),
             _ -> Set.of(),
             new PlannerSettings(1, Map.of()),
             new PlanningCrashes());

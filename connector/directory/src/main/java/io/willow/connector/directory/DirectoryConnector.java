@@ -11,10 +11,12 @@ import io.willow.format.FileOptions;
 import io.willow.format.table.FileCatalog;
 import io.willow.format.text.CsvTableDialect;
 import io.willow.spi.CommitLog;
-import io.willow.spi.Connector;
+import io.willow.spi.FileConnector;
 import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
+import io.willow.spi.PinnedListings;
 import io.willow.spi.RecordSwap;
+import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
@@ -23,14 +25,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Directories of Parquet, CSV and JSON files. */
-public final class DirectoryConnector implements Connector {
-  public static final String NAME = "hive";
-
-  /** The format of a {@link TableSpec} whose properties are the options of {@code table attach}. */
-  public static final String ATTACHED_FORMAT = "$attached";
+public final class DirectoryConnector implements FileConnector {
 
   /** A property of an earlier release's entry, whose columns come from CREATE TABLE. */
   private static final String OLD_DECLARED_SCHEMA = "schema";
@@ -43,8 +42,24 @@ public final class DirectoryConnector implements Connector {
     this.catalog = catalog;
   }
 
-  /** Returns the files of {@code spec} as a table without a catalog entry. */
-  public TableSnapshot loadFiles(TableSpec spec, JobContext job, DirectorySnapshot snapshot) {
+  @Override
+  public boolean acceptsTable(TableSpec spec) {
+    return spec.location() != null && !spec.format().equals("iceberg");
+  }
+
+  @Override
+  public PinnedListings restoreListings(String text) {
+    return DirectorySnapshot.decodeListings(text);
+  }
+
+  @Override
+  public BiFunction<String, RowScope, List<String>> createLinkFinder() {
+    return new PartitionLinks(store)::listTargets;
+  }
+
+  @Override
+  public TableSnapshot loadFiles(TableSpec spec, JobContext job, PinnedListings listings) {
+    DirectorySnapshot snapshot = (DirectorySnapshot) listings;
     DirectoryDefinition given = toDefinition(spec);
     boolean isQuick = given.options().isSparkDialect() && given.options().isSelfDescribing();
     return createTable(
@@ -103,9 +118,10 @@ public final class DirectoryConnector implements Connector {
     return loadTable(name, requireNonNull(record), job, new DirectorySnapshot());
   }
 
-  /** Loads one of the tables that share {@code snapshot}. */
+  @Override
   public TableSnapshot loadTable(
-      String name, TableRecord record, JobContext job, DirectorySnapshot snapshot) {
+      String name, TableRecord record, JobContext job, PinnedListings listings) {
+    DirectorySnapshot snapshot = (DirectorySnapshot) listings;
     DirectoryDefinition table = DirectoryDefinition.fromRecord(record);
     if (table == null) {
       return loadOldTable(record, job, snapshot);
@@ -165,8 +181,8 @@ public final class DirectoryConnector implements Connector {
     return new DirectoryTable(store, catalog, job, fixed, inferred.directory(), record);
   }
 
-  /** Returns the files, directories and globs of a table of this connector; none for another's. */
-  public static List<String> listLocations(TableRecord record) {
+  @Override
+  public List<String> listLocations(TableRecord record) {
     return record.properties().entrySet().stream()
         .filter(
             entry ->
@@ -177,22 +193,22 @@ public final class DirectoryConnector implements Connector {
         .toList();
   }
 
-  /** Returns true only if an overwrite keeps the plain subdirectories of the table's partitions. */
-  public static boolean keepsSubdirectories(TableRecord record) {
+  @Override
+  public boolean keepsSubdirectories(TableRecord record) {
     return record.connector().equals(NAME)
         && DirectoryDefinition.fromRecord(record) instanceof DirectoryDefinition table
         && table.options().has(DirectoryDefinition.DECLARED_PARTITIONS)
         && !table.options().has("recursivefilelookup");
   }
 
-  /** Describes the columns of a table that may be meant as another type. */
-  public static List<String> listWarnings(TableRecord record) {
+  @Override
+  public List<String> listWarnings(TableRecord record) {
     return DirectoryDefinition.fromRecord(record) instanceof DirectoryDefinition table
         ? table.options().get(DirectoryDefinition.WARNINGS).orElse("").lines().toList()
         : List.of();
   }
 
-  /** Returns the warnings that attaching {@code location} would give. */
+  @Override
   public List<String> listWarnings(String location, Map<String, String> options) {
     return listWarnings(
         inferTable(
@@ -207,17 +223,14 @@ public final class DirectoryConnector implements Connector {
         new TableSpec(Schema.of(), List.of(), ATTACHED_FORMAT, location, options, false));
   }
 
+  /** Deletes the files that {@code replaced} has at the same location. */
   @Override
-  public Transaction beginCreate(String name, TableSpec spec, boolean mayReplace, JobContext job) {
-    return beginReplace(name, spec, null, job);
-  }
-
-  /**
-   * Like {@link #beginCreate}, but deletes the files that {@code replaced} has at the same
-   * location.
-   */
-  public Transaction beginReplace(
-      String name, TableSpec spec, @Nullable TableRecord replaced, JobContext job) {
+  public Transaction beginCreate(
+      String name,
+      TableSpec spec,
+      boolean mayReplace,
+      @Nullable TableRecord replaced,
+      JobContext job) {
     DirectoryDefinition given =
         toDefinition(spec).withDefaultOptions(Map.of(DirectoryDefinition.ID, job.id()));
     if (spec.hasQuery()) {
@@ -240,12 +253,12 @@ public final class DirectoryConnector implements Connector {
             : createTable(inferred, job).toRecord());
   }
 
-  /** Begins INSERT OVERWRITE DIRECTORY. */
+  @Override
   public Transaction beginDirectoryWrite(TableSpec spec, JobContext job) {
     return beginFill(toDefinition(spec), DirectoryWrite.Kind.OVERWRITE_DIRECTORY, null, job);
   }
 
-  /** Begins an export to a directory that is new or empty. */
+  @Override
   public Transaction beginExport(TableSpec spec, JobContext job) {
     return beginFill(toDefinition(spec), DirectoryWrite.Kind.EXPORT, null, job);
   }

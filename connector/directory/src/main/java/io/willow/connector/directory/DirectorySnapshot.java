@@ -6,6 +6,7 @@ import io.willow.columnar.Schema;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.format.InferredSchema;
+import io.willow.spi.PinnedListings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * What all directory tables of one job have read: a version of each log, and the entries of each
  * scanned directory. A later driver of the job restores the entries. Thread-safe.
  */
-public final class DirectorySnapshot {
+public final class DirectorySnapshot implements PinnedListings {
   /** Bounds a running job's share of the replicated state to about 100 KB. */
   private static final int MAX_ENCODED_VALUE_COUNT = 10_000;
 
@@ -72,6 +73,7 @@ public final class DirectorySnapshot {
    * Returns the key, size and hashes of each listing, or their sketch if they are too many. The
    * text is stored in the log.
    */
+  @Override
   public String encodeListings() {
     long[] values =
         streamPinnedKeys()
@@ -114,6 +116,7 @@ public final class DirectorySnapshot {
    * sketch lacks. The result is empty if there are none or too many, or if an entry has changed or
    * gone.
    */
+  @Override
   public Optional<DirectorySnapshot> findSketchedSnapshot() {
     Set<Long> difference =
         Optional.ofNullable(restoredSketch)
@@ -134,6 +137,7 @@ public final class DirectorySnapshot {
   }
 
   /** Returns whether an entry that an earlier driver has listed has changed or gone. */
+  @Override
   public boolean isOutdated() {
     return restoredListings.stream().anyMatch(PinnedListing::isOutdated);
   }

@@ -34,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -201,7 +202,8 @@ final class DirectoryTable implements TableSnapshot {
         definition.options().getFileFormat().isColumnar(),
         properties,
         definition.options().getFormat(),
-        !definition.options().isSparkDialect());
+        !definition.options().isSparkDialect(),
+        Set.of());
   }
 
   private List<String> listColumnsWithDefault(Schema columns) {

@@ -7,6 +7,7 @@ import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
+import io.willow.spi.Globs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,7 +76,7 @@ final class DirectoryWalker {
     this.directoryLister = directoryLister;
     this.pinnedListings = pinnedListings;
     this.store = store;
-    nameFilter = options.get("pathglobfilter").map(PathGlobs::compilePattern).orElse(_ -> true);
+    nameFilter = options.get("pathglobfilter").map(Globs::compilePattern).orElse(_ -> true);
     findsPartitions =
         !options.getFlag("recursivefilelookup", false)
             || options.has(DirectoryDefinition.DECLARED_PARTITIONS);

@@ -1,8 +1,9 @@
 package io.willow.connector.directory;
 
 import io.willow.columnar.WillowException;
-import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.FileStore;
 import io.willow.filesystem.FileStores;
+import io.willow.spi.Globs;
 import io.willow.spi.RowScope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
  * Finds where the symbolic links among a location's partition directories, and among the matches of
  * its wildcards, lead. It does not examine each file, because a submission waits for it.
  */
-public final class PartitionLinks {
+final class PartitionLinks {
   /** Each target becomes a lock in the log record of a job. */
   private static final int MAX_TARGET_COUNT = 256;
 
@@ -31,15 +32,15 @@ public final class PartitionLinks {
 
   private record Request(String location, RowScope rows) {}
 
-  private final ExternalStorage storage;
+  private final FileStore storage;
   private final Map<Request, List<String>> cachedTargets = new HashMap<>();
 
-  public PartitionLinks(ExternalStorage storage) {
+  PartitionLinks(FileStore storage) {
     this.storage = storage;
   }
 
   /** Omits the partitions outside {@code rows}. */
-  public List<String> listTargets(String location, RowScope rows) {
+  List<String> listTargets(String location, RowScope rows) {
     return cachedTargets.computeIfAbsent(new Request(location, rows), this::findTargets);
   }
 
@@ -79,7 +80,7 @@ public final class PartitionLinks {
             && !Files.exists(location)
         ? listChildren(
             expandWildcards(parent, targets),
-            PathGlobs.compilePattern(String.valueOf(location.getFileName())),
+            Globs.compilePattern(String.valueOf(location.getFileName())),
             targets)
         : List.of(location);
   }

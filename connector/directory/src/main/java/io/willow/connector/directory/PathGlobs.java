@@ -9,20 +9,17 @@ import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.filesystem.FileStores;
 import io.willow.filesystem.StoreCapabilities;
+import io.willow.spi.Globs;
 import java.io.IOException;
-import java.nio.file.FileSystems;
-import java.nio.file.Path;
-import java.nio.file.PathMatcher;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hadoop's patterns in a table's path: {@code *}, {@code ?}, {@code [a-z]} and alternatives. */
-public final class PathGlobs {
+final class PathGlobs {
   private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
   private static final int MAX_MATCH_COUNT = 100_000;
 
@@ -64,7 +61,7 @@ public final class PathGlobs {
     }
     Stream<FileEntry> matches = Stream.of(FileEntry.ofDirectory(base));
     for (String segment : location.substring(base.length() + 1).split("/", -1)) {
-      Predicate<String> pattern = compilePattern(segment);
+      Predicate<String> pattern = Globs.compilePattern(segment);
       matches =
           ConcurrentIo.map(
                   matches.filter(FileEntry::isDirectory),
@@ -86,19 +83,5 @@ public final class PathGlobs {
               .formatted(location, MAX_MATCH_COUNT));
     }
     return entries;
-  }
-
-  /** Returns the test of a single name. */
-  public static Predicate<String> compilePattern(String glob) {
-    try {
-      PathMatcher matcher =
-          FileSystems.getDefault().getPathMatcher("glob:" + glob.replace("[^", "[!"));
-      return name -> matcher.matches(Path.of(name));
-    } catch (PatternSyntaxException e) {
-      throw new WillowException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Invalid path pattern " + glob + ": " + e.getDescription(),
-          e);
-    }
   }
 }

@@ -486,7 +486,7 @@ class DirectoryWriteTest {
     ExternalTransaction transaction =
         (ExternalTransaction)
             new DirectoryConnector(store, new FileCatalog(store))
-                .beginReplace("t", spec, driver.record, createJob(id));
+                .beginCreate("t", spec, true, driver.record, createJob(id));
     transaction.commit(stageFiles(store, transaction, List.of(id)), driver);
   }
 

@@ -1,6 +1,5 @@
 package io.willow.connector.iceberg;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.ErrorCode;
@@ -10,21 +9,20 @@ import io.willow.filesystem.FileStores;
 import io.willow.format.table.SplitPlanner;
 import io.willow.spi.CommitLog;
 import io.willow.spi.Connector;
+import io.willow.spi.ExternalCatalog;
 import io.willow.spi.JobContext;
 import io.willow.spi.RecordSwap;
+import io.willow.spi.TableCapability;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -43,71 +41,52 @@ import org.jspecify.annotations.Nullable;
 public final class IcebergConnector implements Connector {
   public static final String NAME = "iceberg";
 
-  private static final Pattern CATALOG_SETTING = Pattern.compile("catalog\\.([^.]+)\\.(.+)");
+  static final Set<TableCapability> CAPABILITIES =
+      Set.of(
+          TableCapability.HIDDEN_PARTITIONING,
+          TableCapability.EMPTY_PARTITION_VALUES,
+          TableCapability.NATIVE_COLUMN_RULES,
+          TableCapability.DATA_SOURCE_V2);
 
   private final StoreFileIo io;
   private final SplitPlanner splitPlanner;
   private final Map<String, RestCatalog> catalogs = new TreeMap<>();
 
+  /** {@code catalogSettings} has the settings of each REST catalog, by its name. */
   public IcebergConnector(
-      FileStore store, SplitPlanner splitPlanner, Map<String, String> settings) {
+      FileStore store,
+      SplitPlanner splitPlanner,
+      Map<String, Map<String, String>> catalogSettings) {
     io = new StoreFileIo(store);
     this.splitPlanner = splitPlanner;
-    Map<String, Map<String, String>> propertiesByCatalog = new TreeMap<>();
-    settings.forEach(
-        (key, value) -> {
-          Matcher matcher = CATALOG_SETTING.matcher(key);
-          if (matcher.matches()) {
-            propertiesByCatalog
-                .computeIfAbsent(matcher.group(1).toLowerCase(Locale.ROOT), _ -> new HashMap<>())
-                .put(matcher.group(2), value);
-          }
-        });
-    propertiesByCatalog.forEach(
-        (name, properties) -> {
-          if (!properties.containsKey("uri")) {
-            throw new IllegalArgumentException(
-                "Catalog " + name + " needs the setting catalog." + name + ".uri");
-          }
-          catalogs.put(name, new RestCatalog(name, properties, io));
-        });
+    catalogSettings.forEach(
+        (name, properties) -> catalogs.put(name, new RestCatalog(name, properties, io)));
   }
 
   /** Returns whether {@code name} is that of an outside catalog, or starts with one. */
-  public boolean isOutsideName(String name) {
+  private boolean isOutsideName(String name) {
     return findCatalog(name) != null;
   }
 
-  /** Returns true only if {@code later} has the rows and all columns of {@code earlier}. */
-  public static boolean hasSameContent(TableRecord earlier, TableRecord later) {
-    return earlier.properties().get(StoredTableHandle.CONTENT_ID) instanceof String id
-        && id.equals(later.properties().get(StoredTableHandle.CONTENT_ID));
+  @Override
+  public boolean acceptsTable(TableSpec spec) {
+    return spec.format().equals(NAME);
   }
 
-  public List<String> listCatalogs() {
-    return List.copyOf(catalogs.keySet());
+  @Override
+  public Set<TableCapability> getCapabilities() {
+    return CAPABILITIES;
   }
 
-  public boolean hasCatalog(String name) {
-    return catalogs.containsKey(name);
+  @Override
+  public List<ExternalCatalog> listCatalogs() {
+    return catalogs.entrySet().stream()
+        .<ExternalCatalog>map(entry -> new IcebergCatalog(entry.getKey(), entry.getValue(), this))
+        .toList();
   }
 
   private @Nullable RestCatalog findCatalog(String name) {
     return name.contains(".") ? catalogs.get(name.substring(0, name.indexOf('.'))) : null;
-  }
-
-  /** Returns the tables of a {@code database} that {@link #isOutsideName}. */
-  public List<String> listTables(String database) {
-    return IcebergErrors.call(
-        database, () -> requireNonNull(findCatalog(database)).listTables(database));
-  }
-
-  public List<String> listDatabases() {
-    return catalogs.entrySet().stream()
-        .flatMap(
-            catalog ->
-                IcebergErrors.call(catalog.getKey(), catalog.getValue()::listDatabases).stream())
-        .toList();
   }
 
   private RestTableHandle getRestHandle(String name, JobContext job) {
@@ -163,11 +142,6 @@ public final class IcebergConnector implements Connector {
     return new IcebergTable(handle, metadata, splitPlanner);
   }
 
-  /** See {@link RestCatalog#checkSpellings}. */
-  public void checkSpellings(String name, String sql) {
-    IcebergErrors.run(name, () -> requireNonNull(findCatalog(name)).checkSpellings(name, sql));
-  }
-
   /** See {@link FencedOperations#isUncommitted}. */
   public boolean isUncommitted(String name, JobContext job, String directory) {
     return IcebergErrors.call(
@@ -183,12 +157,8 @@ public final class IcebergConnector implements Connector {
         name, () -> FencedOperations.isCommitted(getRestHandle(name, job).findMetadata(), job));
   }
 
-  @Override
-  public Transaction beginCreate(String name, TableSpec spec, boolean mayReplace, JobContext job) {
-    return beginCreate(name, spec, mayReplace, null, job);
-  }
-
   /** If {@code replaced} is an Iceberg table, the new table continues its history. */
+  @Override
   public Transaction beginCreate(
       String name,
       TableSpec spec,

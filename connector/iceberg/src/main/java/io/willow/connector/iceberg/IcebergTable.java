@@ -98,12 +98,13 @@ final class IcebergTable implements TableSnapshot {
     properties.put(TableRecord.LOCATION, metadata.location());
     properties.put(StoredTableHandle.METADATA_LOCATION, metadata.metadataFileLocation());
     return new Metadata(
-        IcebergTypes.toSchema(files.schema().columns()),
-        IcebergPartitions.listFields(metadata.spec()),
-        files.getTotal(SnapshotSummary.TOTAL_RECORDS_PROP),
-        files.getTotal(SnapshotSummary.TOTAL_FILE_SIZE_PROP),
-        true,
-        properties);
+            IcebergTypes.toSchema(files.schema().columns()),
+            IcebergPartitions.listFields(metadata.spec()),
+            files.getTotal(SnapshotSummary.TOTAL_RECORDS_PROP),
+            files.getTotal(SnapshotSummary.TOTAL_FILE_SIZE_PROP),
+            true,
+            properties)
+        .withCapabilities(IcebergConnector.CAPABILITIES);
   }
 
   @Override

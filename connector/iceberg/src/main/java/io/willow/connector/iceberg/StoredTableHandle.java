@@ -36,7 +36,7 @@ record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
    * Changes with the snapshots and with each dropped column. The only property that is no path; the
    * records of earlier releases lack it.
    */
-  static final String CONTENT_ID = "content_id";
+  static final String CONTENT_ID = TableRecord.CONTENT_ID;
 
   /** Returns null unless {@code record} is that of an Iceberg table. */
   static @Nullable String findMetadataLocation(@Nullable TableRecord record) {

@@ -1,5 +1,6 @@
 package io.willow.coordinator.planning;
 
+import io.willow.coordinator.catalog.JobContexts;
 import io.willow.coordinator.driver.preparation.DriverLog;
 import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.spi.CommitLog;
@@ -55,7 +56,7 @@ record BlockingCommitLog(DriverLog log) implements CommitLog {
   public Set<String> selectSettledJobs(Set<String> jobIds) {
     Set<String> settled = new HashSet<>(jobIds);
     ThreadEventLoop.joinUnwrapped(log.listCommittingJobs())
-        .forEach(job -> settled.remove(Connectors.createContext(job).id()));
+        .forEach(job -> settled.remove(JobContexts.createContext(job).id()));
     return settled;
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.RunRequest;
 import io.willow.columnar.WillowException;
-import io.willow.connector.directory.DirectoryConnector;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationLock;
@@ -213,7 +212,7 @@ public final class JobOrdering {
             node.summary.overwrite() != null
                 && definitions.findStoredTable(node.name) instanceof TableDefinition table
                 && table.findRecord() instanceof TableRecord record
-                && DirectoryConnector.keepsSubdirectories(record);
+                && definitions.keepsSubdirectories(record);
         node.mayOverwriteDynamically =
             node.summary.overwrite() instanceof StatementSummary.Overwrite overwrite
                 && OverwriteModes.mayBeDynamic(overwrite, definitions.findStoredTable(node.name));

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
-import io.willow.connector.directory.DirectoryConnector;
 import io.willow.coordinator.driver.preparation.JobPreparer;
 import io.willow.coordinator.driver.preparation.PreparedJob;
 import io.willow.coordinator.state.CatalogChange;
@@ -15,6 +14,8 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.plan.node.PlanPrinter;
+import io.willow.spi.ExternalCatalog;
+import io.willow.spi.FileConnector;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
@@ -170,7 +171,8 @@ final class JobPreparation {
     ParsedStatement parsed = StatementParser.parseStatement(sql, context.getParameters());
     TableScope scope = parsed.session().getTableScope();
     for (String name : scope.usedNames()) {
-      if (context.getConnectors().getIceberg().hasCatalog(name)) {
+      if (!name.equals(ExternalCatalog.DEFAULT_NAME)
+          && context.getCatalogs().listCatalogNames().contains(name)) {
         throw new WillowException(
             ErrorCode.UNSUPPORTED,
             "USE %1$s names a catalog without a database. Write USE %1$s.DATABASE".formatted(name));
@@ -274,7 +276,7 @@ final class JobPreparation {
         new TableSpec(
             Schema.of(),
             List.of(),
-            DirectoryConnector.ATTACHED_FORMAT,
+            FileConnector.ATTACHED_FORMAT,
             source.path(),
             source.options(),
             false);
@@ -306,7 +308,7 @@ final class JobPreparation {
             true);
     return statements.prepareWrite(
         requireNonNull(copy.plan()),
-        context.getConnectors().getHive().beginExport(files, context.getJob()));
+        context.getCatalogs().getFileConnector().beginExport(files, context.getJob()));
   }
 
   private PlannedStatement.CreateTable planCopy(String table, List<String> partitionColumns) {
@@ -317,7 +319,7 @@ final class JobPreparation {
                 .map(TableStatements::quoteName)
                 .collect(Collectors.joining(", ", " PARTITIONED BY (", ")"));
     String sql =
-        "CREATE TABLE copied"
+        "CREATE TABLE `$copied`"
             + partitioning
             + " AS SELECT * FROM "
             + TableStatements.quoteName(table);

@@ -5,6 +5,7 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.spi.RowScope;
+import io.willow.spi.TableRecord;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.analysis.RowScopes;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class NameDefinitions {
   private final Map<String, TableDefinition> storedTables;
   private final UnaryOperator<String> locationResolver;
   private final BiFunction<String, RowScope, List<String>> linkFinder;
+  private final Predicate<TableRecord> keepsSubdirectories;
   private final Map<String, String> resolvedLocations = new HashMap<>();
 
   /**
@@ -35,7 +38,9 @@ public final class NameDefinitions {
       Map<String, List<String>> locations,
       Map<String, TableDefinition> storedTables,
       UnaryOperator<String> locationResolver,
-      BiFunction<String, RowScope, List<String>> linkFinder) {
+      BiFunction<String, RowScope, List<String>> linkFinder,
+      Predicate<TableRecord> keepsSubdirectories) {
+    this.keepsSubdirectories = keepsSubdirectories;
     this.storedTables = storedTables;
     this.linkFinder = linkFinder;
     this.viewInputs = new HashMap<>(viewInputs);
@@ -45,7 +50,17 @@ public final class NameDefinitions {
 
   NameDefinitions copyDefinitions() {
     return new NameDefinitions(
-        viewInputs, locations, storedTables, this::resolveLocation, linkFinder);
+        viewInputs,
+        locations,
+        storedTables,
+        this::resolveLocation,
+        linkFinder,
+        keepsSubdirectories);
+  }
+
+  /** See {@link io.willow.spi.FileConnector#keepsSubdirectories}. */
+  boolean keepsSubdirectories(TableRecord record) {
+    return keepsSubdirectories.test(record);
   }
 
   Map<String, List<String>> copyViewInputs() {

@@ -1,6 +1,5 @@
 package io.willow.coordinator.planning;
 
-import io.willow.connector.directory.DirectoryConnector;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.spi.TableRecord;
 import io.willow.sql.StatementSummary.Overwrite;
@@ -17,9 +16,7 @@ final class OverwriteModes {
     if (table instanceof TableDefinition.Managed managed) {
       return mayBeDynamic(overwrite, managed.partitionColumns(), managed.properties());
     }
-    if (table != null
-        && table.findRecord() instanceof TableRecord record
-        && record.connector().equals(DirectoryConnector.NAME)) {
+    if (table != null && table.findRecord() instanceof TableRecord record && record.isDirectory()) {
       return mayBeDynamic(overwrite, record.partitionColumns(), record.properties());
     }
     // The partitions and properties of an Iceberg table, or of a future table, are unknown.

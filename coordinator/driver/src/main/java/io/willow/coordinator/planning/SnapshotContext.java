@@ -6,8 +6,8 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
-import io.willow.connector.directory.DirectoryConnector;
-import io.willow.connector.directory.DirectorySnapshot;
+import io.willow.coordinator.catalog.CatalogManager;
+import io.willow.coordinator.catalog.JobContexts;
 import io.willow.coordinator.driver.preparation.JobPreparer;
 import io.willow.coordinator.driver.preparation.SplitList;
 import io.willow.coordinator.runtime.ThreadEventLoop;
@@ -25,10 +25,13 @@ import io.willow.plan.file.ColumnProfile;
 import io.willow.plan.file.ScanSplit;
 import io.willow.plan.file.TableTarget;
 import io.willow.plan.node.PlanNode;
+import io.willow.spi.ExternalCatalog;
 import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
+import io.willow.spi.PinnedListings;
 import io.willow.spi.ScanRequest;
 import io.willow.spi.SnapshotSelector;
+import io.willow.spi.TableCapability;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
@@ -74,9 +77,9 @@ final class SnapshotContext implements PlanningContext {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("prefetch-", 0).daemon().factory());
 
   private final JobPreparer.Request request;
-  private final Connectors connectors;
+  private final CatalogManager catalogs;
   private final JobContext job;
-  private final DirectorySnapshot directories;
+  private final PinnedListings directories;
   private final PlannerSettings settings;
   private final Map<String, TableSnapshot> tables = new ConcurrentHashMap<>();
   private final Map<String, String> outsideVersions = new ConcurrentHashMap<>();
@@ -91,14 +94,14 @@ final class SnapshotContext implements PlanningContext {
 
   SnapshotContext(
       JobPreparer.Request request,
-      Connectors connectors,
+      CatalogManager catalogs,
       PlannerSettings settings,
-      DirectorySnapshot directories) {
+      PinnedListings directories) {
     this.directories = directories;
     this.request = request;
-    this.connectors = connectors;
+    this.catalogs = catalogs;
     this.settings = settings;
-    JobContext identity = Connectors.createContext(request.job());
+    JobContext identity = JobContexts.createContext(request.job());
     job =
         new JobContext(
             identity.id(),
@@ -139,11 +142,7 @@ final class SnapshotContext implements PlanningContext {
                 prefetchedTables.put(
                     name,
                     CompletableFuture.supplyAsync(
-                        () ->
-                            requireNonNull(
-                                connectors.loadTable(
-                                    name, request.tables(), outsideVersions, directories, job)),
-                        PREFETCH_EXECUTOR)));
+                        () -> requireNonNull(loadTable(name)), PREFETCH_EXECUTOR)));
   }
 
   /** Plans the splits of different tables concurrently, ahead of {@link #planSplits}. */
@@ -185,17 +184,17 @@ final class SnapshotContext implements PlanningContext {
     return fileTableNames.containsValue(name)
         || (request.tables().containsKey(name)
             && request.tables().get(name).definition().findRecord() instanceof TableRecord record
-            && record.connector().equals(DirectoryConnector.NAME)
+            && record.isDirectory()
             && !getMetadata(name).partitionFields().isEmpty()
-            && !DirectoryConnector.keepsSubdirectories(record));
+            && !catalogs.getFileConnector().keepsSubdirectories(record));
   }
 
   long getSizeFactor() {
     return settings.sizeFactor();
   }
 
-  Connectors getConnectors() {
-    return connectors;
+  CatalogManager getCatalogs() {
+    return catalogs;
   }
 
   JobContext getJob() {
@@ -204,7 +203,7 @@ final class SnapshotContext implements PlanningContext {
 
   /** Makes the files of {@code spec} available to this job as the table {@code name}. */
   void attachFiles(String name, TableSpec spec) {
-    tables.put(name, connectors.getHive().loadFiles(spec, job, directories));
+    tables.put(name, catalogs.getFileConnector().loadFiles(spec, job, directories));
   }
 
   /**
@@ -229,22 +228,55 @@ final class SnapshotContext implements PlanningContext {
   }
 
   private @Nullable TableSnapshot loadTable(String name) {
-    if (!request.tables().containsKey(name) && connectors.getIceberg().isOutsideName(name)) {
-      Stream<String> views =
-          request.tables().values().stream()
-              .map(
-                  table ->
-                      table.definition() instanceof TableDefinition.View view ? view.sql() : "");
-      String sql =
-          Stream.of(
-                  Stream.of(request.job().spec().describeStatement()),
-                  request.run().parameters().values().stream(),
-                  views)
-              .flatMap(texts -> texts)
-              .collect(Collectors.joining(" "));
-      connectors.getIceberg().checkSpellings(name, sql);
+    if (findCatalog(name) instanceof ExternalCatalog catalog) {
+      catalog.checkSpellings(name, this::joinJobTexts);
+      return catalog.loadTable(name, outsideVersions, directories, job);
     }
-    return connectors.loadTable(name, request.tables(), outsideVersions, directories, job);
+    TableVersion version = request.tables().get(name);
+    if (version == null || version.definition() instanceof TableDefinition.View) {
+      return null;
+    }
+    return version.definition().findRecord() instanceof TableRecord record
+        ? catalogs.getConnector(record.connector()).loadTable(name, record, job, directories)
+        : new ManagedTable(version, request.tables(), catalogs.getSplitPlanner());
+  }
+
+  /** Returns the external catalog of {@code name}, unless Willow's own catalog has that name. */
+  @Nullable ExternalCatalog findCatalog(String name) {
+    return request.tables().containsKey(name) ? null : catalogs.findCatalog(name);
+  }
+
+  /** Returns all texts in which the job may spell a table's name. */
+  private String joinJobTexts() {
+    Stream<String> views =
+        request.tables().values().stream()
+            .map(
+                table -> table.definition() instanceof TableDefinition.View view ? view.sql() : "");
+    return Stream.of(
+            Stream.of(request.job().spec().describeStatement()),
+            request.run().parameters().values().stream(),
+            views)
+        .flatMap(texts -> texts)
+        .collect(Collectors.joining(" "));
+  }
+
+  @Override
+  public TableSpec resolveSpec(String name, TableSpec spec) {
+    return findNewTableCatalog(name) instanceof ExternalCatalog catalog
+        ? catalog.resolveSpec(name, spec)
+        : spec;
+  }
+
+  @Override
+  public Set<TableCapability> getCapabilities(String name, TableSpec spec) {
+    return findNewTableCatalog(name) instanceof ExternalCatalog catalog
+        ? catalog.getCapabilities(spec)
+        : catalogs.getCapabilities(name, spec);
+  }
+
+  /** A directory write is planned like a table with an empty name. */
+  private @Nullable ExternalCatalog findNewTableCatalog(String name) {
+    return name.isEmpty() ? null : findCatalog(name);
   }
 
   TableSnapshot getTable(String name) {
@@ -277,7 +309,7 @@ final class SnapshotContext implements PlanningContext {
   boolean isDirectoryTable(String name) {
     return request.tables().get(name) instanceof TableVersion table
         && table.definition().findRecord() instanceof TableRecord record
-        && record.connector().equals(DirectoryConnector.NAME);
+        && record.isDirectory();
   }
 
   /**
@@ -356,15 +388,17 @@ final class SnapshotContext implements PlanningContext {
 
   @Override
   public List<String> listOutsideTables(String database) {
-    connectors.checkCatalogIsConfigured(database);
-    return connectors.getIceberg().isOutsideName(database)
-        ? connectors.getIceberg().listTables(database)
+    catalogs.checkCatalogIsConfigured(database);
+    return catalogs.findCatalog(database) instanceof ExternalCatalog catalog
+        ? catalog.listTables(database)
         : List.of();
   }
 
   @Override
   public List<String> listOutsideDatabases() {
-    return connectors.getIceberg().listDatabases();
+    return catalogs.listCatalogs().stream()
+        .flatMap(catalog -> catalog.listDatabases().stream())
+        .toList();
   }
 
   @Override

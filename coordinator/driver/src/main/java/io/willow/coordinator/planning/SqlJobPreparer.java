@@ -2,7 +2,8 @@ package io.willow.coordinator.planning;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.connector.directory.DirectorySnapshot;
+import io.willow.coordinator.catalog.CatalogManager;
+import io.willow.coordinator.catalog.JobContexts;
 import io.willow.coordinator.driver.preparation.DriverLog;
 import io.willow.coordinator.driver.preparation.JobPreparer;
 import io.willow.coordinator.driver.preparation.PreparedJob;
@@ -13,6 +14,8 @@ import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.plan.CancellableThread;
+import io.willow.spi.ExternalCatalog;
+import io.willow.spi.PinnedListings;
 import io.willow.sql.session.TableScope;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -52,7 +55,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
    */
   private final PlannerPool externalPool = new PlannerPool("external-planner-");
 
-  private final Connectors connectors;
+  private final CatalogManager catalogs;
   private final SubqueryRunner subqueryRunner;
 
   /** The plans of the subqueries for which a planner thread waits. */
@@ -62,13 +65,13 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   private final PlanningCrashes crashes;
 
   public SqlJobPreparer(
-      Connectors connectors,
+      CatalogManager catalogs,
       SubqueryRunner subqueryRunner,
       PlannerSettings settings,
       PlanningCrashes crashes) {
     this.crashes = crashes;
     this.subqueryRunner = subqueryRunner;
-    this.connectors = connectors;
+    this.catalogs = catalogs;
     this.settings = settings;
   }
 
@@ -101,7 +104,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
             || request.tables().values().stream()
                 .anyMatch(table -> table.definition().findRecord() != null)
             || Stream.concat(spec.inputs().stream(), Stream.ofNullable(spec.target()))
-                .anyMatch(connectors.getIceberg()::isOutsideName);
+                .anyMatch(catalogs::isOutsideName);
     return isExternal ? externalPool : internalPool;
   }
 
@@ -109,19 +112,20 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
     request.job().spec().listTargets().stream()
         .filter(target -> !target.contains("/") && !request.tables().containsKey(target))
         .map(TableScope::getDatabase)
-        .forEach(connectors::checkCatalogIsConfigured);
-    connectors.inheritEndpointVerification(request.job(), request.tables());
+        .forEach(catalogs::checkCatalogIsConfigured);
+    catalogs.inheritEndpointVerification(request.job(), request.tables());
     ExternalUse use =
         request.job().execution() instanceof Job.Execution execution
             ? execution.externalUse()
             : ExternalUse.NONE;
-    DirectorySnapshot restored =
-        DirectorySnapshot.decodeListings(
-            use.tableVersions().getOrDefault(ExternalUse.DIRECTORY_LISTINGS, ""));
+    PinnedListings restored =
+        catalogs
+            .getFileConnector()
+            .restoreListings(use.tableVersions().getOrDefault(ExternalUse.DIRECTORY_LISTINGS, ""));
     try {
       PreparedJob prepared = planJob(request, restored);
-      connectors.verifyOutputEndpoint(prepared.externalUse());
-      if (restored.findSketchedSnapshot().orElse(null) instanceof DirectorySnapshot sketched) {
+      catalogs.verifyOutputEndpoint(prepared.externalUse());
+      if (restored.findSketchedSnapshot().orElse(null) instanceof PinnedListings sketched) {
         restored = sketched;
         return planJob(request, restored);
       }
@@ -131,16 +135,16 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
         throw e;
       }
       // The earlier driver's input no longer exists, so the job starts over on the current one.
-      return planJob(request, new DirectorySnapshot());
+      return planJob(request, catalogs.getFileConnector().restoreListings(""));
     }
   }
 
-  private PreparedJob planJob(Request request, DirectorySnapshot directories) {
+  private PreparedJob planJob(Request request, PinnedListings directories) {
     Job job = request.job();
     try {
       return new JobPreparation(
               request,
-              new SnapshotContext(request, connectors, settings, directories),
+              new SnapshotContext(request, catalogs, settings, directories),
               query -> choosePool(request).callWithSpareThread(() -> runSubquery(job, query)))
           .prepareJob();
     } catch (WillowException e) {
@@ -148,8 +152,8 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
       if (job.execution() instanceof Job.Execution execution
           && execution.epoch() > 1
           && job.spec().target() instanceof String target
-          && connectors.getIceberg().isOutsideName(target)
-          && connectors.getIceberg().isCommitted(target, Connectors.createContext(job))) {
+          && catalogs.findCatalog(target) instanceof ExternalCatalog catalog
+          && catalog.isCommitted(target, JobContexts.createContext(job))) {
         return TableStatements.NO_EFFECT;
       }
       throw e;
@@ -169,13 +173,13 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> recoverCommit(Job job, PendingCommit commit, DriverLog log) {
-    connectors.inheritEndpointVerification(job, Map.of());
+    catalogs.inheritEndpointVerification(job, Map.of());
     return CompletableFuture.supplyAsync(
         () ->
-            connectors
+            catalogs
                 .getConnector(commit.connector())
                 .recoverCommit(
-                    commit.intent(), Connectors.createContext(job), new BlockingCommitLog(log)),
+                    commit.intent(), JobContexts.createContext(job), new BlockingCommitLog(log)),
         TransactionCommitter.EXECUTOR);
   }
 
@@ -183,12 +187,12 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   public boolean writesOutsideCluster(JobSpec spec) {
     return spec.statement() instanceof JobSpec.Export
         || spec.locks().locations().stream().anyMatch(LocationLock::isWrite)
-        || spec.listTargets().stream().anyMatch(connectors.getIceberg()::isOutsideName);
+        || spec.listTargets().stream().anyMatch(catalogs::isOutsideName);
   }
 
   @Override
   public void deleteOutput(Job job, String directory) {
-    TransactionCommitter.startDeletion(directory, () -> connectors.deleteOutput(job, directory));
+    TransactionCommitter.startDeletion(directory, () -> catalogs.deleteOutput(job, directory));
   }
 
   /** Loads the planner's classes, which would otherwise add seconds to the first job. */

@@ -12,6 +12,8 @@ import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.plan.node.JobPlan;
 import io.willow.plan.node.PlanNode;
+import io.willow.spi.Connector;
+import io.willow.spi.ExternalCatalog;
 import io.willow.spi.ScanRequest;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableRecord;
@@ -52,18 +54,24 @@ final class TableStatements {
   /** Returns whether {@code name} is a table or a view, without reading its files. */
   boolean hasEntry(String name) {
     return request.tables().containsKey(name)
-        || (context.getConnectors().getIceberg().isOutsideName(name)
-            && context.findTable(name) != null);
+        || (context.getCatalogs().isOutsideName(name) && context.findTable(name) != null);
   }
 
   /** Creates or replaces the target. {@code plan} writes its rows, or is {@link #NO_STAGES}. */
   PreparedJob createTable(JobPlan plan, TableSpec spec) {
     String name = getTargetName();
+    if (context.findCatalog(name) instanceof ExternalCatalog catalog) {
+      return prepareWrite(plan, catalog.beginCreate(name, spec, hasEntry(name), context.getJob()));
+    }
+    TableRecord replaced =
+        request.tables().get(name) instanceof TableVersion table
+            ? table.definition().findRecord()
+            : null;
     return prepareWrite(
         plan,
-        context
-            .getConnectors()
-            .beginCreate(name, spec, hasEntry(name), request.tables().get(name), context.getJob()));
+        context.getCatalogs().findConnector(spec) instanceof Connector connector
+            ? connector.beginCreate(name, spec, hasEntry(name), replaced, context.getJob())
+            : ManagedTable.beginCreate(spec));
   }
 
   /** Drops a table or a view that exists. */
@@ -72,13 +80,13 @@ final class TableStatements {
     TableVersion version = request.tables().get(name);
     if (version == null) {
       return prepareWrite(
-          NO_STAGES, context.getConnectors().getIceberg().beginDrop(name, context.getJob()));
+          NO_STAGES, requireNonNull(context.findCatalog(name)).beginDrop(name, context.getJob()));
     }
     return version.definition().findRecord() instanceof TableRecord record
         ? prepareWrite(
             NO_STAGES,
             context
-                .getConnectors()
+                .getCatalogs()
                 .getConnector(record.connector())
                 .beginDrop(name, context.getJob()))
         : PreparedJob.ofChange(new CatalogChange.Drop());
@@ -90,7 +98,7 @@ final class TableStatements {
 
   PreparedJob writeDirectory(JobPlan plan, TableSpec spec) {
     return prepareWrite(
-        plan, context.getConnectors().getHive().beginDirectoryWrite(spec, context.getJob()));
+        plan, context.getCatalogs().getFileConnector().beginDirectoryWrite(spec, context.getJob()));
   }
 
   PreparedJob changeTable(TableChange change) {
@@ -103,7 +111,7 @@ final class TableStatements {
             ErrorCode.TABLE_ALREADY_EXISTS, "Table " + rename.name() + " already exists");
       }
       if (request.tables().containsKey(getTargetName())) {
-        if (context.getConnectors().getIceberg().isOutsideName(rename.name())) {
+        if (context.getCatalogs().isOutsideName(rename.name())) {
           throw new WillowException(
               ErrorCode.UNSUPPORTED,
               "Cannot move table " + getTargetName() + " to another catalog as " + rename.name());

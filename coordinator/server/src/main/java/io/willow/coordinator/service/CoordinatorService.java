@@ -23,7 +23,6 @@ import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
-import io.willow.connector.directory.DirectoryConnector;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.history.HistoryStore;
 import io.willow.coordinator.history.JobHistory;
@@ -38,10 +37,9 @@ import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
-import io.willow.filesystem.ExternalStorage;
-import io.willow.format.table.FileCatalog;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.DataClient;
+import io.willow.spi.FileConnector;
 import io.willow.spi.JobContext;
 import io.willow.spi.TableRecord;
 import io.willow.sql.TargetFiles;
@@ -68,7 +66,7 @@ public final class CoordinatorService implements CoordinatorApi {
   private final ClusterState state;
   private final WorkerRegistry workers;
   private final WorkerTelemetry telemetry;
-  private final DirectoryConnector hive;
+  private final FileConnector files;
   private final JobSubmitter submitter;
   private final JobReporter jobReporter;
   private final RunReporter runReporter;
@@ -89,11 +87,10 @@ public final class CoordinatorService implements CoordinatorApi {
       HistoryStore history,
       PeerNetwork peers,
       DataClient dataClient,
-      ExternalStorage storage,
-      FileCatalog files) {
+      FileConnector files) {
     this.state = state;
     this.workers = workers;
-    hive = new DirectoryConnector(storage, files);
+    this.files = files;
     this.access = access;
     this.telemetry = telemetry;
     this.submitter = submitter;
@@ -258,14 +255,15 @@ public final class CoordinatorService implements CoordinatorApi {
   public TableInfo getTable(String name) {
     TableVersion table = findTable(name);
     TableInfo info = describeTable(table, List.of());
-    if (!(table.definition().findRecord() instanceof TableRecord record)
-        || !record.connector().equals(DirectoryConnector.NAME)) {
+    if (!(table.definition().findRecord() instanceof TableRecord record) || !record.isDirectory()) {
       return info;
     }
     try {
       // Newer files may have added or widened columns.
       Schema schema =
-          hive.loadTable(name, record, new JobContext("", Instant.now())).getMetadata().schema();
+          requireNonNull(files.loadTable(name, record, new JobContext("", Instant.now())))
+              .getMetadata()
+              .schema();
       return new TableInfo(
           info.name(),
           info.kind(),
@@ -380,13 +378,13 @@ public final class CoordinatorService implements CoordinatorApi {
     return describeTable(
         table,
         table.definition().findRecord() instanceof TableRecord record
-            ? DirectoryConnector.listWarnings(record)
+            ? files.listWarnings(record)
             : listImportWarnings(source));
   }
 
   private List<String> listImportWarnings(TableSource source) {
     try {
-      return hive.listWarnings(source.path(), source.options());
+      return files.listWarnings(source.path(), source.options());
     } catch (UncheckedIOException | WillowException _) {
       // The job has committed, so files that have since been removed must not fail the request.
       return List.of();

@@ -1,8 +1,7 @@
 package io.willow.coordinator.service;
 
 import io.willow.columnar.WillowException;
-import io.willow.connector.directory.DirectoryConnector;
-import io.willow.connector.directory.PartitionLinks;
+import io.willow.coordinator.catalog.CatalogManager;
 import io.willow.coordinator.planning.NameDefinitions;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.ClusterState;
@@ -10,7 +9,6 @@ import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
-import io.willow.filesystem.ExternalStorage;
 import io.willow.spi.TableRecord;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.script.CacheScope;
@@ -52,12 +50,12 @@ public final class DefinitionLoader {
   private final EventLoopClient access;
   private final ClusterState state;
 
-  private final ExternalStorage storage;
+  private final CatalogManager catalogs;
 
-  public DefinitionLoader(EventLoopClient access, ClusterState state, ExternalStorage storage) {
+  public DefinitionLoader(EventLoopClient access, ClusterState state, CatalogManager catalogs) {
     this.state = state;
     this.access = access;
-    this.storage = storage;
+    this.catalogs = catalogs;
   }
 
   /** Returns {@code job} with the locks of the names and locations that it reaches indirectly. */
@@ -82,8 +80,7 @@ public final class DefinitionLoader {
     while (!pending.isEmpty()) {
       List<String> batch = pending.stream().distinct().toList();
       for (Definitions definitions :
-          access.callOnLoop(
-              () -> batch.stream().map(name -> findDefinitions(state, name)).toList())) {
+          access.callOnLoop(() -> batch.stream().map(name -> findDefinitions(name)).toList())) {
         List<String> inputs = new ArrayList<>(definitions.storedInputs());
         definitions.writes().stream()
             .filter(PendingWrite::createsView)
@@ -101,8 +98,9 @@ public final class DefinitionLoader {
         viewInputs,
         locations,
         storedTables,
-        location -> storage.resolveLocation(TableScope.formatPathName(location)),
-        new PartitionLinks(storage)::listTargets);
+        location -> catalogs.resolveLocation(TableScope.formatPathName(location)),
+        catalogs.getFileConnector().createLinkFinder(),
+        catalogs.getFileConnector()::keepsSubdirectories);
   }
 
   CacheScope.NameKind findNameKind(String name) {
@@ -112,16 +110,16 @@ public final class DefinitionLoader {
               || table.definition() instanceof TableDefinition.View) {
             return CacheScope.NameKind.UNKNOWN;
           }
-          return findDefinitions(state, name).locations().isEmpty()
+          return findDefinitions(name).locations().isEmpty()
               ? CacheScope.NameKind.TABLE
               : CacheScope.NameKind.DIRECTORY;
         });
   }
 
-  private static Definitions findDefinitions(ClusterState state, String name) {
+  private Definitions findDefinitions(String name) {
     Set<String> locations = new TreeSet<>();
     if (state.getCatalog().findRecord(name) instanceof TableRecord record) {
-      locations.addAll(DirectoryConnector.listLocations(record));
+      locations.addAll(catalogs.getFileConnector().listLocations(record));
     }
     for (Job job : state.getJobs().listUnfinishedWriters(name)) {
       job.spec().locks().locations().stream()

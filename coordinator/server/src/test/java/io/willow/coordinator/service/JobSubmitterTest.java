@@ -8,6 +8,7 @@ import io.willow.api.ApiException;
 import io.willow.api.JobState;
 import io.willow.api.QueryRequest;
 import io.willow.api.RunRequest;
+import io.willow.coordinator.ConnectorWiring;
 import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.runtime.ReplicatedLog;
@@ -22,11 +23,13 @@ import io.willow.coordinator.state.RunRetention;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.StateListener;
 import io.willow.filesystem.ExternalStorage;
+import io.willow.format.table.FileCatalog;
 import io.willow.sql.script.Script;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -59,7 +62,14 @@ class JobSubmitterTest {
       proposer = new Proposer(sessionId, loop, this, 0);
       access = new EventLoopClient(loop, proposer, this::getLeaderId);
       DefinitionLoader definitions =
-          new DefinitionLoader(access, state, new ExternalStorage(new Properties()));
+          new DefinitionLoader(
+              access,
+              state,
+              ConnectorWiring.createCatalogManager(
+                  new ExternalStorage(new Properties()),
+                  new FileCatalog(new ExternalStorage(new Properties())),
+                  Map.of(),
+                  _ -> Optional.empty()));
       submitter = new JobSubmitter(access, sessionId, state, proposer, definitions, 0);
     }
 

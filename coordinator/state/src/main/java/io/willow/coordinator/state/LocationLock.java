@@ -1,7 +1,7 @@
 package io.willow.coordinator.state;
 
 import io.willow.columnar.WillowException;
-import io.willow.connector.directory.PathGlobs;
+import io.willow.spi.Globs;
 import io.willow.spi.RowScope;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -90,8 +90,7 @@ public record LocationLock(String name, String location, boolean isWrite) {
     try {
       return glob.equals(segment)
           || (mayMatch(glob, segment)
-              && (WILDCARD.matcher(segment).find()
-                  || PathGlobs.compilePattern(glob).test(segment)));
+              && (WILDCARD.matcher(segment).find() || Globs.compilePattern(glob).test(segment)));
     } catch (WillowException | IllegalArgumentException reportedByItsJob) {
       return true;
     }

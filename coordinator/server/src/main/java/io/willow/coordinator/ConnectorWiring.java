@@ -1,0 +1,34 @@
+package io.willow.coordinator;
+
+import io.willow.connector.directory.DirectoryConnectorFactory;
+import io.willow.connector.iceberg.IcebergConnectorFactory;
+import io.willow.coordinator.catalog.CatalogManager;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.format.table.FileCatalog;
+import io.willow.format.table.SplitPlanner;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** The only class that names connector implementations. */
+public final class ConnectorWiring {
+  private ConnectorWiring() {}
+
+  /** See {@link CatalogManager} for {@code coordinatorFinder}. */
+  public static CatalogManager createCatalogManager(
+      ExternalStorage storage,
+      FileCatalog files,
+      Map<String, String> settings,
+      Function<String, Optional<String>> coordinatorFinder) {
+    SplitPlanner splitPlanner = new SplitPlanner(files);
+    return new CatalogManager(
+        storage,
+        splitPlanner,
+        List.of(
+            new DirectoryConnectorFactory(storage, files),
+            new IcebergConnectorFactory(storage, splitPlanner)),
+        settings,
+        coordinatorFinder);
+  }
+}

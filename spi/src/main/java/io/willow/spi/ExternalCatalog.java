@@ -1,0 +1,54 @@
+package io.willow.spi;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A catalog outside the cluster, from the settings {@code catalog.NAME.*}. Thread-safe.
+ *
+ * <p>Names are lower-case and resolved: {@code catalog.database.table}, or in the {@link
+ * #DEFAULT_NAME default catalog} {@code database.table} and {@code table}.
+ */
+public interface ExternalCatalog {
+  /** The catalog of this name has the names without a catalog that Willow's own catalog lacks. */
+  String DEFAULT_NAME = "spark_catalog";
+
+  String getName();
+
+  /**
+   * Returns null for a view and for a name that does not exist.
+   *
+   * @param pinnedVersions by table, the version that the job has read; a first load may add it
+   */
+  @Nullable TableSnapshot loadTable(
+      String name, Map<String, String> pinnedVersions, PinnedListings listings, JobContext job);
+
+  /** Throws if {@code sql} may mean another table than the lower-case {@code name}. */
+  default void checkSpellings(String name, Supplier<String> sql) {}
+
+  List<String> listTables(String database);
+
+  List<String> listDatabases();
+
+  /** Adds what the catalog chooses for a new table, such as its location, to {@code spec}. */
+  default TableSpec resolveSpec(String name, TableSpec spec) {
+    return spec;
+  }
+
+  /** Returns the capabilities of a table that is created with {@code spec}. */
+  Set<TableCapability> getCapabilities(TableSpec spec);
+
+  /** {@code spec} is based on a result of {@link #resolveSpec}. */
+  Transaction beginCreate(String name, TableSpec spec, boolean mayReplace, JobContext job);
+
+  Transaction beginDrop(String name, JobContext job);
+
+  /** Returns whether the entry {@code name} shows the job's commit. */
+  boolean isCommitted(String name, JobContext job);
+
+  /** Returns whether the job's output {@code directory} certainly has no committed file. */
+  boolean isUncommitted(String name, JobContext job, String directory);
+}

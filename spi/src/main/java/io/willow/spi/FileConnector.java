@@ -1,0 +1,41 @@
+package io.willow.spi;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+
+/** The connector of plain directories, which also reads and writes paths without a table. */
+public interface FileConnector extends Connector {
+  /** The connector's name in stored records. */
+  String NAME = "hive";
+
+  /** The format of a {@link TableSpec} whose properties are the options of {@code table attach}. */
+  String ATTACHED_FORMAT = "$attached";
+
+  /** {@code text} is a result of {@link PinnedListings#encodeListings}, or empty for a new job. */
+  PinnedListings restoreListings(String text);
+
+  /** Returns the files of {@code spec} as a table without a catalog entry. */
+  TableSnapshot loadFiles(TableSpec spec, JobContext job, PinnedListings listings);
+
+  /** Begins INSERT OVERWRITE DIRECTORY. */
+  Transaction beginDirectoryWrite(TableSpec spec, JobContext job);
+
+  /** Begins an export to a directory that is new or empty. */
+  Transaction beginExport(TableSpec spec, JobContext job);
+
+  /** Returns the files, directories and globs of a table of this connector; none for another's. */
+  List<String> listLocations(TableRecord record);
+
+  /** Returns true only if an overwrite keeps the plain subdirectories of the table's partitions. */
+  boolean keepsSubdirectories(TableRecord record);
+
+  /** Returns a caching search for the targets of the links through which a location has rows. */
+  BiFunction<String, RowScope, List<String>> createLinkFinder();
+
+  /** Describes the columns of a table that may be meant as another type. */
+  List<String> listWarnings(TableRecord record);
+
+  /** Returns the warnings that attaching {@code location} would give. */
+  List<String> listWarnings(String location, Map<String, String> options);
+}

@@ -302,9 +302,9 @@ INSERT INTO $d VALUES (1, 'a', 0), (2, 'b', 1);
 CREATE TABLE IF NOT EXISTS $d_like LIKE $d LOCATION '$dir_like';
 SELECT * FROM $d;
 
--- Willow: ['failed']
 CREATE TABLE $d USING parquet PARTITIONED BY (p) LOCATION '$dir' AS SELECT 1 AS id, 2 AS p;
 ALTER TABLE $d DROP PARTITION (p = 2);
+SELECT * FROM $d;
 
 -- Willow: ['failed']
 CREATE TABLE $d (id INT) PARTITIONED BY (p INT) STORED AS TEXTFILE LOCATION '$dir';

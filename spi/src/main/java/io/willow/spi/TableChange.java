@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A change of a table that writes no rows. A path names a column and then struct fields. */
@@ -18,9 +19,22 @@ public sealed interface TableChange {
   record AlterColumns(List<ColumnChange> changes, AlterProperties properties)
       implements TableChange {}
 
-  /** {@code locations} is keyed by the values of a partition, as in {@link WriteMode.Overwrite}. */
+  /**
+   * {@code locations} is keyed by the values of a partition, as in {@link WriteMode.Overwrite}. An
+   * empty location stands for the partition's default directory.
+   */
   record AddPartitions(Map<Map<String, String>, String> locations, ExistingPartition ifExists)
       implements TableChange {}
+
+  /**
+   * Removes partitions from a directory table. No match is no error.
+   *
+   * @param filter as {@link ScanRequest#partitionFilter}, but exact for the values of all columns
+   */
+  record DropPartitions(Predicate<Map<String, String>> filter) implements TableChange {}
+
+  /** Adds each partition that has a directory beneath a directory table's location. */
+  record RecoverPartitions() implements TableChange {}
 
   /** The effect of ADD PARTITION, ADD IF NOT EXISTS PARTITION and SET LOCATION, respectively. */
   enum ExistingPartition {

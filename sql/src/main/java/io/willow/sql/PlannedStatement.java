@@ -1,10 +1,13 @@
 package io.willow.sql;
 
+import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.plan.node.JobPlan;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableSpec;
 import io.willow.sql.syntax.IfExists;
+import io.willow.sql.syntax.Operator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,12 @@ public sealed interface PlannedStatement {
 
   /** Deletes the partitions that have all of {@code values}, which are given as text. */
   record DeletePartitions(Map<String, @Nullable String> values) implements PlannedStatement {}
+
+  /** Removes the partitions of a directory table that meet all comparisons of any list. */
+  record DropPartitions(List<List<PartitionComparison>> partitions) implements PlannedStatement {}
+
+  /** {@code operator} is as in the statement's condition, and {@code value} is given as text. */
+  record PartitionComparison(Field column, Operator operator, @Nullable String value) {}
 
   /** {@code locations} is keyed by all values of a partition, as text. */
   record AddPartitions(

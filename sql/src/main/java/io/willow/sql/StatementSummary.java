@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     it is dynamic
  * @param impliedInputs by a name like {@code table.history}: the input that the statement reads
  *     only if no table has that name
+ * @param isRefresh whether the statement only makes existing directories partitions of its target
  */
 public record StatementSummary(
     @Nullable String target,
@@ -33,7 +34,8 @@ public record StatementSummary(
     boolean keepsRows,
     @Nullable Overwrite overwrite,
     TargetFiles targetFiles,
-    Map<String, String> impliedInputs) {
+    Map<String, String> impliedInputs,
+    boolean isRefresh) {
   /**
    * What the text says about the partitions that an overwrite replaces.
    *
@@ -59,7 +61,8 @@ public record StatementSummary(
         false,
         null,
         targetFiles,
-        Map.of());
+        Map.of(),
+        false);
   }
 
   /** Returns the summary without the inputs that are implied only by names that {@code isTable}. */
@@ -82,7 +85,8 @@ public record StatementSummary(
         keepsRows,
         overwrite,
         targetFiles,
-        Map.of());
+        Map.of(),
+        isRefresh);
   }
 
   /** The input of a statement that lists the catalog. No table can have this name. */

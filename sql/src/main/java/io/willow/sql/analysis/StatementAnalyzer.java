@@ -44,7 +44,14 @@ public final class StatementAnalyzer {
         findTargetFiles(statement),
         statement.query() instanceof QueryNode query
             ? session.wrapQuery(query).findImpliedTables()
-            : Map.of());
+            : Map.of(),
+        isRefresh(statement));
+  }
+
+  private static boolean isRefresh(Statement statement) {
+    return statement instanceof Statement.RecoverPartitions
+        || (statement instanceof Statement.AddPartitions add
+            && add.locations().values().stream().allMatch(String::isEmpty));
   }
 
   /** Returns the names of the tables and views that {@code statement} reads. */
@@ -82,7 +89,7 @@ public final class StatementAnalyzer {
   private static boolean keepsRows(Statement statement) {
     return switch (statement) {
       case Statement.Insert insert -> !insert.overwrite();
-      case Statement.DeletePartitions delete -> !delete.partitions().contains(Map.of());
+      case Statement.DeletePartitions delete -> !delete.partitions().contains(List.of());
       default -> findTargetFiles(statement).keepsLocations();
     };
   }
@@ -94,7 +101,10 @@ public final class StatementAnalyzer {
       case Statement.WriteDirectory write -> new TargetFiles(List.of(write.target()), false, true);
       case Statement.Insert _ -> TargetFiles.OF_INSERT;
       case Statement.AddPartitions add ->
-          new TargetFiles(List.copyOf(add.locations().values()), true, false);
+          new TargetFiles(
+              Lists.filter(List.copyOf(add.locations().values()), location -> !location.isEmpty()),
+              true,
+              false);
       case Statement.ChangeTable(_, TableChange.SetLocation(String location)) ->
           new TargetFiles(List.of(location), true, false);
       case Statement.CreateView view ->

@@ -89,7 +89,7 @@ record ConstantBuilder(ParseContext context) {
   }
 
   /** A typed literal stays a cast of its text, since its value depends on the session. */
-  private Expression readPartitionValue(ConstantContext tree) {
+  Expression readPartitionValue(ConstantContext tree) {
     return switch (buildConstant(tree)) {
       case Constant constant -> constant.literal();
       case Cast(_, Constant text, DataType type, _) ->

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Takes the syntax that Willow accepts beyond Spark out of a statement's tokens, and keeps each
  * piece under the token that precedes it: QUALIFY, ANY or ALL before a subquery, ORDER BY among a
  * function's arguments, a window that extends another, PIVOT's alias, Iceberg's clauses of ALTER
- * TABLE, and the ANALYZE of EXPLAIN. It is applied only to a statement that Spark's grammar
- * rejects, so it cannot change the meaning of Spark SQL.
+ * TABLE, Hive's comparisons in DROP PARTITION, and the ANALYZE of EXPLAIN. It is applied only to a
+ * statement that Spark's grammar rejects, so it cannot change the meaning of Spark SQL.
  */
 final class GrammarExtensions {
   private static final Set<Integer> QUALIFY_TERMINATORS =
@@ -43,7 +43,8 @@ final class GrammarExtensions {
     ARGUMENT_ORDER,
     BASE_WINDOW,
     PIVOT_ALIAS,
-    ICEBERG_CLAUSE
+    ICEBERG_CLAUSE,
+    PARTITION_COMPARISON
   }
 
   private record Anchor(Kind kind, Token precedingToken) {}
@@ -70,6 +71,9 @@ final class GrammarExtensions {
         pieces.put(
             new Anchor(Kind.ICEBERG_CLAUSE, remaining.getLast()), tokens.subList(index, end));
         Stream.of(CLUSTER, BY, NONE).forEach(type -> remaining.add(changeType(token, type)));
+      } else if (isPartitionComparison(tokens, index)) {
+        addPiece(Kind.PARTITION_COMPARISON, remaining.getLast(), List.of(token));
+        remaining.add(changeType(token, EQ));
       } else if (isQualify(tokens, index)) {
         end = findEnd(tokens, index + 1, QUALIFY_TERMINATORS);
         addPiece(Kind.QUALIFY, remaining.getLast(), tokens.subList(index + 1, end));
@@ -115,6 +119,13 @@ final class GrammarExtensions {
         && tokens.get(index).getText().equalsIgnoreCase("write")
         && index + 1 < tokens.size()
         && tokens.get(index + 1).getText().matches("(?i)(un)?ordered|locally|distributed");
+  }
+
+  private static boolean isPartitionComparison(List<Token> tokens, int index) {
+    return getType(tokens, 0) == ALTER
+        && getType(tokens, index) != EQ
+        && COMPARISONS.contains(getType(tokens, index))
+        && getType(tokens, findOpeningParenthesis(tokens, index) - 1) == PARTITION;
   }
 
   private static boolean isQualify(List<Token> tokens, int index) {

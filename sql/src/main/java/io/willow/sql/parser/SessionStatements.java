@@ -29,8 +29,6 @@ record SessionStatements(ParseContext context, Session session) {
       case AnalyzeContext _,
           AnalyzeTablesContext _,
           RefreshTableContext _,
-          RepairTableContext _,
-          RecoverPartitionsContext _,
           UncacheTableContext _,
           ClearCacheContext _,
           CommentTableContext _,
@@ -39,8 +37,10 @@ record SessionStatements(ParseContext context, Session session) {
           true;
       // The grammar takes any text as a path, including a further statement.
       case RefreshResourceContext refresh -> refresh.stringLit() != null || isSingleWord(refresh);
-      case AddTablePartitionContext add ->
-          add.partitionSpecLocation().stream().allMatch(item -> item.locationSpec() == null);
+      case RepairTableContext repair -> repair.DROP() != null;
+      // GrammarExtensions lets this statement stand in for WRITE ORDERED BY.
+      case RecoverPartitionsContext recover ->
+          recover.RECOVER().getText().equalsIgnoreCase("write");
       default -> false;
     };
   }

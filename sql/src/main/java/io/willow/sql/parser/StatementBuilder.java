@@ -2,8 +2,6 @@ package io.willow.sql.parser;
 
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
-import io.willow.plan.expression.Expression;
-import io.willow.spi.TableChange.ExistingPartition;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.session.Session;
@@ -21,16 +19,14 @@ import io.willow.sql.syntax.Statement;
 import io.willow.sql.syntax.Statement.InspectCatalog;
 import io.willow.sql.syntax.Statement.InspectTable;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
-import org.jspecify.annotations.Nullable;
 
 /** Builds the statement of a job from its parse tree. */
 record StatementBuilder(ParseContext context, Session session) {
   Statement buildStatement(ParserRuleContext tree) {
     CreateBuilder creations = new CreateBuilder(context, session);
+    PartitionBuilder partitions = new PartitionBuilder(context);
     return switch (tree) {
       case StatementDefaultContext select -> new Statement.Select(buildQuery(select.query()));
       case ExplainContext explain -> buildExplain(explain);
@@ -42,15 +38,13 @@ record StatementBuilder(ParseContext context, Session session) {
       case DropTableContext _, DropViewContext _ ->
           new Statement.Drop(
               readTarget(tree), tree instanceof DropViewContext, tree.getToken(EXISTS, 0) != null);
-      case TruncateTableContext truncate ->
-          new Statement.DeletePartitions(
-              readTarget(tree), List.of(readPartition(truncate.partitionSpec())));
-      case DropTablePartitionsContext drop ->
-          new Statement.DeletePartitions(
-              readTarget(tree), Lists.map(drop.partitionSpec(), this::readPartition));
-      case AddTablePartitionContext add -> buildAddPartitions(tree, add.partitionSpecLocation());
+      case TruncateTableContext truncate -> partitions.buildTruncate(readTarget(tree), truncate);
+      case DropTablePartitionsContext drop -> partitions.buildDrop(readTarget(tree), drop);
+      case AddTablePartitionContext add -> partitions.buildAdd(readTarget(tree), add);
       case SetTableLocationContext set when set.partitionSpec() != null ->
-          buildAddPartitions(tree, List.of(set));
+          partitions.buildSetLocation(readTarget(tree), set);
+      case RepairTableContext _, RecoverPartitionsContext _ ->
+          new Statement.RecoverPartitions(readTarget(tree));
       case FailNativeCommandContext command ->
           throw context.createUnsupported(
               tree, context.getText(command.unsupportedHiveNativeCommands()));
@@ -70,27 +64,6 @@ record StatementBuilder(ParseContext context, Session session) {
       throw context.createUnsupported(tree, "EXPLAIN of a statement without a query");
     }
     return new Statement.Explain(explained, tree.getChild(1).getText().equalsIgnoreCase("analyze"));
-  }
-
-  /** A partition without a location is found by listing the table's directory. */
-  private Statement buildAddPartitions(
-      ParserRuleContext tree, List<? extends ParserRuleContext> items) {
-    Map<Map<String, Expression>, String> locations = new LinkedHashMap<>();
-    for (ParserRuleContext item : items) {
-      if (item.getRuleContext(LocationSpecContext.class, 0)
-          instanceof LocationSpecContext location) {
-        locations.put(
-            readPartition(item.getRuleContext(PartitionSpecContext.class, 0)),
-            TableScope.removeFileScheme(
-                new ConstantBuilder(context).readString(location.stringLit())));
-      }
-    }
-    return new Statement.AddPartitions(
-        readTarget(tree),
-        locations,
-        tree instanceof AddTablePartitionContext add
-            ? (add.EXISTS() == null ? ExistingPartition.FAIL : ExistingPartition.KEEP)
-            : ExistingPartition.REPLACE);
   }
 
   private Statement buildInspection(ParserRuleContext tree) {
@@ -166,10 +139,6 @@ record StatementBuilder(ParseContext context, Session session) {
         scope.isTemporaryView(parts) ? null : scope.resolveName(parts),
         Select.createAll(new TableName(span, parts))
             .withWhere(new Operation(span, Operator.AND, conditions)));
-  }
-
-  private Map<String, Expression> readPartition(@Nullable PartitionSpecContext tree) {
-    return new ConstantBuilder(context).readPartition(tree, /* allowsDynamicColumns= */ false);
   }
 
   private String readTarget(ParserRuleContext statement) {

@@ -98,8 +98,8 @@ final class InsertMapping {
     return texts;
   }
 
-  /** Returns the condition that a row has the partition constants. */
-  ExpressionNode createCondition(Span span) {
+  /** Returns the condition that compares a row with the partition constants. */
+  ExpressionNode createCondition(Span span, Operator comparison) {
     return new Operation(
         span,
         Operator.AND,
@@ -108,7 +108,7 @@ final class InsertMapping {
             entry ->
                 new Operation(
                     span,
-                    Operator.IS_NOT_DISTINCT_FROM,
+                    comparison,
                     List.of(
                         new ColumnName(span, List.of(schema.field(entry.getKey()).name())),
                         new Constant(span, (Literal) entry.getValue())))));

@@ -30,16 +30,13 @@ import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Cast;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
 import io.willow.sql.syntax.ExpressionNode.Constant;
-import io.willow.sql.syntax.ExpressionNode.Operation;
 import io.willow.sql.syntax.ExpressionNode.Row;
-import io.willow.sql.syntax.Operator;
 import io.willow.sql.syntax.QueryNode.InlineTable;
 import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.Span;
 import io.willow.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -123,7 +120,7 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
     return !table.hasCapability(TableCapability.EMPTY_PARTITION_VALUES);
   }
 
-  private static Map<String, @Nullable String> formatConstants(
+  static Map<String, @Nullable String> formatConstants(
       InsertMapping mapping, TableSnapshot.Metadata table) {
     Map<String, @Nullable String> constants = mapping.formatConstants();
     if (storesEmptyPartitionAsNull(table) && constants.containsValue("")) {
@@ -275,54 +272,5 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
             && TimestampParameters.isLocal(column.type())
         ? new ExpressionNode.Cast(value.span(), value, column.type(), /* isTry= */ false)
         : value;
-  }
-
-  PlannedStatement planDeletion(Statement.DeletePartitions delete) {
-    TableSnapshot.Metadata table = context.getMetadata(delete.target());
-    List<InsertMapping> partitions =
-        Lists.map(
-            delete.partitions(), constants -> new InsertMapping(delete.target(), table, constants));
-    List<Map<String, @Nullable String>> values =
-        Lists.map(partitions, partition -> formatConstants(partition, table));
-    if (partitions.size() == 1) {
-      return new PlannedStatement.DeletePartitions(values.getFirst());
-    }
-    Span span = session.getRoot().span();
-    ExpressionNode condition =
-        new Operation(
-            span, Operator.OR, Lists.map(partitions, partition -> partition.createCondition(span)));
-    Statement.RowClause clause =
-        new Statement.RowClause(condition, Statement.RowClause.Action.DELETE, List.of());
-    return new RowChangePlanner(
-            context,
-            session,
-            new Statement.ChangeRows(
-                delete.target(),
-                delete.target(),
-                List.of(),
-                null,
-                List.of(clause),
-                List.of(),
-                List.of(),
-                session.getRoot()))
-        .planChange();
-  }
-
-  PlannedStatement planAddPartitions(Statement.AddPartitions add) {
-    TableSnapshot.Metadata table = context.getMetadata(add.target());
-    Map<Map<String, @Nullable String>, String> locations = new LinkedHashMap<>();
-    add.locations()
-        .forEach(
-            (constants, location) -> {
-              if (constants.size() != table.partitionFields().size()) {
-                throw new WillowException(
-                    ErrorCode.INVALID_QUERY,
-                    "A partition needs a value for each of " + table.partitionFields());
-              }
-              locations.put(
-                  formatConstants(new InsertMapping(add.target(), table, constants), table),
-                  location);
-            });
-    return new PlannedStatement.AddPartitions(locations, add.ifExists());
   }
 }

@@ -23,6 +23,7 @@ public record StatementPlanner(PlanningContext context, ParsedQuery session) {
   public PlannedStatement planStatement(Statement statement) {
     CreatePlanner creations = new CreatePlanner(context, session);
     InsertPlanner insertions = new InsertPlanner(context, session);
+    PartitionPlanner partitions = new PartitionPlanner(context, session);
     AlterPlanner changes = new AlterPlanner(context, session);
     InspectionPlanner inspections = new InspectionPlanner(context, session);
     return switch (statement) {
@@ -34,8 +35,9 @@ public record StatementPlanner(PlanningContext context, ParsedQuery session) {
       case Statement.CreateView view -> creations.planView(view);
       case Statement.WriteDirectory write -> creations.planDirectory(write);
       case Statement.Insert insert -> insertions.planInsert(insert);
-      case Statement.DeletePartitions delete -> insertions.planDeletion(delete);
-      case Statement.AddPartitions add -> insertions.planAddPartitions(add);
+      case Statement.DeletePartitions delete -> partitions.planDeletion(delete);
+      case Statement.RecoverPartitions recover -> partitions.planRecovery(recover);
+      case Statement.AddPartitions add -> partitions.planAddition(add);
       case Statement.ChangeRows change ->
           new RowChangePlanner(context, session, change).planChange();
       case Statement.ChangeTable change -> changes.planChange(change.target(), change.change());

@@ -73,11 +73,20 @@ public sealed interface Statement {
   /** INSERT OVERWRITE DIRECTORY. {@code target} is the name under which queries read the files. */
   record WriteDirectory(String target, TableSpec spec, QueryNode query) implements Statement {}
 
-  /** Deletes the partitions that have all constants of any map; an empty map matches every row. */
-  record DeletePartitions(String target, List<Map<String, Expression>> partitions)
+  /**
+   * Deletes the partitions that meet all conditions of any list; an empty list matches every row.
+   */
+  record DeletePartitions(
+      String target, List<List<PartitionCondition>> partitions, boolean isTruncate)
       implements Statement {}
 
-  /** Gives partitions, which the maps name completely, a location of their own. */
+  /** {@code operator} is a comparison; {@code =} is IS_NOT_DISTINCT_FROM, since it matches NULL. */
+  record PartitionCondition(String column, Operator operator, Expression value) {}
+
+  /** MSCK REPAIR TABLE or RECOVER PARTITIONS. */
+  record RecoverPartitions(String target) implements Statement {}
+
+  /** Adds partitions, which the maps name completely. An empty location is the default one. */
   record AddPartitions(
       String target,
       Map<Map<String, Expression>, String> locations,

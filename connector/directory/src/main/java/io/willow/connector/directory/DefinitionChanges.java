@@ -39,7 +39,11 @@ final class DefinitionChanges {
           checkSerializer(store, table, changeProperties(table, alter));
       case TableChange.AlterColumns alter ->
           changeProperties(addColumns(table, alter.changes()), alter.properties());
-      case TableChange.AddPartitions add -> addPartitions(store, table, add, zone);
+      case TableChange.AddPartitions add -> {
+        DroppedPartitions dropped = new DroppedPartitions(addPartitions(store, table, add, zone));
+        yield dropped.restorePaths(dropped.selectPaths(add.locations().keySet().stream()));
+      }
+      case TableChange.RecoverPartitions _ -> new DroppedPartitions(table).restoreAll();
       case TableChange.SetLocation(String location) -> {
         var _ = ConcurrentIo.callUnchecked(() -> store.listDirectory(location));
         if (!table.partitionColumns().isEmpty()) {
@@ -118,6 +122,7 @@ final class DefinitionChanges {
   private static DirectoryDefinition addPartitions(
       FileStore store, DirectoryDefinition table, TableChange.AddPartitions add, ZoneId zone) {
     Map<String, String> locations = new TreeMap<>(table.partitionLocations());
+    DroppedPartitions dropped = new DroppedPartitions(table);
     for (Map.Entry<Map<String, String>, String> partition : add.locations().entrySet()) {
       if (partition.getKey().size() != table.partitionColumns().size()) {
         throw new WillowException(
@@ -126,7 +131,8 @@ final class DefinitionChanges {
                 .formatted(table.partitionColumns(), partition.getKey()));
       }
       String path = HivePartitions.formatPath(table.getPartitionFields(), partition.getKey(), zone);
-      if (add.ifExists() == ExistingPartition.KEEP && locations.containsKey(path)) {
+      if (partition.getValue().isEmpty()
+          || (add.ifExists() == ExistingPartition.KEEP && locations.containsKey(path))) {
         continue;
       }
       // As in Spark, a relative location is beneath the table's.
@@ -138,6 +144,7 @@ final class DefinitionChanges {
       String defaultLocation = store.normalizeLocation(table.location() + "/" + path);
       String currentLocation = locations.getOrDefault(path, defaultLocation);
       if (add.ifExists() != ExistingPartition.REPLACE
+          && !dropped.containsPartition(partition.getKey())
           && !location.equals(currentLocation)
           && (locations.containsKey(path)
               || hasOtherFiles(store, table, defaultLocation, location))) {

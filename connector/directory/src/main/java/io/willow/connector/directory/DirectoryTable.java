@@ -233,11 +233,13 @@ final class DirectoryTable implements TableSnapshot {
   @Override
   public Stream<ScanSplit> openSplits(ScanRequest request) {
     PartitionSelector selector = new PartitionSelector(definition, zone);
+    DroppedPartitions dropped = new DroppedPartitions(definition);
     Predicate<List<PartitionNames.Segment>> mayMatch =
         segments ->
-            request
-                .partitionFilter()
-                .test(selector.getKnownValues(segments, request::hasEqualityFilter));
+            (dropped.isEmpty() || !dropped.containsPartition(selector.getKnownValues(segments)))
+                && request
+                    .partitionFilter()
+                    .test(selector.getKnownValues(segments, request::hasEqualityFilter));
     FileFormat format = createScanFormat(request.columns());
     Stream<TableFile> files =
         directory
@@ -276,6 +278,7 @@ final class DirectoryTable implements TableSnapshot {
         readOptions
             .without(DirectoryDefinition.WARNINGS)
             .without(DirectoryDefinition.ID)
+            .without(DroppedPartitions.OPTION)
             .without(DirectoryDefinition.INFERRED_UNTIL);
     if (!columnsWithDefault.isEmpty()) {
       options =
@@ -334,8 +337,10 @@ final class DirectoryTable implements TableSnapshot {
 
   @Override
   public Transaction beginChange(TableChange change) {
-    return new RecordSwap(
-        DefinitionChanges.applyChange(store, definition, change, zone)
-            .toRecord(getMetadata().rowCount(), sizeBytes, fileCount));
+    DirectoryDefinition changed =
+        change instanceof TableChange.DropPartitions drop
+            ? new DroppedPartitions(definition).dropPartitions(drop.filter(), directory, zone)
+            : DefinitionChanges.applyChange(store, definition, change, zone);
+    return new RecordSwap(changed.toRecord(getMetadata().rowCount(), sizeBytes, fileCount));
   }
 }

@@ -46,6 +46,7 @@ final class DirectoryWrite implements ExternalTransaction {
   private static final String LOCATION = "location";
   private static final String KIND = "kind";
   private static final String DEFINITION = "definition";
+  private static final String RESTORED_PARTITIONS = "restored-partitions";
 
   /** Lists the files that a commit replaces, or throws if the commit is not allowed. */
   @FunctionalInterface
@@ -304,12 +305,14 @@ final class DirectoryWrite implements ExternalTransaction {
                 files.stream().mapToLong(WrittenFile::sizeBytes).sum(),
                 files.size())
             : null;
+    String restoredPaths =
+        new DroppedPartitions(table).selectPaths(files.stream().map(WrittenFile::partitionValues));
     try {
       // A creation whose logged intent has no definition is repeated after its files' commit.
       boolean mayHaveCommitted = kind == Kind.CREATE_TABLE || job.mayBeRestored();
       long version = log.applyLatestCommit();
       if (!mayHaveCommitted || version == 0 || !log.isAppliedAfter(0, job.id())) {
-        commitFiles(version, nameFiles(files), definition, commitLog);
+        commitFiles(version, nameFiles(files), definition, restoredPaths, commitLog);
       }
       finishCommit(store, table.location(), job, kind != Kind.EXPORT);
     } catch (IOException e) {
@@ -318,6 +321,7 @@ final class DirectoryWrite implements ExternalTransaction {
     if (definition != null) {
       new RecordSwap(definition).commit(List.of(), commitLog);
     }
+    DroppedPartitions.commitRestoration(restoredPaths, commitLog);
   }
 
   private String getSuffix() {
@@ -375,6 +379,7 @@ final class DirectoryWrite implements ExternalTransaction {
       long firstVersion,
       SequencedMap<String, String> added,
       @Nullable TableRecord definition,
+      String restoredPaths,
       CommitLog commitLog)
       throws IOException {
     Set<String> partitions =
@@ -383,6 +388,9 @@ final class DirectoryWrite implements ExternalTransaction {
             .collect(Collectors.toSet());
     Map<String, String> intent =
         new TreeMap<>(Map.of(LOCATION, table.location(), KIND, kind.name()));
+    if (!restoredPaths.isEmpty()) {
+      intent.put(RESTORED_PARTITIONS, restoredPaths);
+    }
     CommitValidation validation =
         new CommitValidation(store, table.location(), log.getStagingDirectory(job.id()));
     DefinitionFiles definitions = new DefinitionFiles(store, table.location());
@@ -478,6 +486,7 @@ final class DirectoryWrite implements ExternalTransaction {
       new RecordSwap(new DefinitionFiles(store, location).readDefinition(definitionLocation))
           .commit(List.of(), commitLog);
     }
+    DroppedPartitions.commitRestoration(intent.getOrDefault(RESTORED_PARTITIONS, ""), commitLog);
     return true;
   }
 

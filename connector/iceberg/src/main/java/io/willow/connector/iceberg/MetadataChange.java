@@ -71,7 +71,9 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
         transaction.commitTransaction();
       }
       case TableChange.AlterProperties alter -> changeProperties(table, alter);
-      case TableChange.AddPartitions _ ->
+      case TableChange.AddPartitions _,
+          TableChange.DropPartitions _,
+          TableChange.RecoverPartitions _ ->
           throw new UnsupportedOperationException("its partitions have no locations");
       case TableChange.AlterPartitioning alter -> changePartitioning(table, alter);
       case TableChange.SetLocation(String location) ->

@@ -437,8 +437,9 @@ public final class JobOrdering {
       List<Node> nodes, Map<String, List<String>> earlierViewInputs, NameDefinitions definitions) {
     Map<String, NavigableMap<Integer, Node>> writersByTable = new HashMap<>();
     Map<String, List<String>> latestViewInputs = new HashMap<>(earlierViewInputs);
+    Set<Node> ownRefreshes = findOwnRefreshes(nodes);
     for (Node node : nodes) {
-      for (String target : node.listTargets()) {
+      for (String target : ownRefreshes.contains(node) ? List.<String>of() : node.listTargets()) {
         NavigableMap<Integer, Node> writers =
             writersByTable.computeIfAbsent(target, _ -> new TreeMap<>());
         if (!writers.isEmpty()) {
@@ -454,6 +455,11 @@ public final class JobOrdering {
                           name -> name, name -> earlierViewInputs.getOrDefault(name, List.of())))
               : deriveViewInputs(node.summary, latestViewInputs);
       latestViewInputs.putAll(node.viewInputs);
+    }
+    for (Node refresh : ownRefreshes) {
+      if (writersByTable.get(refresh.name) instanceof NavigableMap<Integer, Node> writers) {
+        addReader(refresh, refresh.name, writers);
+      }
     }
     for (Node reader : nodes) {
       JobSpec expanded =
@@ -484,6 +490,24 @@ public final class JobOrdering {
         }
       }
     }
+  }
+
+  /**
+   * Returns the jobs that refresh a table's partitions for a later statement of their file. Many
+   * files start that way, so as writers these jobs would put files that feed each other on a cycle.
+   */
+  private static Set<Node> findOwnRefreshes(List<Node> nodes) {
+    Map<String, Set<String>> laterInputsByFile = new HashMap<>();
+    Set<Node> refreshes = new LinkedHashSet<>();
+    for (Node node : nodes.reversed()) {
+      Set<String> laterInputs =
+          laterInputsByFile.computeIfAbsent(node.file.key(), _ -> new HashSet<>());
+      if (node.summary.isRefresh() && laterInputs.contains(node.name)) {
+        refreshes.add(node);
+      }
+      laterInputs.addAll(node.summary.inputs());
+    }
+    return refreshes;
   }
 
   static boolean mayWriteRows(Collection<Node> writers, RowScope rows) {

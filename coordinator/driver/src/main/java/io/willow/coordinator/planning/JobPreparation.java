@@ -145,6 +145,9 @@ final class JobPreparation {
       case PlannedStatement.WriteDirectory write ->
           statements.writeDirectory(write.plan(), write.spec());
       case PlannedStatement.DeletePartitions delete -> prepareDeletion(delete);
+      case PlannedStatement.DropPartitions drop ->
+          statements.changeTable(
+              new TableChange.DropPartitions(PartitionComparisons.createFilter(drop.partitions())));
       case PlannedStatement.AddPartitions add -> prepareAddPartitions(add);
       case PlannedStatement.RewriteFiles rewrite ->
           statements.rewriteFiles(rewrite.fileQuery(), rewrite.writePlanner());
@@ -227,7 +230,7 @@ final class JobPreparation {
     if (context.isDirectoryTable(getTargetName())) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
-          "TRUNCATE and DROP PARTITION are not supported for a table with a LOCATION, whose files Spark would keep. INSERT OVERWRITE replaces them");
+          "TRUNCATE is not supported for a table with a LOCATION, as in Spark. Its files stay until INSERT OVERWRITE replaces them");
     }
     return statements.writeRows(
         TableStatements.NO_STAGES, new WriteMode.Overwrite(normalizeValues(delete.values())));

@@ -295,7 +295,9 @@ final class ManagedTable implements TableSnapshot {
                   new ColumnEvolution(definition, version.id()).applyChanges(alter.changes()),
                   alter.properties());
           case TableChange.AlterProperties alter -> alterProperties(definition, alter);
-          case TableChange.AddPartitions _ ->
+          case TableChange.AddPartitions _,
+              TableChange.DropPartitions _,
+              TableChange.RecoverPartitions _ ->
               throw new WillowException(
                   ErrorCode.UNSUPPORTED,
                   "Only a table with a LOCATION can have partitions with one");

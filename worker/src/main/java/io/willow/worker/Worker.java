@@ -115,10 +115,7 @@ public final class Worker implements AutoCloseable {
 
     CrashRecorder crashes =
         new CrashRecorder(
-            Path.of(
-                config
-                    .toProperties()
-                    .getProperty("node.directory", config.dataDirectory().toString())),
+            getNodeDirectory(config),
             memoryConfig.taskSlots() + cores);
     tasks = new TaskService(environment, crashes);
     long scrubIntervalSeconds =
@@ -127,7 +124,7 @@ public final class Worker implements AutoCloseable {
     maintenance =
         new BlockMaintenance(environment.blocks(), Duration.ofSeconds(scrubIntervalSeconds));
     adoption = new DiskAdoption(environment.blocks(), disks);
-    isRestored = config.getBoolean("worker.restored");
+    isRestored = config.getBoolean("worker.restored") && !ProcessReplacement.isReplacement();
     allowedPaths = config.allowedPaths();
     int maxConnections =
         (int)
@@ -297,5 +294,12 @@ public final class Worker implements AutoCloseable {
     environment.shuffle().close();
     environment.memory().close();
     disks.close();
+  }
+
+  static Path getNodeDirectory(NodeConfig config) {
+    return Path.of(
+                config
+                    .toProperties()
+                    .getProperty("node.directory", config.dataDirectory().toString()));
   }
 }

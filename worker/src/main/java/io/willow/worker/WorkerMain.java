@@ -38,7 +38,8 @@ public final class WorkerMain {
             new ProcessLimit(
                 config.getLong("worker.memory.bytes"),
                 config.getLong("worker.memory.slack-bytes", 0),
-                Math.min(poolBytes, config.getLong("worker.pool.guaranteed-bytes", poolBytes))))
+                Math.min(poolBytes, config.getLong("worker.pool.guaranteed-bytes", poolBytes)),
+                reason -> ProcessReplacement.replaceJvm(Worker.getNodeDirectory(config), reason)))
         .cores(cores)
         .usefulShareBytes(MemoryMinimums.USEFUL_SHARE_BYTES)
         .taskSlots(

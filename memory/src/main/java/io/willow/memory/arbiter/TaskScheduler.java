@@ -531,4 +531,9 @@ public final class TaskScheduler {
   public MemoryStatistics.Tasks getTaskStatistics(long watchdogReportCount) {
     return tasks.getStatistics(watchdogReportCount);
   }
+
+  /** Returns the sum of the minimums of all admitted tasks and shared reservations. */
+  public long getMinimumBytes() {
+    return arbiter.getMinimumBytes();
+  }
 }

@@ -78,6 +78,7 @@ public final class PooledMemoryManager implements MemoryManager {
               config.poolBytes(),
               pool,
               this::resizePool,
+              () -> layout.fixedBytes() + schedulerLock.call(TaskScheduler::getMinimumBytes),
               () -> tickerIdle,
               monitorWakeups,
               () -> tickerStopped));

@@ -28,7 +28,7 @@ final class ResidentSizeController {
   long updatePoolBytes(long overheadBytes, long nowNanos) {
     long availableBytes = (limit.limitBytes() - limit.slackBytes() - overheadBytes) & -STEP_BYTES;
     windowLowestBytes =
-        Math.clamp(availableBytes, limit.guaranteedPoolBytes() / 2, windowLowestBytes);
+        Math.clamp(availableBytes, 0, windowLowestBytes);
     if (windowLowestBytes < poolBytes || nowNanos - windowStartNanos >= GROWTH_DELAY_NANOS) {
       poolBytes = windowLowestBytes;
       windowStartNanos = nowNanos;

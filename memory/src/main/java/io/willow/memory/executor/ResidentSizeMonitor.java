@@ -1,5 +1,6 @@
 package io.willow.memory.executor;
 
+import java.util.function.LongSupplier;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.willow.memory.Page;
@@ -14,10 +15,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
- * Enforces a {@link ProcessLimit}: samples the process's resident size and resizes the pool. See
+ * Enforces a {@link ProcessLimit}: samples the process's resident size and resizes the pool. If
+ * minimums keep the pool from shrinking, it trims the JVM, and at last reports the exhaustion. See
  * journal/resident-size.md.
  *
  * @param poolResizer receives each new pool size
+ * @param irrevocableBytes the part of the pool that cannot shrink: fixed buffers and minimums
  * @param isIdle whether the process has no task
  * @param wakeups released when a task arrives at an idle process
  */
@@ -26,15 +29,23 @@ record ResidentSizeMonitor(
     long maxPoolBytes,
     PagePool pool,
     LongConsumer poolResizer,
+    LongSupplier irrevocableBytes,
     BooleanSupplier isIdle,
     Semaphore wakeups,
     BooleanSupplier isStopped)
     implements Runnable {
+  private static final long WITHIN_SLACK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long NEAR_LIMIT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long DEFAULT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Applies while there is no task and the resident size is constant. */
   private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long TRIM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long COMPACT_HEAP_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The part of the slack that is left for the growth between a sample and the handler's end. */
+  private static final int EXHAUSTION_MARGIN_DIVISOR = 4;
 
   @Override
   public void run() {
@@ -43,6 +54,10 @@ record ResidentSizeMonitor(
     long poolBytes = maxPoolBytes;
     long committedHeapBytes = Runtime.getRuntime().totalMemory();
     long lastOverheadBytes = 0;
+    long targetBytes = limit.limitBytes() - limit.slackBytes();
+    long exhaustionBytes = limit.limitBytes() - limit.slackBytes() / EXHAUSTION_MARGIN_DIVISOR;
+    JvmTrimmer trimmer = null;
+    long lastTrimNanos = System.nanoTime() - TRIM_INTERVAL_NANOS;
     try (RandomAccessFile statm = new RandomAccessFile("/proc/self/statm", "r")) {
       while (!isStopped.getAsBoolean()) {
         long overheadBytes = pool.measureOverheadBytes(() -> readResidentBytes(statm));
@@ -50,6 +65,17 @@ record ResidentSizeMonitor(
         if (newPoolBytes != poolBytes) {
           poolBytes = newPoolBytes;
           poolResizer.accept(poolBytes);
+        }
+        boolean isWithinSlack = overheadBytes + pool.getResidentBytes() > targetBytes;
+        long requiredBytes = isWithinSlack ? overheadBytes + getIrrevocableResidentBytes() : 0;
+        long sinceTrimNanos = System.nanoTime() - lastTrimNanos;
+        if (requiredBytes > (sinceTrimNanos < TRIM_INTERVAL_NANOS ? exhaustionBytes : targetBytes)) {
+          trimmer = trimmer == null ? new JvmTrimmer() : trimmer;
+          trimmer.trimMemory();
+          lastTrimNanos = System.nanoTime();
+          checkExhaustion(statm, trimmer, exhaustionBytes);
+        } else if (trimmer != null && sinceTrimNanos > COMPACT_HEAP_NANOS) {
+          trimmer.restoreHeapSizing();
         }
         if (Runtime.getRuntime().totalMemory() > committedHeapBytes) {
           // The serial collector expands the old generation to its maximum before it collects it.
@@ -60,7 +86,10 @@ record ResidentSizeMonitor(
         }
         boolean isNearLimit =
             overheadBytes + pool.getResidentBytes() > limit.limitBytes() - 3 * limit.slackBytes();
-        long busyIntervalNanos = isNearLimit ? NEAR_LIMIT_INTERVAL_NANOS : DEFAULT_INTERVAL_NANOS;
+        long busyIntervalNanos =
+            requiredBytes > targetBytes
+                ? WITHIN_SLACK_INTERVAL_NANOS
+                : isNearLimit ? NEAR_LIMIT_INTERVAL_NANOS : DEFAULT_INTERVAL_NANOS;
         boolean isQuiet = isIdle.getAsBoolean() && overheadBytes <= lastOverheadBytes;
         lastOverheadBytes = overheadBytes;
         if (wakeups.tryAcquire(
@@ -72,6 +101,28 @@ record ResidentSizeMonitor(
       throw new UncheckedIOException(e);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private long getIrrevocableResidentBytes() {
+    return Math.min(pool.getResidentBytes(), irrevocableBytes.getAsLong());
+  }
+
+  private void checkExhaustion(RandomAccessFile statm, JvmTrimmer trimmer, long exhaustionBytes) {
+    LongSupplier overhead = () -> pool.measureOverheadBytes(() -> readResidentBytes(statm));
+    if (overhead.getAsLong() + getIrrevocableResidentBytes() <= exhaustionBytes) {
+      return;
+    }
+    System.gc();
+    trimmer.trimMemory();
+    long overheadBytes = overhead.getAsLong();
+    long minimumBytes = getIrrevocableResidentBytes();
+    if (overheadBytes + minimumBytes > exhaustionBytes) {
+      limit
+          .exhaustionHandler()
+          .accept(
+              "The JVM needs %d MB and the minimum reservations %d MB, of a limit of %d MB"
+                  .formatted(overheadBytes >> 20, minimumBytes >> 20, limit.limitBytes() >> 20));
     }
   }
 

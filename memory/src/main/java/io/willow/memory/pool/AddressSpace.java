@@ -1,5 +1,6 @@
 package io.willow.memory.pool;
 
+import static io.willow.memory.NativeFunctions.linkFunction;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -117,11 +118,5 @@ final class AddressSpace implements AutoCloseable {
     } catch (Throwable e) {
       throw new IllegalStateException("Cannot call munmap", e);
     }
-  }
-
-  @SuppressWarnings("restricted")
-  private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }
 }

@@ -8,7 +8,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResidentSizeFloorTest {
   @Test
-  @ExpectedToFail("The pool keeps its guaranteed part, however large the JVM is")
   void poolAndJvmStayWithinTheLimit() {
     ProcessLimit limit = new ProcessLimit(256L << 20, 24L << 20, 104L << 20);
     long overheadBytes = 210L << 20;

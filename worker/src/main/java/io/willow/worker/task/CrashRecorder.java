@@ -57,6 +57,11 @@ public final class CrashRecorder {
     slots.put(0, new long[slots.capacity()]);
   }
 
+  /** Makes the next process treat the end of this one as a crash with the given {@code cause}. */
+  public static void writeReport(Path directory, String cause) throws IOException {
+    Files.writeString(directory.resolve(REPORT_FILE), "#  " + cause + "\n");
+  }
+
   private static String readCause(Path report) throws IOException {
     try (Stream<String> lines = Files.lines(report, StandardCharsets.ISO_8859_1)) {
       return lines

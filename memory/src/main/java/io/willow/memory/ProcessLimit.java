@@ -12,7 +12,10 @@ import java.util.function.Consumer;
  *     are about to reach {@code limitBytes}. Only a new process can then stay below it
  */
 public record ProcessLimit(
-    long limitBytes, long slackBytes, long guaranteedPoolBytes, Consumer<String> exhaustionHandler) {
+    long limitBytes,
+    long slackBytes,
+    long guaranteedPoolBytes,
+    Consumer<String> exhaustionHandler) {
   public ProcessLimit(long limitBytes, long slackBytes, long guaranteedPoolBytes) {
     this(limitBytes, slackBytes, guaranteedPoolBytes, _ -> {});
   }

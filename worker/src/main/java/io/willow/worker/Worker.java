@@ -114,9 +114,7 @@ public final class Worker implements AutoCloseable {
             createCheckpointPolicy(config));
 
     CrashRecorder crashes =
-        new CrashRecorder(
-            getNodeDirectory(config),
-            memoryConfig.taskSlots() + cores);
+        new CrashRecorder(getNodeDirectory(config), memoryConfig.taskSlots() + cores);
     tasks = new TaskService(environment, crashes);
     long scrubIntervalSeconds =
         config.getLong(
@@ -298,8 +296,6 @@ public final class Worker implements AutoCloseable {
 
   static Path getNodeDirectory(NodeConfig config) {
     return Path.of(
-                config
-                    .toProperties()
-                    .getProperty("node.directory", config.dataDirectory().toString()));
+        config.toProperties().getProperty("node.directory", config.dataDirectory().toString()));
   }
 }

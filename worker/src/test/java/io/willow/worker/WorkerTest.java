@@ -115,7 +115,8 @@ class WorkerTest {
                       true,
                       Map.of(),
                       new TaskResources(0, 0, new TaskDemand(0, 0), false),
-                      List.of()))));
+                      List.of(),
+                      0))));
       return id;
     }
 

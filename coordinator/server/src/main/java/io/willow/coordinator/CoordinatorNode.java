@@ -418,8 +418,8 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     @Override
-    public void resignLeadership() {
-      raft.resignLeadership();
+    public void transferLeadership(String successorId) {
+      raft.transferLeadership(successorId);
     }
 
     @Override

@@ -8,7 +8,6 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import io.willow.memory.Page;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;

@@ -27,8 +27,7 @@ final class ResidentSizeController {
   /** Returns the pool size, given that {@code overheadBytes} outside the pool are resident. */
   long updatePoolBytes(long overheadBytes, long nowNanos) {
     long availableBytes = (limit.limitBytes() - limit.slackBytes() - overheadBytes) & -STEP_BYTES;
-    windowLowestBytes =
-        Math.clamp(availableBytes, 0, windowLowestBytes);
+    windowLowestBytes = Math.clamp(availableBytes, 0, windowLowestBytes);
     if (windowLowestBytes < poolBytes || nowNanos - windowStartNanos >= GROWTH_DELAY_NANOS) {
       poolBytes = windowLowestBytes;
       windowStartNanos = nowNanos;

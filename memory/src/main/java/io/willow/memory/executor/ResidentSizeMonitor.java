@@ -1,6 +1,5 @@
 package io.willow.memory.executor;
 
-import java.util.function.LongSupplier;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.willow.memory.Page;
@@ -13,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Enforces a {@link ProcessLimit}: samples the process's resident size and resizes the pool. If
@@ -69,7 +69,8 @@ record ResidentSizeMonitor(
         boolean isWithinSlack = overheadBytes + pool.getResidentBytes() > targetBytes;
         long requiredBytes = isWithinSlack ? overheadBytes + getIrrevocableResidentBytes() : 0;
         long sinceTrimNanos = System.nanoTime() - lastTrimNanos;
-        if (requiredBytes > (sinceTrimNanos < TRIM_INTERVAL_NANOS ? exhaustionBytes : targetBytes)) {
+        if (requiredBytes
+            > (sinceTrimNanos < TRIM_INTERVAL_NANOS ? exhaustionBytes : targetBytes)) {
           trimmer = trimmer == null ? new JvmTrimmer() : trimmer;
           trimmer.trimMemory();
           lastTrimNanos = System.nanoTime();

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     phases
  * @param exchangeRowCounts the estimated row count of each exchange, by plan node ID
  * @param replicaCandidates for a table write, workers in other failure domains in order of
- *     preference. Each file is copied to the first that works; empty means one copy only
+ *     preference. Empty means one copy only
+ * @param replicaCount how many of them should get each file. One is required if there are any
  */
 public record TaskAssignment(
     TaskAttemptId attemptId,
@@ -32,7 +33,8 @@ public record TaskAssignment(
     boolean mayEndEarly,
     Map<Integer, Long> exchangeRowCounts,
     TaskResources resources,
-    List<WorkerAddress> replicaCandidates) {
+    List<WorkerAddress> replicaCandidates,
+    int replicaCount) {
 
   /**
    * Returns the {@link io.willow.plan.node.InputCoverage#fingerprint}. A phase's positions depend
@@ -65,6 +67,7 @@ public record TaskAssignment(
         mayEndEarly,
         exchangeRowCounts,
         resources,
-        replicaCandidates);
+        replicaCandidates,
+        replicaCount);
   }
 }

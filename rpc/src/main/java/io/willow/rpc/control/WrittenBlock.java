@@ -43,4 +43,11 @@ public record WrittenBlock(
   public WrittenFile decodeExternalFile() {
     return FILE_CODEC.decode(requireNonNull(externalFile));
   }
+
+  /** Returns this block of the replicated store with copies on {@code newWorkerIds} instead. */
+  public WrittenBlock withWorkerIds(List<String> newWorkerIds) {
+    return newWorkerIds.equals(workerIds)
+        ? this
+        : new WrittenBlock(blockId, sizeBytes, rowCount, partitionValues, newWorkerIds);
+  }
 }

@@ -16,10 +16,15 @@ public final class BlockOutputFactory implements OutputFileFactory {
   private final BlockStore store;
   private final Supplier<BlockId> blockIds;
   private final List<WorkerAddress> replicaCandidates;
+  private final int replicaCount;
   private final PendingBlockList blocks = new PendingBlockList();
 
   public BlockOutputFactory(
-      BlockStore store, Supplier<BlockId> blockIds, List<WorkerAddress> replicaCandidates) {
+      BlockStore store,
+      Supplier<BlockId> blockIds,
+      List<WorkerAddress> replicaCandidates,
+      int replicaCount) {
+    this.replicaCount = replicaCount;
     this.store = store;
     this.blockIds = blockIds;
     this.replicaCandidates = replicaCandidates;
@@ -29,7 +34,7 @@ public final class BlockOutputFactory implements OutputFileFactory {
   public OutputFile create(Map<String, String> partitionValues) throws IOException {
     blocks.awaitCapacity();
     return new BlockOutputFile(
-        store, blockIds.get(), partitionValues, replicaCandidates, blocks::addBlock);
+        store, blockIds.get(), partitionValues, replicaCandidates, replicaCount, blocks::addBlock);
   }
 
   /** Returns the finished blocks in creation order, once all their copies are synced. */

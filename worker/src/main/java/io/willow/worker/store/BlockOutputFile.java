@@ -7,30 +7,30 @@ import io.willow.rpc.control.WrittenBlock;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Writes a block locally and streams it to a replica at the same time.
+ * Writes a block locally and streams it to its replicas at the same time.
  *
- * <p>The task never waits long for the replica: a stream that stalls or fails is dropped, and the
- * finished block is copied instead. Syncing and copying happen after the task has moved on.
+ * <p>The task never waits long for a replica. If every stream was dropped, the finished block is
+ * copied to one replica instead, and the leader adds the others after the commit. Syncing and
+ * copying happen after the task has moved on.
  */
 final class BlockOutputFile implements OutputFile {
-  private static final Duration STREAMING_TIMEOUT = Duration.ofSeconds(2);
-
   private final BlockStore store;
   private final BlockId blockId;
   private final Map<String, String> partitionValues;
   private final List<WorkerAddress> replicaCandidates;
   private final Consumer<CompletableFuture<WrittenBlock>> finishListener;
   private final BlockDirectory.PendingBlock writer;
-  private @Nullable ReplicaUpload stream;
+  private final ReplicaStreams streams;
+  private final List<WorkerAddress> streamTargets;
   private long sizeBytes;
   private boolean isFinished;
 
@@ -39,6 +39,7 @@ final class BlockOutputFile implements OutputFile {
       BlockId blockId,
       Map<String, String> partitionValues,
       List<WorkerAddress> replicaCandidates,
+      int replicaCount,
       Consumer<CompletableFuture<WrittenBlock>> finishListener)
       throws IOException {
     this.store = store;
@@ -47,23 +48,13 @@ final class BlockOutputFile implements OutputFile {
     this.replicaCandidates = replicaCandidates;
     this.finishListener = finishListener;
     this.writer = store.createBlock(blockId, null);
-    this.stream =
-        replicaCandidates.isEmpty()
-            ? null
-            : store.newUpload(blockId, writer.getDirectory(), replicaCandidates.getFirst());
+    streamTargets = store.getLaggingPeers().chooseTargets(replicaCandidates, replicaCount);
+    streams = new ReplicaStreams(store, blockId, writer.getDirectory(), streamTargets);
   }
 
   @Override
   public void write(ByteBuffer buffer, int length) throws IOException {
-    if (stream != null) {
-      try {
-        stream.setTimeout(STREAMING_TIMEOUT);
-        stream.sendChunk(buffer.slice(0, length));
-      } catch (IOException _) {
-        stream.close();
-        stream = null;
-      }
-    }
+    streams.sendChunk(buffer, length);
     writer.append(MemorySegment.ofBuffer(buffer).address(), length);
     sizeBytes += length;
   }
@@ -88,33 +79,20 @@ final class BlockOutputFile implements OutputFile {
   /** Returns the workers that have synced the block. */
   private List<String> awaitCopies(CompletableFuture<?> localCopy, int checksum)
       throws IOException {
-    boolean isStreamed = tryFinishStream(checksum);
+    List<WorkerAddress> replicas = streams.finishStreams(checksum);
     BlockingIo.awaitWhileUsable(writer.getDirectory().getDisk(), localCopy);
-    if (replicaCandidates.isEmpty()) {
-      return List.of(store.getWorkerId());
+    if (replicas.isEmpty() && !replicaCandidates.isEmpty()) {
+      replicas = List.of(copyToAnyCandidate());
     }
-    return List.of(
-        store.getWorkerId(),
-        (isStreamed ? replicaCandidates.getFirst() : copyToAnyCandidate()).id());
-  }
-
-  private boolean tryFinishStream(int checksum) {
-    if (stream == null) {
-      return false;
-    }
-    try (ReplicaUpload upload = stream) {
-      upload.finish(checksum);
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+    return Stream.concat(Stream.of(store.getWorkerId()), replicas.stream().map(WorkerAddress::id))
+        .toList();
   }
 
   private WorkerAddress copyToAnyCandidate() {
     List<String> failures = new ArrayList<>();
-    // The first candidate has just failed, so it comes last.
-    for (int index = 1; index <= replicaCandidates.size(); index++) {
-      WorkerAddress candidate = replicaCandidates.get(index % replicaCandidates.size());
+    // The targets of the streams have just failed, so they come last.
+    for (WorkerAddress candidate :
+        replicaCandidates.stream().sorted(Comparator.comparing(streamTargets::contains)).toList()) {
       try {
         store.copyBlock(blockId, candidate);
         return candidate;
@@ -128,9 +106,7 @@ final class BlockOutputFile implements OutputFile {
   @Override
   public void close() throws IOException {
     if (!isFinished) {
-      if (stream != null) {
-        stream.close();
-      }
+      streams.close();
       writer.close();
     }
   }

@@ -42,6 +42,7 @@ public final class BlockStore implements AutoCloseable {
   private final ConnectionPool connections;
   private final String host;
   private final DataDisks disks;
+  private final LaggingPeers laggingPeers = new LaggingPeers();
   private final Set<Long> storedJobIds = ConcurrentHashMap.newKeySet();
 
   // Senders wait for receivers while they hold a buffer, so the two must not share buffers.
@@ -75,6 +76,10 @@ public final class BlockStore implements AutoCloseable {
 
   BlockDirectories getDirectory() {
     return directory;
+  }
+
+  LaggingPeers getLaggingPeers() {
+    return laggingPeers;
   }
 
   ConnectionPool getConnections() {

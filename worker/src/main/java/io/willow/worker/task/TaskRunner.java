@@ -295,7 +295,10 @@ final class TaskRunner implements AutoCloseable {
     }
     BlockOutputFactory files =
         new BlockOutputFactory(
-            sources.environment().blocks(), blockIds, assignment.replicaCandidates());
+            sources.environment().blocks(),
+            blockIds,
+            assignment.replicaCandidates(),
+            assignment.replicaCount());
     TableWriter.writeTable(context, countedRoot, table, files, _ -> {});
     return new TaskResult(writtenRowCount, 0, null, files.collectBlocks());
   }

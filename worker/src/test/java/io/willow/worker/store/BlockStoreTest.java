@@ -80,8 +80,17 @@ class BlockStoreTest {
   /** Writes a block on node 0, with nodes 1 and 2 as replica candidates. */
   private WrittenBlock writeBlock(byte[] content, BlockingIo.Operation afterWrite)
       throws IOException {
+    return writeBlock(content, getAddresses(1, 2), 1, afterWrite);
+  }
+
+  private WrittenBlock writeBlock(
+      byte[] content,
+      List<WorkerAddress> candidates,
+      int replicaCount,
+      BlockingIo.Operation afterWrite)
+      throws IOException {
     BlockOutputFactory factory =
-        new BlockOutputFactory(nodes.getFirst().blocks, () -> BLOCK_ID, getAddresses(1, 2));
+        new BlockOutputFactory(nodes.getFirst().blocks, () -> BLOCK_ID, candidates, replicaCount);
     try (Arena arena = Arena.ofConfined();
         OutputFile file = factory.create(Map.of())) {
       ByteBuffer buffer = arena.allocate(WRITE_BYTES, OutputFile.BLOCK_BYTES).asByteBuffer();
@@ -130,6 +139,24 @@ class BlockStoreTest {
     assertThat(writeBlock(content, nodes.get(1)::disconnect).workerIds())
         .containsExactly("worker-0", "worker-2");
     assertThat(readRange(2, getAddresses(2), 0, content.length)).isEqualTo(content);
+  }
+
+  @Test
+  void streamsToTwoReplicas() throws IOException {
+    assertThat(writeBlock(generateBytes(1_000_000), getAddresses(1, 2), 2, () -> {}).workerIds())
+        .containsExactlyInAnyOrder("worker-0", "worker-1", "worker-2");
+    assertThat(getBlockFile(1)).hasSameBinaryContentAs(getBlockFile(0));
+    assertThat(getBlockFile(2)).hasSameBinaryContentAs(getBlockFile(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void continuesWithTwoCopiesWhenEitherReplicaDies(int nodeIndex) throws IOException {
+    byte[] content = generateBytes(1_000_000);
+    assertThat(
+            writeBlock(content, getAddresses(1, 2), 2, nodes.get(nodeIndex)::disconnect)
+                .workerIds())
+        .containsExactly("worker-0", "worker-" + (3 - nodeIndex));
   }
 
   @Test

@@ -110,7 +110,8 @@ class LongPauseTest {
               true,
               Map.of(),
               new TaskResources(0, 0, new TaskDemand(0, 0), false),
-              List.of());
+              List.of(),
+              0);
       service.handleCommand(new WorkerCommand.StartTasks(1, 1, List.of(assignment)), driver);
       WorkerEvent event;
       while ((event = events.poll(50, TimeUnit.MILLISECONDS)) == null) {

@@ -20,6 +20,7 @@ import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.MessageChannel;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -161,11 +162,12 @@ final class StubWorker {
       return List.of();
     }
     BlockId blockId = new BlockId(task.attemptId(), 0);
-    String replicaId = task.replicaCandidates().getFirst().id();
-    blocks.add(blockId);
-    fleet.getWorker(replicaId).blocks.add(blockId);
-    return List.of(
-        new WrittenBlock(blockId, MAP_OUTPUT_BYTES, 1, Map.of(), List.of(info.id(), replicaId)));
+    List<String> holderIds = new ArrayList<>(List.of(info.id()));
+    task.replicaCandidates().stream()
+        .limit(task.replicaCount())
+        .forEach(candidate -> holderIds.add(candidate.id()));
+    holderIds.forEach(id -> fleet.getWorker(id).blocks.add(blockId));
+    return List.of(new WrittenBlock(blockId, MAP_OUTPUT_BYTES, 1, Map.of(), holderIds));
   }
 
   private void receivePush(TaskAttemptId outputId) {

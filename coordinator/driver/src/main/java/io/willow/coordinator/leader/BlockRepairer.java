@@ -92,13 +92,19 @@ public final class BlockRepairer {
 
   private DomainCounter createCounter() {
     return new DomainCounter(
-        state, workerId -> workers.isAvailable(workerId) || graceDeadlines.containsKey(workerId));
+        state,
+        workers.getPlacementPolicy(),
+        workerId -> workers.isAvailable(workerId) || graceDeadlines.containsKey(workerId));
   }
 
   /** Queues the block if it needs another copy. */
   public void checkBlock(BlockId blockId) {
     if (catalog.getBlocks().findEntry(blockId) instanceof BlockCatalog.Entry entry) {
-      checkFile(entry.manifest(), entry.index(), createCounter(), members.getTargetCopyCount());
+      checkFile(
+          entry.manifest(),
+          entry.index(),
+          createCounter(),
+          workers.getPlacementPolicy().getTargetCopyCount());
     }
   }
 
@@ -118,7 +124,7 @@ public final class BlockRepairer {
   }
 
   private void checkFiles(Manifest manifest, DomainCounter counter) {
-    int copyCount = members.getTargetCopyCount();
+    int copyCount = workers.getPlacementPolicy().getTargetCopyCount();
     for (int index = 0; index < manifest.getFileCount(); index++) {
       checkFile(manifest, index, counter, copyCount);
     }
@@ -176,8 +182,8 @@ public final class BlockRepairer {
       onFilesCommitted(overflowedManifests.removeFirst());
     }
     abandonCopies(copy -> copy.deadlineMillis() <= nowMillis);
-    if (targetCopyCount != members.getTargetCopyCount()) {
-      targetCopyCount = members.getTargetCopyCount();
+    if (targetCopyCount != workers.getPlacementPolicy().getTargetCopyCount()) {
+      targetCopyCount = workers.getPlacementPolicy().getTargetCopyCount();
       checkAllBlocks();
     }
     repairRound.request();
@@ -197,7 +203,8 @@ public final class BlockRepairer {
         continue;
       }
       Set<String> domains = counter.listDomains(entry.manifest(), entry.index());
-      if (domains.size() < members.getTargetCopyCount() && !tryStartCopy(blockId, domains)) {
+      if (domains.size() < workers.getPlacementPolicy().getTargetCopyCount()
+          && !tryStartCopy(blockId, domains)) {
         if (overflowedManifests.isEmpty() || !locator.findReplicas(blockId).isEmpty()) {
           deferred.add(blockId);
         } else {
@@ -214,7 +221,8 @@ public final class BlockRepairer {
     WorkerSession target =
         source == null
             ? null
-            : findBelowLimit(workers.chooseReplicaTargets(source, coveredDomains, 3));
+            : findBelowLimit(
+                workers.getPlacementPolicy().chooseReplicaTargets(source, coveredDomains, 3));
     if (source == null || target == null) {
       return false;
     }

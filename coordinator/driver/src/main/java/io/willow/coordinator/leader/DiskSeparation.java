@@ -1,5 +1,6 @@
 package io.willow.coordinator.leader;
 
+import io.willow.coordinator.membership.Location;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.EventLoop;
@@ -40,24 +41,23 @@ public final class DiskSeparation {
   private static final int MAX_MOVES_PER_CHECK = 10_000;
 
   /**
-   * Where a copy is. Disks are equal if their {@code diskKey} is.
+   * A disk as one worker lists it. Disks are equal if their {@code diskKey} is.
    *
    * @param isMovable whether the worker has another disk that works and has free space
    */
-  private record Location(WorkerSession worker, DiskId disk, Object diskKey, boolean isMovable) {}
+  private record ListedDisk(WorkerSession worker, DiskId disk, Object diskKey, boolean isMovable) {}
 
   /** The same copy is chosen in consecutive checks, or both could move to the same disk. */
-  private static final Comparator<Location> MOVE_PREFERENCE =
-      Comparator.comparing(Location::isMovable)
-          .thenComparing(location -> location.worker().getId());
+  private static final Comparator<ListedDisk> MOVE_PREFERENCE =
+      Comparator.comparing(ListedDisk::isMovable).thenComparing(listed -> listed.worker().getId());
 
   /** The copies of one file that were listed so far. Files with equal values share one object. */
-  private record Copies(Location location, boolean hasSecondWorker, boolean hasSecondDisk) {
-    Copies addCopy(Location other) {
+  private record Copies(ListedDisk listed, boolean hasSecondWorker, boolean hasSecondDisk) {
+    Copies addCopy(ListedDisk other) {
       return new Copies(
-          MOVE_PREFERENCE.compare(other, location) > 0 ? other : location,
-          hasSecondWorker || !other.worker().equals(location.worker()),
-          hasSecondDisk || !other.diskKey().equals(location.diskKey()));
+          MOVE_PREFERENCE.compare(other, listed) > 0 ? other : listed,
+          hasSecondWorker || !other.worker().equals(listed.worker()),
+          hasSecondDisk || !other.diskKey().equals(listed.diskKey()));
     }
   }
 
@@ -87,7 +87,7 @@ public final class DiskSeparation {
   public static @Nullable Long countColocatedFiles(ClusterState state, WorkerRegistry workers) {
     Members members = state.getMembers();
     if (!members.isSingleHost()
-        || members.getTargetCopyCount() < 2
+        || workers.getPlacementPolicy().getMinCopyCount() < 2
         || streamDisks(workers).map(DiskId::path).distinct().count() < 2) {
       return 0L;
     }
@@ -187,15 +187,13 @@ public final class DiskSeparation {
     long colocatedCount;
     private int moveCount;
 
-    /** Directories on one file system count as disks only if there is no other file system. */
-    private final boolean hasSeveralDevices =
-        streamDisks(workers).map(DiskId::device).filter(device -> device != -1).distinct().count()
-            > 1;
+    private final Function<Location, Object> diskClassifier =
+        workers.getPlacementPolicy().createDiskClassifier();
 
     private final Map<Manifest, @Nullable Copies[]> committedFiles = new LinkedHashMap<>();
     private final Map<BlockId, Copies> uncommittedFiles = new LinkedHashMap<>();
     private final Map<Copies, Copies> internedCopies = new HashMap<>();
-    private final Map<Location, List<BlockId>> moves = new LinkedHashMap<>();
+    private final Map<ListedDisk, List<BlockId>> moves = new LinkedHashMap<>();
 
     void addBlocks(WorkerSession worker, DiskId disk, List<BlockId> blockIds) {
       boolean isMovable =
@@ -203,8 +201,8 @@ public final class DiskSeparation {
               .anyMatch(
                   other ->
                       other.freeBytes() > DiskReport.MIN_FREE_BYTES
-                          && !getDiskKey(other.id()).equals(getDiskKey(disk)));
-      Location location = new Location(worker, disk, getDiskKey(disk), isMovable);
+                          && !getDiskKey(worker, other.id()).equals(getDiskKey(worker, disk)));
+      ListedDisk listed = new ListedDisk(worker, disk, getDiskKey(worker, disk), isMovable);
       for (BlockId blockId : blockIds) {
         Copies uncommitted = uncommittedFiles.get(blockId);
         if (uncommitted == null
@@ -213,20 +211,20 @@ public final class DiskSeparation {
           @Nullable Copies[] files =
               committedFiles.computeIfAbsent(
                   entry.manifest(), manifest -> new Copies[manifest.getFileCount()]);
-          files[entry.index()] = addCopy(files[entry.index()], location);
+          files[entry.index()] = addCopy(files[entry.index()], listed);
         } else if (uncommitted != null || !state.getJobs().hasEnded(blockId.getJobId())) {
-          uncommittedFiles.put(blockId, addCopy(uncommitted, location));
+          uncommittedFiles.put(blockId, addCopy(uncommitted, listed));
         }
       }
     }
 
-    private Object getDiskKey(DiskId disk) {
-      return hasSeveralDevices ? disk.device() : disk.path();
+    private Object getDiskKey(WorkerSession worker, DiskId disk) {
+      return diskClassifier.apply(Location.of(worker.getInfo(), disk));
     }
 
-    private Copies addCopy(@Nullable Copies copies, Location location) {
+    private Copies addCopy(@Nullable Copies copies, ListedDisk listed) {
       return internedCopies.computeIfAbsent(
-          copies == null ? new Copies(location, false, false) : copies.addCopy(location),
+          copies == null ? new Copies(listed, false, false) : copies.addCopy(listed),
           Function.identity());
     }
 
@@ -242,8 +240,8 @@ public final class DiskSeparation {
       uncommittedFiles.values().removeIf(copies -> !isColocated(copies));
       uncommittedFiles.forEach(this::addMove);
       moves.forEach(
-          (location, blockIds) ->
-              location.worker().send(new WorkerCommand.MoveBlocks(location.disk(), blockIds)));
+          (listed, blockIds) ->
+              listed.worker().send(new WorkerCommand.MoveBlocks(listed.disk(), blockIds)));
     }
 
     private static boolean isColocated(Copies copies) {
@@ -252,9 +250,9 @@ public final class DiskSeparation {
 
     private void addMove(BlockId blockId, Copies copies) {
       colocatedCount++;
-      if (copies.location().isMovable() && moveCount < MAX_MOVES_PER_CHECK) {
+      if (copies.listed().isMovable() && moveCount < MAX_MOVES_PER_CHECK) {
         moveCount++;
-        moves.computeIfAbsent(copies.location(), _ -> new ArrayList<>()).add(blockId);
+        moves.computeIfAbsent(copies.listed(), _ -> new ArrayList<>()).add(blockId);
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.willow.coordinator.leader;
 
+import io.willow.coordinator.membership.PlacementPolicy;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.state.BlockCatalog;
@@ -21,13 +22,15 @@ import org.jspecify.annotations.Nullable;
 public final class DomainCounter {
   private static final String UNCOUNTED = "\0";
 
+  private final PlacementPolicy policy;
   private final Members members;
   private final BlockCatalog blocks;
   private final Predicate<String> isCounted;
   private @Nullable String[] domains = new String[0];
 
   /** Copies on draining workers never count. */
-  DomainCounter(ClusterState state, Predicate<String> isCounted) {
+  DomainCounter(ClusterState state, PlacementPolicy policy, Predicate<String> isCounted) {
+    this.policy = policy;
     members = state.getMembers();
     blocks = state.getCatalog().getBlocks();
     this.isCounted = isCounted;
@@ -37,6 +40,7 @@ public final class DomainCounter {
   public static DomainCounter ofConfirmedCopies(ClusterState state, WorkerRegistry workers) {
     return new DomainCounter(
         state,
+        workers.getPlacementPolicy(),
         workerId ->
             workers.findAvailable(workerId) instanceof WorkerSession worker
                 && state.getMembers().isInventoryConfirmed(workerId, worker.getDiskIncarnation()));
@@ -72,7 +76,7 @@ public final class DomainCounter {
       WorkerInfo worker = members.findWorker(workerId);
       domain =
           worker != null && !members.isDraining(workerId) && isCounted.test(workerId)
-              ? members.getFailureDomain(worker)
+              ? policy.getFailureDomain(worker)
               : UNCOUNTED;
       domains[workerIndex] = domain;
     }

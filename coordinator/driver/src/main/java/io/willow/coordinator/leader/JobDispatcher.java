@@ -162,7 +162,11 @@ public final class JobDispatcher {
     }
     cancelOrphanedQueries(responsiveSessions, liveSessions);
     if (!liveSessions.contains(ownSessionId)) {
-      log.resignLeadership(); // Only the leader repairs files.
+      // Only the leader repairs files. After a mere resignation it could win the election again.
+      state.getMembers().getCoordinators().stream()
+          .filter(coordinator -> liveSessions.contains(coordinator.sessionId()))
+          .findFirst()
+          .ifPresent(successor -> log.transferLeadership(successor.id()));
     }
     admissionRound.request();
   }

@@ -10,14 +10,12 @@ import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.ShuffleBudget;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.WorkerReport;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,9 +45,6 @@ public final class WorkerRegistry {
 
   private static final int MAX_HEARTBEAT_MILLIS = 1_000;
 
-  /** More replica partners would speed up a lost worker's repair, but need more connections. */
-  private static final int REPLICA_SCATTER_WIDTH = 16;
-
   /** A connected worker that gets no session. */
   public record Refusal(WorkerInfo worker, String reason) {}
 
@@ -61,10 +56,10 @@ public final class WorkerRegistry {
   }
 
   private final EventLoop loop;
-  private final RandomGenerator random;
   private final Members members;
   private final Listener listener;
   private final TaskPlacement placement;
+  private final PlacementPolicy placementPolicy;
   private final Map<String, WorkerSession> sessions = new LinkedHashMap<>();
   private final Map<String, OverloadPeriod> overloadsByHost = new HashMap<>();
   private final Map<WorkerChannel, Refusal> refusals = new LinkedHashMap<>();
@@ -80,10 +75,10 @@ public final class WorkerRegistry {
   public WorkerRegistry(
       EventLoop loop, RandomGenerator random, Members members, Listener listener) {
     this.loop = loop;
-    this.random = random;
     this.members = members;
     this.listener = listener;
     placement = new TaskPlacement(random);
+    placementPolicy = new PlacementPolicy(members, this::getTopology, random);
     startMillis = loop.getElapsedMillis();
     lastCheckMillis = startMillis;
     lastAbortMillis = lastCheckMillis;
@@ -175,8 +170,8 @@ public final class WorkerRegistry {
         .forEach(worker -> worker.send(command));
   }
 
-  public String getFailureDomain(WorkerSession worker) {
-    return members.getFailureDomain(worker.getInfo());
+  public PlacementPolicy getPlacementPolicy() {
+    return placementPolicy;
   }
 
   public ClusterCapacity getCapacity() {
@@ -195,20 +190,6 @@ public final class WorkerRegistry {
                   .toList());
     }
     return topology;
-  }
-
-  /** Returns up to {@code count} random workers with disk space outside {@code excludedDomains}. */
-  public List<WorkerSession> chooseReplicaTargets(Set<String> excludedDomains, int count) {
-    return findReplicaTargets(
-        random.nextInt(Math.max(1, getCapacity().workerCount())), excludedDomains, count);
-  }
-
-  /** Chooses among the ring successors of {@code source}, to which it keeps connections. */
-  public List<WorkerSession> chooseReplicaTargets(
-      WorkerSession source, Set<String> excludedDomains, int count) {
-    int offset = random.nextInt(Math.clamp(getCapacity().workerCount(), 1, REPLICA_SCATTER_WIDTH));
-    return findReplicaTargets(
-        getTopology().findRingIndex(source) + 1 + offset, excludedDomains, count);
   }
 
   public boolean hasDrainingWorkerWithTaskState() {
@@ -252,21 +233,8 @@ public final class WorkerRegistry {
         .toList();
   }
 
-  private static boolean hasDiskSpace(WorkerSession worker) {
+  static boolean hasDiskSpace(WorkerSession worker) {
     return worker.heartbeat == null || worker.heartbeat.freeDiskBytes() >= MIN_FREE_DISK_BYTES;
-  }
-
-  private List<WorkerSession> findReplicaTargets(
-      int start, Set<String> excludedDomains, int count) {
-    List<WorkerSession> active = getTopology().getRing();
-    List<WorkerSession> targets = new ArrayList<>(count);
-    for (int offset = 0; offset < active.size() && targets.size() < count; offset++) {
-      WorkerSession worker = active.get((start + offset) % active.size());
-      if (hasDiskSpace(worker) && !excludedDomains.contains(getFailureDomain(worker))) {
-        targets.add(worker);
-      }
-    }
-    return targets;
   }
 
   public Collection<Refusal> getRefusals() {

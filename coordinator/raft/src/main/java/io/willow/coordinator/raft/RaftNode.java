@@ -202,8 +202,8 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Steps down without blocking. This node can win the next election. */
-  public void resignLeadership() {
-    member.resignLeadership();
+  public void transferLeadership(String successorId) {
+    member.transferLeadership(successorId);
   }
 
   /** Returns true once the node has failed in a way that reopening its log does not cure. */

@@ -411,7 +411,7 @@ final class RatisMember implements AutoCloseable {
                 .build());
   }
 
-  void resignLeadership() {
+  void transferLeadership(String successorId) {
     executeUnlessClosed(
         () -> {
           try {

@@ -50,8 +50,8 @@ final class UnderReplicatedFiles {
 
   private boolean countNext(ClusterState state, WorkerRegistry workers) {
     DomainCounter counter = DomainCounter.ofConfirmedCopies(state, workers);
-    int targetCount = state.getMembers().getTargetCopyCount();
-    int commitCount = state.getMembers().getCommitCopyCount();
+    int targetCount = workers.getPlacementPolicy().getTargetCopyCount();
+    int commitCount = workers.getPlacementPolicy().getMinCopyCount();
     Set<Manifest> belowCommitCount = new HashSet<>();
     boolean hasMore =
         cursor.visitNext(

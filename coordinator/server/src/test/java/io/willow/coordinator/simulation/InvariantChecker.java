@@ -128,8 +128,14 @@ final class InvariantChecker implements StateListener {
   }
 
   boolean isFullyReplicated() {
+    long expectedCount =
+        Math.min(
+            3,
+            countDomains(
+                cluster.workers.stream()
+                    .filter(worker -> !state.getMembers().isDraining(worker.id))));
     return StoredBlocks.listBlockIds(state).stream()
-        .allMatch(blockId -> countCopies(blockId) >= state.getMembers().getTargetCopyCount());
+        .allMatch(blockId -> countCopies(blockId) >= expectedCount);
   }
 
   private long countCopies(BlockId blockId) {

@@ -594,16 +594,18 @@ final class SimulatedWorker extends SimulatedNode {
       ownBlocks.add(blockId);
     }
     if (!task.replicaCandidates().isEmpty()) {
-      replicas.add(
+      List<SimulatedWorker> targets =
           task.replicaCandidates().stream()
               .map(cluster::getWorker)
               .filter(this::canCall)
-              .findFirst()
-              .orElseThrow(
-                  () ->
-                      new TaskFailureException(
-                          new TaskFailure.ReplicaUnavailable("no reachable candidate"))));
-      replicas.getLast().writeBlock(blockId, rows);
+              .limit(task.replicaCount())
+              .toList();
+      if (targets.isEmpty()) {
+        throw new TaskFailureException(
+            new TaskFailure.ReplicaUnavailable("no reachable candidate"));
+      }
+      targets.forEach(target -> target.writeBlock(blockId, rows));
+      replicas.addAll(targets);
     }
     cluster.checker.recordBlock(blockId, rows, replicas);
     return new WrittenBlock(

@@ -15,5 +15,5 @@ public interface ReplicatedLog {
   boolean isResponsive(String coordinatorId);
 
   /** On the leader, asks for an election that another coordinator is likely to win. */
-  default void resignLeadership() {}
+  default void transferLeadership(String successorId) {}
 }

@@ -74,11 +74,6 @@ public final class Members {
     return drainingWorkerIds.contains(workerId);
   }
 
-  /** Returns the worker's host, or its id while all workers that are not draining share a host. */
-  public String getFailureDomain(WorkerInfo worker) {
-    return isSingleHost() ? worker.id() : worker.address().host();
-  }
-
   public boolean isSingleHost() {
     return getTopology().hostCount() <= 1;
   }
@@ -95,17 +90,9 @@ public final class Members {
         : null;
   }
 
-  /**
-   * Returns the number of failure domains in which a file is synced before its commit. Workers that
-   * are down count, so a failure never lowers the durability of later commits.
-   */
-  public int getCommitCopyCount() {
-    return getActiveWorkerCount() >= 2 ? 2 : 1;
-  }
-
-  /** Returns the number of failure domains to which repair brings each file. */
-  public int getTargetCopyCount() {
-    return getTopology().hostCount() >= 3 ? 3 : getCommitCopyCount();
+  /** Returns the number of hosts with a worker that is not draining, whether or not it is up. */
+  public long getActiveHostCount() {
+    return getTopology().hostCount();
   }
 
   /** Returns the number of workers that are not draining, whether or not they are up. */

@@ -12,13 +12,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the lost copies of one job's finished table files, which costs far less than running
- * their tasks again. The leader repairs only committed blocks. The job's commit waits for these
- * copies, since it already names their targets.
+ * Restores the minimum number of copies of one job's finished table files, which costs far less
+ * than running their tasks again. The leader repairs only committed blocks. The job's commit waits
+ * for these copies, since it already names their targets.
  */
 public final class UncommittedBlockRepairs {
   private record Copy(String sourceId, String targetId) {}
@@ -48,7 +49,7 @@ public final class UncommittedBlockRepairs {
     List<WrittenBlock> blocks = new ArrayList<>();
     for (WrittenBlock block : output.blocks()) {
       WrittenBlock repaired =
-          block.workerIds().contains(lostWorkerId) ? tryStartCopy(block, lostWorkerId) : block;
+          block.workerIds().contains(lostWorkerId) ? tryRepairBlock(block, lostWorkerId) : block;
       if (repaired == null) {
         return null;
       }
@@ -58,30 +59,33 @@ public final class UncommittedBlockRepairs {
     return holder == null ? null : output.withBlocks(holder, blocks);
   }
 
-  private @Nullable WrittenBlock tryStartCopy(WrittenBlock block, String lostWorkerId) {
-    WorkerSession source =
+  private @Nullable WrittenBlock tryRepairBlock(WrittenBlock block, String lostWorkerId) {
+    List<WorkerSession> holders =
         block.workerIds().stream()
             .filter(workerId -> !workerId.equals(lostWorkerId))
-            .findFirst()
             .map(workers::findAvailable)
-            .orElse(null);
+            .filter(Objects::nonNull)
+            .toList();
+    if (!unansweredBlocks.contains(block.blockId())
+        && workers.getPlacementPolicy().hasMinCopyCount(holders)) {
+      return block.withWorkerIds(holders.stream().map(WorkerSession::getId).toList());
+    }
+    WorkerSession source = holders.isEmpty() ? null : holders.getFirst();
     if (source == null || !unansweredBlocks.add(block.blockId())) {
       return null;
     }
     List<WorkerSession> targets =
-        workers.chooseReplicaTargets(source, Set.of(workers.getFailureDomain(source)), 1);
+        workers
+            .getPlacementPolicy()
+            .chooseReplicaTargets(
+                source, Set.of(workers.getPlacementPolicy().getFailureDomain(source)), 1);
     if (targets.isEmpty()) {
       return null;
     }
     WorkerSession target = targets.getFirst();
     pendingCopies.put(block.blockId(), new Copy(source.getId(), target.getId()));
     source.send(new WorkerCommand.ReplicateBlock(block.blockId(), target.getInfo().address()));
-    return new WrittenBlock(
-        block.blockId(),
-        block.sizeBytes(),
-        block.rowCount(),
-        block.partitionValues(),
-        List.of(source.getId(), target.getId()));
+    return block.withWorkerIds(List.of(source.getId(), target.getId()));
   }
 
   /** Returns whether a copy that was started here has failed. */

@@ -109,7 +109,8 @@ public final class OutputReplicas {
         && hasShuffleOutput(stage, part)
         && intervalCounts.getOrDefault(new TaskKey(stage.plan.id(), part.index), 0.0) >= 1) {
       Task.Output output = requireNonNull(part.output);
-      tryStartCopy(stage, output, Set.of(workers.getFailureDomain(output.worker())));
+      tryStartCopy(
+          stage, output, Set.of(workers.getPlacementPolicy().getFailureDomain(output.worker())));
     }
   }
 
@@ -117,7 +118,10 @@ public final class OutputReplicas {
   private boolean tryStartCopy(
       StageExecution stage, Task.Output output, Set<String> excludedDomains) {
     if (!replicas.containsKey(output.id()) && !hasFailedTooOften(output.id())) {
-      workers.chooseReplicaTargets(output.worker(), excludedDomains, 2).stream()
+      workers
+          .getPlacementPolicy()
+          .chooseReplicaTargets(output.worker(), excludedDomains, 2)
+          .stream()
           .filter(target -> !links.isAdopting(target) && !isRetired(target, output.id()))
           .findFirst()
           .ifPresent(

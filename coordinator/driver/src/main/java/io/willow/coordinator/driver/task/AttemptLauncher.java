@@ -14,6 +14,7 @@ import io.willow.coordinator.driver.stage.Task;
 import io.willow.coordinator.driver.stage.TaskPhases;
 import io.willow.coordinator.driver.stage.WorkerLinks;
 import io.willow.coordinator.membership.BlockLocator;
+import io.willow.coordinator.membership.PlacementPolicy;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.EventLoop;
@@ -37,7 +38,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses a worker for each attempt of one job, and sends it the assignment. */
 public final class AttemptLauncher {
-  private static final int REPLICA_CANDIDATE_COUNT = 3;
+  private static final int OVERFLOW_CANDIDATE_COUNT = 3;
   private static final long BLOCKED_RETRY_MILLIS = 250;
   private static final long MIN_STRAGGLER_MILLIS = 3_000;
 
@@ -252,7 +252,7 @@ public final class AttemptLauncher {
     if (slots == null && mayExceedSlots) {
       slots =
           TaskPlacement.chooseOverflowWorker(
-              workers.chooseReplicaTargets(Set.of(), REPLICA_CANDIDATE_COUNT).stream()
+              workers.getPlacementPolicy().chooseAnyTargets(OVERFLOW_CANDIDATE_COUNT).stream()
                   .map(WorkerSession::getSlots)
                   .toList(),
               eligible);
@@ -261,16 +261,10 @@ public final class AttemptLauncher {
       return describeMissingSlot(stage, task);
     }
     WorkerSession worker = getSession(slots);
+    PlacementPolicy policy = workers.getPlacementPolicy();
     List<WorkerAddress> replicaCandidates = List.of();
-    if (stage.plan.output() == PreparedStage.Output.TABLE
-        && state.getMembers().getCommitCopyCount() > 1) {
-      replicaCandidates =
-          workers
-              .chooseReplicaTargets(
-                  worker, Set.of(workers.getFailureDomain(worker)), REPLICA_CANDIDATE_COUNT)
-              .stream()
-              .map(target -> target.getInfo().address())
-              .toList();
+    if (stage.plan.output() == PreparedStage.Output.TABLE && policy.getMinCopyCount() > 1) {
+      replicaCandidates = policy.chooseReplicaCandidates(worker);
       if (replicaCandidates.isEmpty()) {
         return NO_REPLICA_REASON;
       }
@@ -301,7 +295,8 @@ public final class AttemptLauncher {
                 maxRowBytes,
                 demand,
                 isolation.mustIsolate(stage, task)),
-            replicaCandidates));
+            replicaCandidates,
+            Math.min(replicaCandidates.size(), policy.getTargetCopyCount() - 1)));
     if (stage.plan.output() == PreparedStage.Output.TABLE) {
       tableAttempts.computeIfAbsent(stage, _ -> new ArrayList<>()).add(id);
     }

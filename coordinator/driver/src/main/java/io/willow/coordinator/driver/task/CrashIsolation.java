@@ -65,7 +65,8 @@ public final class CrashIsolation {
                         attempt.worker().equals(worker)
                             && nowMillis - attempt.startedAtMillis() >= MIN_SUSPECT_MILLIS)) {
           Losses losses = lossesByTask.computeIfAbsent(task, _ -> new Losses());
-          losses.workerIdsByDomain.put(workers.getFailureDomain(worker), worker.getId());
+          losses.workerIdsByDomain.put(
+              workers.getPlacementPolicy().getFailureDomain(worker), worker.getId());
           losses.lastLossMillis = nowMillis;
           if (computeDelayMillis(losses) > 0) {
             delayedStages.put(stage, losses);

@@ -23,6 +23,7 @@ import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WrittenBlock;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -95,13 +96,9 @@ public final class TaskOutputs {
     }
     InputCoverage coverage = result.coverage();
     Task uncovered = division.findUncoveredPart(id, coverage.range());
-    if (uncovered == null
-        || corruptAttempts.contains(id)
-        || !result.blocks().stream()
-            .allMatch(
-                block ->
-                    block.externalFile() != null
-                        || isDurable(block, worker, getEarliestStartMillis(attempt)))) {
+    List<WrittenBlock> blocks =
+        keepDurableCopies(result.blocks(), worker, getEarliestStartMillis(attempt));
+    if (uncovered == null || corruptAttempts.contains(id) || blocks == null) {
       freeUnusedOutput(worker, id, coverage.range());
       return;
     }
@@ -109,8 +106,7 @@ public final class TaskOutputs {
     attempts.cancelAttempts(stage, uncovered);
     Task task = requireNonNull(division.extractPart(stage, uncovered, coverage));
     stage.setOutput(
-        task,
-        new Task.Output(id, worker, result.blocks(), task.range.start(), coverage.fingerprint()));
+        task, new Task.Output(id, worker, blocks, task.range.start(), coverage.fingerprint()));
     task.isOutputAdopted = attempt == null || attempt.isAdopted();
     task.outputMillis = TimeUnit.NANOSECONDS.toMillis(result.statistics().getActiveNanos());
     if (task.range.isIntermediate()) {
@@ -123,7 +119,7 @@ public final class TaskOutputs {
     if (task.range.isIntermediate()) {
       return;
     }
-    result.blocks().forEach(block -> replicaWorkerIds.addAll(block.workerIds()));
+    blocks.forEach(block -> replicaWorkerIds.addAll(block.workerIds()));
     if (!task.isCounted) {
       task.isCounted = true;
       stage.statistics.addTask(
@@ -211,18 +207,30 @@ public final class TaskOutputs {
     return loop.getElapsedMillis() - (loop.getWallClockMillis() - admittedAtMillis);
   }
 
-  /** A replica that reconnected after {@code sinceMillis} may have lost its copy with its disk. */
-  private boolean isDurable(WrittenBlock block, WorkerSession writer, long sinceMillis) {
-    long domainCount =
-        block.workerIds().stream()
-            .map(workers::findAvailable)
-            .filter(Objects::nonNull)
-            .filter(worker -> worker.equals(writer) || worker.getOpenedAtMillis() <= sinceMillis)
-            .filter(worker -> !worker.hasDiskFaultSince(sinceMillis))
-            .map(workers::getFailureDomain)
-            .distinct()
-            .count();
-    return domainCount >= state.getMembers().getCommitCopyCount();
+  /**
+   * Returns {@code blocks} without the copies that may be lost, or null if too few remain. A
+   * replica that reconnected after {@code sinceMillis} may have lost its copy with its disk.
+   */
+  private @Nullable List<WrittenBlock> keepDurableCopies(
+      List<WrittenBlock> blocks, WorkerSession writer, long sinceMillis) {
+    List<WrittenBlock> durableBlocks = new ArrayList<>(blocks.size());
+    for (WrittenBlock block : blocks) {
+      List<WorkerSession> holders =
+          block.workerIds().stream()
+              .map(workers::findAvailable)
+              .filter(Objects::nonNull)
+              .filter(worker -> worker.equals(writer) || worker.getOpenedAtMillis() <= sinceMillis)
+              .filter(worker -> !worker.hasDiskFaultSince(sinceMillis))
+              .toList();
+      if (block.externalFile() != null) {
+        durableBlocks.add(block);
+      } else if (workers.getPlacementPolicy().hasMinCopyCount(holders)) {
+        durableBlocks.add(block.withWorkerIds(holders.stream().map(WorkerSession::getId).toList()));
+      } else {
+        return null;
+      }
+    }
+    return durableBlocks;
   }
 
   /**

@@ -1,0 +1,139 @@
+package io.willow.coordinator.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.coordinator.state.Members;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.DiskId;
+import io.willow.rpc.control.WorkerInfo;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides which copies fail together, how many a file needs, and which workers get them. Commits,
+ * repair, drains and the status all ask here. See journal/three-copies.md.
+ */
+public final class PlacementPolicy {
+  private static final int MAX_COPY_COUNT = 3;
+
+  /** The workers that a writer may try for the replicas of a file. */
+  private static final int REPLICA_CANDIDATE_COUNT = 3;
+
+  /** More replica partners would speed up a lost worker's repair, but need more connections. */
+  private static final int REPLICA_SCATTER_WIDTH = 16;
+
+  private final Members members;
+  private final Supplier<WorkerTopology> topology;
+  private final RandomGenerator random;
+
+  PlacementPolicy(Members members, Supplier<WorkerTopology> topology, RandomGenerator random) {
+    this.members = members;
+    this.topology = topology;
+    this.random = random;
+  }
+
+  /** Returns the worker's host, or its id while all workers that are not draining share a host. */
+  public String getFailureDomain(WorkerInfo worker) {
+    return members.isSingleHost() ? worker.id() : Location.of(worker, null).host();
+  }
+
+  public String getFailureDomain(WorkerSession worker) {
+    return getFailureDomain(worker.getInfo());
+  }
+
+  /**
+   * Returns a function whose results are equal for locations on one disk. Directories on one file
+   * system count as disks only if there is no other file system.
+   */
+  public Function<Location, Object> createDiskClassifier() {
+    boolean hasSeveralDevices =
+        topology.get().getRing().stream()
+                .flatMap(worker -> worker.getDisks().stream())
+                .map(disk -> disk.id().device())
+                .filter(device -> device != -1)
+                .distinct()
+                .count()
+            > 1;
+    return location -> {
+      DiskId disk = requireNonNull(location.disk());
+      return List.of(location.host(), hasSeveralDevices ? disk.device() : disk.path());
+    };
+  }
+
+  /**
+   * Returns the number of failure domains without which a file is not committed. Workers that are
+   * down count, so a failure never leaves later commits with one copy.
+   */
+  public int getMinCopyCount() {
+    return members.getActiveWorkerCount() >= 2 ? 2 : 1;
+  }
+
+  /**
+   * Returns the number of failure domains that a writer tries to reach, and to which repair brings
+   * each file. A host counts while it is down; the worker of a one-host cluster counts only while
+   * it can take a copy.
+   */
+  public int getTargetCopyCount() {
+    long domainCount =
+        members.isSingleHost()
+            ? topology.get().getRing().stream()
+                .filter(WorkerRegistry::hasDiskSpace)
+                .limit(MAX_COPY_COUNT)
+                .count()
+            : members.getActiveHostCount();
+    return Math.clamp(domainCount, getMinCopyCount(), MAX_COPY_COUNT);
+  }
+
+  public boolean hasMinCopyCount(List<WorkerSession> holders) {
+    return holders.stream().map(this::getFailureDomain).distinct().count() >= getMinCopyCount();
+  }
+
+  /**
+   * Returns the workers that may get the replicas of a file that {@code writer} creates. If it
+   * needs several, no two share a failure domain, so the writer may use any of them.
+   */
+  public List<WorkerAddress> chooseReplicaCandidates(WorkerSession writer) {
+    Set<String> domains = new HashSet<>(Set.of(getFailureDomain(writer)));
+    Predicate<String> isEligible =
+        getTargetCopyCount() > 2 ? domains::add : domain -> !domains.contains(domain);
+    return findTargets(chooseSuccessorIndex(writer), isEligible, REPLICA_CANDIDATE_COUNT).stream()
+        .map(target -> target.getInfo().address())
+        .toList();
+  }
+
+  /** Returns up to {@code count} random workers with disk space. */
+  public List<WorkerSession> chooseAnyTargets(int count) {
+    return findTargets(
+        random.nextInt(Math.max(1, topology.get().getRing().size())), _ -> true, count);
+  }
+
+  /** Chooses among the ring successors of {@code source}, to which it keeps connections. */
+  public List<WorkerSession> chooseReplicaTargets(
+      WorkerSession source, Set<String> excludedDomains, int count) {
+    return findTargets(
+        chooseSuccessorIndex(source), domain -> !excludedDomains.contains(domain), count);
+  }
+
+  private int chooseSuccessorIndex(WorkerSession source) {
+    int width = Math.clamp(topology.get().getRing().size(), 1, REPLICA_SCATTER_WIDTH);
+    return topology.get().findRingIndex(source) + 1 + random.nextInt(width);
+  }
+
+  private List<WorkerSession> findTargets(int start, Predicate<String> isEligible, int count) {
+    List<WorkerSession> ring = topology.get().getRing();
+    List<WorkerSession> targets = new ArrayList<>(count);
+    for (int offset = 0; offset < ring.size() && targets.size() < count; offset++) {
+      WorkerSession worker = ring.get((start + offset) % ring.size());
+      if (WorkerRegistry.hasDiskSpace(worker) && isEligible.test(getFailureDomain(worker))) {
+        targets.add(worker);
+      }
+    }
+    return targets;
+  }
+}

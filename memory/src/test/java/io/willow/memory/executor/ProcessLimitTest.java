@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,8 +38,8 @@ class ProcessLimitTest {
             new ProcessLimit(256 * MEGABYTE, 24 * MEGABYTE, 90 * MEGABYTE), 128 * MEGABYTE, 0);
     assertThat(controller.updatePoolBytes(80 * MEGABYTE, 1)).isEqualTo(128 * MEGABYTE);
     assertThat(controller.updatePoolBytes(121 * MEGABYTE, 2)).isEqualTo(110 * MEGABYTE);
-    assertThat(controller.updatePoolBytes(200 * MEGABYTE, 3)).isEqualTo(45 * MEGABYTE);
-    assertThat(controller.updatePoolBytes(112 * MEGABYTE, 4)).isEqualTo(45 * MEGABYTE);
+    assertThat(controller.updatePoolBytes(200 * MEGABYTE, 3)).isEqualTo(32 * MEGABYTE);
+    assertThat(controller.updatePoolBytes(112 * MEGABYTE, 4)).isEqualTo(32 * MEGABYTE);
     assertThat(controller.updatePoolBytes(80 * MEGABYTE, 2 * SECOND_NANOS))
         .isEqualTo(120 * MEGABYTE);
     assertThat(controller.updatePoolBytes(80 * MEGABYTE, 3 * SECOND_NANOS))
@@ -74,17 +75,16 @@ class ProcessLimitTest {
   }
 
   @Test
-  void processAboveItsLimitGrantsLittleButAdmitsTheLargestMinimum() throws InterruptedException {
+  void processAboveItsLimitReportsItAndGrantsNothingButAdmitsTheLargestMinimum() throws Exception {
+    CompletableFuture<String> exhaustion = new CompletableFuture<>();
     MemoryConfig config =
         MemoryConfig.builder(64 * MEGABYTE, directory)
             .cores(1)
-            .processLimit(new ProcessLimit(MEGABYTE, 0, 32 * MEGABYTE))
+            .processLimit(new ProcessLimit(MEGABYTE, 0, 32 * MEGABYTE, exhaustion::complete))
             .build();
     try (MemoryManager manager = MemoryManager.create(config)) {
-      while (isGrantable(manager, 16 * MEGABYTE)) {
-        Thread.sleep(1);
-      }
-      assertThat(isGrantable(manager, MEGABYTE)).isTrue();
+      assertThat(exhaustion.get(1, TimeUnit.MINUTES)).endsWith("of a limit of 1 MB");
+      assertThat(isGrantable(manager, MEGABYTE)).isFalse();
       long maxBytes = manager.getMaxMinimumBytes();
       assertThat(maxBytes).isBetween(16 * MEGABYTE, 32 * MEGABYTE);
       assertThat(manager.submit(TaskSpec.of("largest", maxBytes), _ -> 1).result().join()).isOne();

@@ -2,6 +2,7 @@ package io.willow.coordinator.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.willow.filesystem.DirectoryIdentity;
 import java.io.ByteArrayInputStream;
@@ -23,6 +24,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,7 @@ final class RaftDirectory {
   private final Path logDirectory;
   private final Path snapshotDirectory;
   private final Path voteFile;
+  private final LogMirror mirror;
   private final AppliedIndexFile appliedIndex;
   private final DirectoryIdentity identity;
   private final Path lossMarker;
@@ -54,14 +57,28 @@ final class RaftDirectory {
   private volatile boolean isVoteLost;
   private volatile boolean isCopy;
   private volatile long initialLogTerm;
+  private long initialLogIndex = -1;
 
   RaftDirectory(RaftNode.Options options, Predicate<byte[]> isSnapshotIntact) {
+    this(options, isSnapshotIntact, null);
+  }
+
+  /** With a {@code mirrorDirectory}, the instance serves only to check the files in there. */
+  private RaftDirectory(
+      RaftNode.Options options,
+      Predicate<byte[]> isSnapshotIntact,
+      @Nullable Path mirrorDirectory) {
     this.options = options;
     this.isSnapshotIntact = isSnapshotIntact;
     directory = options.directory();
     Path groupDirectory = directory.resolve(RatisMember.GROUP_ID.getUuid().toString());
-    logDirectory = groupDirectory.resolve(RaftStorageDirectory.CURRENT_DIR_NAME);
-    snapshotDirectory = groupDirectory.resolve(RaftStorageDirectory.STATE_MACHINE_DIR_NAME);
+    logDirectory =
+        requireNonNullElse(
+            mirrorDirectory, groupDirectory.resolve(RaftStorageDirectory.CURRENT_DIR_NAME));
+    snapshotDirectory =
+        requireNonNullElse(
+            mirrorDirectory, groupDirectory.resolve(RaftStorageDirectory.STATE_MACHINE_DIR_NAME));
+    mirror = new LogMirror(groupDirectory);
     voteFile = logDirectory.resolve("raft-meta");
     appliedIndex = new AppliedIndexFile(directory);
     identity = new DirectoryIdentity(directory);
@@ -74,6 +91,9 @@ final class RaftDirectory {
   /** Leaves the directory either valid or absent. Corrupt files are quarantined. */
   void prepareFiles() throws IOException {
     repairFiles();
+    if (options.memberIds().size() == 1) {
+      mirror.startFrom(listLogFiles(), initialLogIndex);
+    }
     // The markers describe what was opened, even if another disk is mounted over them later.
     isLost = Files.exists(lossMarker);
     isVoteLost = Files.exists(voteLossMarker);
@@ -120,6 +140,61 @@ final class RaftDirectory {
       LOG.warn("Moved {} to {}", directory, Files.move(directory, quarantine));
       return;
     }
+    if (options.memberIds().size() == 1 && Files.exists(mirror.getDirectory())) {
+      restoreFromMirrorIfDamaged();
+    }
+    prepareLog();
+    prepareVote(initialLogTerm);
+  }
+
+  LogMirror getMirror() {
+    return mirror;
+  }
+
+  private void restoreFromMirrorIfDamaged() throws IOException {
+    RaftNode.Options strict = options.withStartMode(RaftNode.StartMode.REJOIN);
+    if (!mirror.isRestoring() && new RaftDirectory(strict, isSnapshotIntact).tryPrepareLog()) {
+      return;
+    }
+    RaftDirectory copy = new RaftDirectory(strict, isSnapshotIntact, mirror.getDirectory());
+    if (!copy.tryPrepareLog() || !copy.hasEntries()) {
+      return;
+    }
+    LOG.warn("Restoring the log from {}", mirror.getDirectory());
+    mirror.markRestoring();
+    for (Path file : listLogFiles()) {
+      quarantineFile(file);
+    }
+    for (Path file : copy.listLogFiles()) {
+      Path target = SegmentFile.isSegment(file) ? logDirectory : snapshotDirectory;
+      StorageSync.syncPath(Files.copy(file, target.resolve(file.getFileName())));
+    }
+    StorageSync.syncPath(logDirectory);
+    StorageSync.syncPath(snapshotDirectory);
+  }
+
+  private boolean tryPrepareLog() {
+    try {
+      prepareLog();
+      return true;
+    } catch (IOException e) {
+      LOG.warn("The log in {} is unusable: {}", logDirectory, e.getMessage());
+      return false;
+    }
+  }
+
+  /** Returns the segments, the snapshots and their digests. */
+  private List<Path> listLogFiles() throws IOException {
+    List<Path> files = new ArrayList<>(listFiles(logDirectory, SegmentFile::isSegment));
+    files.addAll(
+        listFiles(
+            snapshotDirectory,
+            file ->
+                SnapshotFile.isSnapshot(file) || file.toString().endsWith(MD5FileUtil.MD5_SUFFIX)));
+    return files;
+  }
+
+  private void prepareLog() throws IOException {
     List<SnapshotFile> snapshots = listSnapshots();
     SnapshotFile latest = findIntactSnapshot(snapshots);
     long snapshotIndex = latest == null ? -1 : latest.getPosition().getIndex();
@@ -135,7 +210,8 @@ final class RaftDirectory {
         segments.stream()
             .mapToLong(SegmentFile::getLastTerm)
             .reduce(latest == null ? 0 : latest.getPosition().getTerm(), Math::max);
-    prepareVote(initialLogTerm);
+    initialLogIndex =
+        segments.stream().mapToLong(SegmentFile::getLastIndex).reduce(snapshotIndex, Math::max);
   }
 
   /** Returns whether the log is known to lack entries that this node may have acknowledged. */
@@ -405,7 +481,7 @@ final class RaftDirectory {
         path -> path.toString().startsWith(quarantinePrefix));
   }
 
-  private static List<Path> listFiles(Path parent, Predicate<Path> filter) throws IOException {
+  static List<Path> listFiles(Path parent, Predicate<Path> filter) throws IOException {
     try (Stream<Path> files = Files.list(parent)) {
       return files.filter(filter).sorted().toList();
     } catch (NoSuchFileException e) {

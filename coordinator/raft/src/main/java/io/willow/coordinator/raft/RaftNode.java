@@ -51,7 +51,11 @@ public final class RaftNode implements AutoCloseable {
       List<String> memberIds,
       Path directory,
       int snapshotInterval,
-      StartMode startMode) {}
+      StartMode startMode) {
+    Options withStartMode(StartMode newStartMode) {
+      return new Options(nodeId, memberIds, directory, snapshotInterval, newStartMode);
+    }
+  }
 
   /** What the operator knows about the member's directory. */
   public enum StartMode {
@@ -153,13 +157,7 @@ public final class RaftNode implements AutoCloseable {
 
   /** The new server rejoins as after a restart, since the failed write may have lost a vote. */
   private void reopenMember() throws IOException {
-    Options rejoin =
-        new Options(
-            options.nodeId(),
-            options.memberIds(),
-            options.directory(),
-            options.snapshotInterval(),
-            StartMode.REJOIN);
+    Options rejoin = options.withStartMode(StartMode.REJOIN);
     member = new RatisMember(rejoin, transport, consumer, consumedIndex);
     try {
       member.start();

@@ -111,6 +111,7 @@ final class RatisMember implements AutoCloseable {
             new AppliedIndexFile(options.directory()),
             this::findReplicatedIndex,
             sync,
+            directory.getMirror(),
             this::onEntryCommitted,
             this::requestSnapshot);
     Parameters parameters = new Parameters();
@@ -421,10 +422,10 @@ final class RatisMember implements AutoCloseable {
                     server.getId(),
                     GROUP_ID,
                     nextCallId.incrementAndGet(),
-                    /* newLeader= */ null,
+                    RaftPeerId.valueOf(successorId),
                     PEER_TIMEOUT_MILLIS));
           } catch (IOException e) {
-            LOG.warn("Cannot resign the leadership", e);
+            LOG.warn("Cannot transfer the leadership to {}", successorId, e);
           }
         });
   }

@@ -43,6 +43,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final AppliedIndexFile appliedIndexFile;
   private final LongSupplier replicatedIndex;
   private final StorageSync sync;
+  private final LogMirror mirror;
   private final LongConsumer commitListener;
   private final Runnable snapshotRequester;
   private volatile @Nullable PendingSnapshot pendingSnapshot;
@@ -62,12 +63,14 @@ final class RatisStateMachine extends BaseStateMachine {
       AppliedIndexFile appliedIndexFile,
       LongSupplier replicatedIndex,
       StorageSync sync,
+      LogMirror mirror,
       LongConsumer commitListener,
       Runnable snapshotRequester) {
     this.consumedIndex = consumedIndex;
     this.appliedIndexFile = appliedIndexFile;
     this.replicatedIndex = replicatedIndex;
     this.sync = sync;
+    this.mirror = mirror;
     this.consumer = consumer;
     this.commitListener = commitListener;
     this.snapshotRequester = snapshotRequester;
@@ -133,6 +136,7 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
+    mirror.appendEntries(this::readEntry, entry.getIndex());
     commitListener.accept(entry.getTerm());
     byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
     if (entry.getIndex() > history.getLastIndex()) {
@@ -155,6 +159,10 @@ final class RatisStateMachine extends BaseStateMachine {
       snapshotRequester.run();
     }
     return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  private LogEntryProto readEntry(long index) throws IOException {
+    return getServer().join().getDivision(getGroupId()).getRaftLog().get(index);
   }
 
   /** Ratis awaits this before it acknowledges entries, which may be the first of a new segment. */
@@ -187,6 +195,7 @@ final class RatisStateMachine extends BaseStateMachine {
     FileInfo info = new FileInfo(file.toPath(), new SnapshotFile(file.toPath()).writeDigest());
     // Ratis purges the log up to the returned index.
     sync.syncSnapshot(file.toPath());
+    mirror.addSnapshot(new SnapshotFile(file.toPath()), snapshot);
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, position));
     return position.getIndex();
   }

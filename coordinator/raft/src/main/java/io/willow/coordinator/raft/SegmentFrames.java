@@ -29,6 +29,14 @@ final class SegmentFrames {
     return CodedOutputStream.computeUInt32SizeNoTag(entryBytes) + entryBytes + Integer.BYTES;
   }
 
+  static byte[] encodeFrame(LogEntryProto entry) throws IOException {
+    byte[] frame = new byte[getFrameBytes(entry.getSerializedSize())];
+    int checksumOffset = frame.length - Integer.BYTES;
+    CodedOutputStream.newInstance(frame).writeMessageNoTag(entry);
+    ByteBuffer.wrap(frame).putInt(checksumOffset, computeChecksum(frame, 0, checksumOffset));
+    return frame;
+  }
+
   static boolean isZero(byte[] bytes, int start, int end) {
     return IntStream.range(start, end).allMatch(index -> bytes[index] == 0);
   }

@@ -13,13 +13,13 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A single coordinator must drop a torn last entry, but never an acknowledged one. */
 class RaftDirectoryTest {
@@ -93,12 +93,35 @@ class RaftDirectoryTest {
   }
 
   @Test
-  @ExpectedToFail("A single coordinator has one copy of its log")
   void singleCoordinatorRecoversACorruptEntry() throws IOException {
     byte[] valid = appendEntry(1, 20);
+    prepareSegment(valid);
     byte[] corrupt = valid.clone();
     corrupt[lastEntryOffset + 10] ^= 1;
-    prepareSegment(corrupt);
+    prepareSegmentBesideMirror(corrupt);
+
+    assertThat(segment).hasBinaryContent(valid);
+  }
+
+  @Test
+  void corruptLogIsKeptIfItsMirrorIsCorruptToo() throws IOException {
+    byte[] bytes = appendEntry(1, 20);
+    prepareSegment(bytes);
+    bytes[lastEntryOffset + 10] ^= 1;
+    Files.write(getMirrorDirectory().resolve(segment.getFileName()), bytes);
+
+    assertThatIOException()
+        .isThrownBy(() -> prepareSegmentBesideMirror(bytes))
+        .withMessageStartingWith(segment + " is corrupt");
+    assertThat(segment).hasBinaryContent(bytes);
+  }
+
+  @Test
+  void interruptedRestoreFromTheMirrorIsRepeated() throws IOException {
+    byte[] valid = appendEntry(1, 20);
+    prepareSegment(valid);
+    new LogMirror(getMirrorDirectory().getParent()).markRestoring();
+    prepareSegmentBesideMirror(Arrays.copyOf(valid, lastEntryOffset));
 
     assertThat(segment).hasBinaryContent(valid);
   }
@@ -157,7 +180,16 @@ class RaftDirectoryTest {
     return Files.readAllBytes(segment);
   }
 
+  private Path getMirrorDirectory() {
+    return segment.getParent().resolveSibling("mirror");
+  }
+
   private void prepareSegment(byte[] bytes) throws IOException {
+    FileUtils.deleteFully(getMirrorDirectory());
+    prepareSegmentBesideMirror(bytes);
+  }
+
+  private void prepareSegmentBesideMirror(byte[] bytes) throws IOException {
     Files.delete(segment); // Overwriting a file makes ext4 flush it.
     Files.write(segment, bytes);
     new RaftDirectory(

@@ -578,19 +578,65 @@ class RaftNodeTest {
     assertThat(members.values()).allMatch(member -> member.state().values.size() == 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"current", "sm"})
+  void singleMemberRecoversCorruptFilesFromItsMirror(String subdirectory) throws Exception {
+    Path disk = directory.resolve("single");
+    startSingleMember(disk, RaftNode.StartMode.BOOTSTRAP);
+    for (int round = 1; round <= 3; round++) {
+      // The large entries fill segments and cause snapshots, and the small ones follow them.
+      for (int index = 0; index < 10; index++) {
+        commitValue(round + "-" + index, index < 7 ? 400_000 : 0);
+      }
+      stopMember("a");
+      for (Path file :
+          RaftDirectory.listFiles(
+              disk.resolve(RatisMember.GROUP_ID.getUuid().toString()).resolve(subdirectory),
+              path -> SegmentFile.isSegment(path) || SnapshotFile.isSnapshot(path))) {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[12] ^= 1;
+        Files.write(file, bytes);
+      }
+      startSingleMember(disk, RaftNode.StartMode.REJOIN);
+      commitValue("restarted-" + round, 0);
+      assertThat(members.get("a").state().values).hasSize(11 * round);
+    }
+  }
+
   @Test
-  void singleMemberWaitsForItsUnmountedDisk() throws Exception {
-    Path disk = directory.resolve("a");
+  void leadershipGoesToTheNamedSuccessor() throws Exception {
+    startAllMembers();
+    for (int round = 0; round < 3; round++) {
+      commitValue("value-" + round, 0);
+      String successorId = findFollowers().getLast();
+      RaftNode leader = members.get(members.get(successorId).node().getLeaderId()).node();
+      waitUntil(
+          () -> {
+            leader.transferLeadership(successorId);
+            return successorId.equals(leader.getLeaderId());
+          });
+    }
+  }
+
+  private void startSingleMember(Path disk, RaftNode.StartMode startMode) throws IOException {
     StringSet state = new StringSet();
     RaftNode node =
         new RaftNode(
-            new RaftNode.Options("a", List.of("a"), disk, 8, RaftNode.StartMode.BOOTSTRAP),
+            new RaftNode.Options("a", List.of("a"), disk, 8, startMode),
             (peerId, _) -> {
               throw new IOException(peerId + " is no member");
             },
             state);
     node.start();
     members.put("a", new Member(node, state));
+  }
+
+  @Test
+  void singleMemberWaitsForItsUnmountedDisk() throws Exception {
+    Path disk = directory.resolve("a");
+    startSingleMember(disk, RaftNode.StartMode.BOOTSTRAP);
+    RaftNode node = members.get("a").node();
+    StringSet state = members.get("a").state();
     commitValue("first", 0);
 
     Path unmounted = Files.move(disk, directory.resolve("unmounted"));

@@ -116,9 +116,11 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog,
   }
 
   @Override
-  public void resignLeadership() {
+  public void transferLeadership(String successorId) {
     if (equals(cluster.consensus.leader)) {
-      cluster.consensus.leader = null;
+      cluster.coordinators.stream()
+          .filter(other -> other.id.equals(successorId) && canCall(other))
+          .forEach(successor -> cluster.consensus.leader = successor);
     }
   }
 }

@@ -102,7 +102,6 @@ class WorkerLossTest {
   }
 
   @Test
-  @ExpectedToFail("A leader that resigns names no successor, so it can win every election")
   void leaderWithoutWorkersIsReplacedAlthoughItWouldWinAnElection() {
     SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
     SimulatedCoordinator leader = cluster.consensus.leader;

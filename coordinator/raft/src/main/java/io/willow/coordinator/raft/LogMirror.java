@@ -1,0 +1,171 @@
+package io.willow.coordinator.raft;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A single member's second copy of its snapshot and log segments, in Ratis's format. It is either
+ * absent, or has every applied entry: a failed write removes it until the next start. See
+ * journal/bug-single-corrupt-log.md.
+ */
+final class LogMirror {
+  private static final Logger LOG = LoggerFactory.getLogger(LogMirror.class);
+  private static final long MAX_SEGMENT_BYTES = 1 << 20;
+
+  @FunctionalInterface
+  interface EntrySource {
+    LogEntryProto readEntry(long index) throws IOException;
+  }
+
+  private final Path directory;
+  private final Path temporaryDirectory;
+  private final Path restoreMarker;
+
+  // Guarded by this.
+  private boolean isActive;
+  private long nextIndex;
+  private @Nullable Path openSegment;
+
+  LogMirror(Path groupDirectory) {
+    directory = groupDirectory.resolve("mirror");
+    temporaryDirectory = groupDirectory.resolve("mirror-temporary");
+    restoreMarker = directory.resolve("restoring");
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  /**
+   * Replaces the mirror by a copy of {@code files}, an intact log that ends at {@code lastIndex}.
+   */
+  synchronized void startFrom(List<Path> files, long lastIndex) {
+    nextIndex = lastIndex + 1;
+    try {
+      removeDirectory();
+      Files.createDirectories(temporaryDirectory);
+      for (Path file : files) {
+        StorageSync.syncPath(Files.copy(file, temporaryDirectory.resolve(file.getFileName())));
+      }
+      StorageSync.syncPath(temporaryDirectory);
+      Files.move(temporaryDirectory, directory);
+      StorageSync.syncPath(requireNonNull(directory.getParent()));
+      isActive = true;
+    } catch (IOException e) {
+      abandonMirror(e);
+    }
+  }
+
+  /** Returns once the entries of {@code log} up to {@code lastIndex} are synced. */
+  synchronized void appendEntries(EntrySource log, long lastIndex) {
+    if (!isActive || lastIndex < nextIndex) {
+      return;
+    }
+    try {
+      Path segment = openSegment;
+      boolean isNew = segment == null || Files.size(segment) >= MAX_SEGMENT_BYTES;
+      segment = isNew ? directory.resolve("log_inprogress_" + nextIndex) : requireNonNull(segment);
+      openSegment = segment;
+      try (FileChannel channel = FileChannel.open(segment, APPEND, isNew ? CREATE_NEW : APPEND)) {
+        if (isNew) {
+          channel.write(SegmentedRaftLogFormat.getHeaderBytebuffer());
+        }
+        OutputStream output = Channels.newOutputStream(channel);
+        for (; nextIndex <= lastIndex; nextIndex++) {
+          output.write(SegmentFrames.encodeFrame(log.readEntry(nextIndex)));
+        }
+        channel.force(false);
+      }
+      if (isNew) {
+        StorageSync.syncPath(directory);
+      }
+    } catch (IOException e) {
+      abandonMirror(e);
+    }
+  }
+
+  /** Stores {@code content} under the name of {@code snapshot}, and deletes what it supersedes. */
+  synchronized void addSnapshot(SnapshotFile snapshot, byte[] content) {
+    if (!isActive) {
+      return;
+    }
+    long index = snapshot.getPosition().getIndex();
+    SnapshotFile copy = new SnapshotFile(directory.resolve(snapshot.path().getFileName()));
+    try {
+      StorageSync.replaceFile(copy.path(), content);
+      copy.writeDigest();
+      StorageSync.syncPath(directory);
+      for (Path file : RaftDirectory.listFiles(directory, SnapshotFile::isSnapshot)) {
+        if (!file.equals(copy.path())) {
+          Files.delete(file);
+          Files.deleteIfExists(new SnapshotFile(file).getDigestPath());
+        }
+      }
+      List<Path> segments =
+          RaftDirectory.listFiles(directory, SegmentFile::isSegment).stream()
+              .sorted(Comparator.comparingLong(LogMirror::getFirstIndex))
+              .toList();
+      for (int next = 1;
+          next < segments.size() && getFirstIndex(segments.get(next)) <= index + 1;
+          next++) {
+        Files.delete(segments.get(next - 1));
+      }
+      nextIndex = Math.max(nextIndex, index + 1);
+      openSegment = null;
+    } catch (IOException e) {
+      abandonMirror(e);
+    }
+  }
+
+  private static long getFirstIndex(Path segment) {
+    return Long.parseLong(segment.getFileName().toString().replaceAll("^\\D+|-.*", ""));
+  }
+
+  /**
+   * A partly restored log can look intact, so a restore is repeated until the mirror is renewed.
+   */
+  void markRestoring() throws IOException {
+    Files.write(restoreMarker, new byte[0]);
+    StorageSync.syncPath(directory);
+  }
+
+  boolean isRestoring() {
+    return Files.exists(restoreMarker);
+  }
+
+  private void abandonMirror(IOException cause) {
+    LOG.warn("Cannot write {}; the log has one copy until the next start", directory, cause);
+    isActive = false;
+    try {
+      removeDirectory();
+    } catch (IOException e) {
+      LOG.warn("Cannot remove {}", directory, e);
+    }
+  }
+
+  /** The rename keeps a partly deleted mirror from being taken for a complete one. */
+  private void removeDirectory() throws IOException {
+    FileUtils.deleteFully(temporaryDirectory);
+    if (Files.exists(directory)) {
+      Files.move(directory, temporaryDirectory);
+      StorageSync.syncPath(requireNonNull(directory.getParent()));
+      FileUtils.deleteFully(temporaryDirectory);
+    }
+  }
+}

@@ -53,6 +53,38 @@ class ReplicaPlacementTest {
   }
 
   @Test
+  void commitHasThreeCopiesAndProceedsWithTwoWhileAWorkerIsPaused() throws IOException {
+    try (TestCluster cluster = startCluster("--workers=3")) {
+      Path disk = cluster.getDirectory().resolve("data");
+      cluster.queryRows(CREATE_TABLE);
+      List<String> files = listTableFiles(cluster, "t");
+      awaitReplication(cluster);
+      assertThat(listCopies(disk, "blocks", files)).hasSize(3 * files.size());
+
+      long pausedPid = cluster.listProcesses("worker-3").getFirst().pid();
+      cluster.sendSignal("STOP", pausedPid);
+      List<String> laterFiles;
+      try {
+        cluster.queryRows("CREATE TABLE later PARTITIONED BY (p) AS TABLE t");
+        laterFiles = listTableFiles(cluster, "later");
+        assertThat(listCopies(disk, "blocks", laterFiles)).hasSize(2 * laterFiles.size());
+      } finally {
+        cluster.sendSignal("CONT", pausedPid);
+      }
+      TestCluster.waitUntil(
+          "the later files have three copies",
+          () -> listCopies(disk, "blocks", laterFiles).size() == 3 * laterFiles.size());
+
+      awaitReplication(cluster);
+      cluster.runCommand("cluster", "down");
+      ClusterDirectory.deleteTree(disk.resolve("worker-1"));
+      ClusterDirectory.deleteTree(disk.resolve("worker-2"));
+      cluster.runCommand("cluster", "up");
+      assertThat(cluster.queryRows("SELECT sum(id) FROM later")).isEqualTo(EXPECTED_SUM);
+    }
+  }
+
+  @Test
   void copiesAreOnDifferentDisksAfterACommitAndAfterADrain() throws IOException {
     try (TestCluster cluster = startWithTwoDisks(3)) {
       cluster.queryRows(CREATE_TABLE);
@@ -136,20 +168,13 @@ class ReplicaPlacementTest {
     try (TestCluster cluster = startWithTwoDisks(3)) {
       cluster.queryRows("CREATE TABLE t AS SELECT 7 AS id");
       List<String> files = listTableFiles(cluster, "t");
-      String holderId =
-          listCopyPaths(files.getFirst())
-              .getFirst()
-              .getParent()
-              .getParent()
-              .getFileName()
-              .toString();
-      cluster.runCommand("cluster", "drain", holderId);
-      cluster.runCommand("cluster", "undrain", holderId);
       awaitReplication(cluster);
-      assertThat(listCopyPaths(files.getFirst())).hasSize(3);
+      List<Path> copies = listCopyPaths(files.getFirst());
+      assertThat(copies).hasSize(3);
 
-      // The drain has added a second copy to the holder's disk.
-      Path victim = listCopyPaths(files.getFirst()).getLast();
+      // The replicas avoid the writer's disk, and so share the other one.
+      Path victim =
+          copies.get(1).startsWith(disks.resolve("a")) ? copies.getLast() : copies.getFirst();
       Files.write(victim, new byte[1]);
       TestCluster.waitUntil("the scrub finds the damage", () -> victim.toFile().length() != 1);
       TestCluster.waitUntil(

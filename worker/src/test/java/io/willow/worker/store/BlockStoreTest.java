@@ -18,6 +18,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -157,6 +159,18 @@ class BlockStoreTest {
             writeBlock(content, getAddresses(1, 2), 2, nodes.get(nodeIndex)::disconnect)
                 .workerIds())
         .containsExactly("worker-0", "worker-" + (3 - nodeIndex));
+  }
+
+  @Test
+  void skipsASilentReplicaAfterItsFirstBlock() throws IOException {
+    try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      WorkerAddress address = new WorkerAddress("silent", "127.0.0.1", silent.getLocalPort());
+      List<WorkerAddress> candidates = List.of(address, nodes.get(1).address, nodes.get(2).address);
+      assertThat(writeBlock(generateBytes(1_000_000), candidates, 2, () -> {}).workerIds())
+          .containsExactly("worker-0", "worker-1");
+      assertThat(writeBlock(generateBytes(1_000_000), candidates, 2, () -> {}).workerIds())
+          .containsExactlyInAnyOrder("worker-0", "worker-1", "worker-2");
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.willow.memory.Page;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
@@ -56,12 +57,12 @@ final class JvmTrimmer {
   private final List<Range> fileRanges = listUnmodifiedFileRanges();
   private boolean isHeapCompact;
 
-  JvmTrimmer() throws IOException {
+  JvmTrimmer() {
     fileRanges.forEach(this::splitMapping);
   }
 
   /** A relocated range has modified pages, whose content the file cannot restore. */
-  private static List<Range> listUnmodifiedFileRanges() throws IOException {
+  private static List<Range> listUnmodifiedFileRanges() {
     List<Range> ranges = new ArrayList<>();
     Range candidate = null;
     try (Stream<String> lines =
@@ -78,6 +79,8 @@ final class JvmTrimmer {
           candidate = null;
         }
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return ranges;
   }

@@ -8,6 +8,7 @@ import io.willow.memory.pool.PagePool;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -56,7 +57,7 @@ record ResidentSizeMonitor(
     long lastOverheadBytes = 0;
     long targetBytes = limit.limitBytes() - limit.slackBytes();
     long exhaustionBytes = limit.limitBytes() - limit.slackBytes() / EXHAUSTION_MARGIN_DIVISOR;
-    JvmTrimmer trimmer = null;
+    CompletableFuture<JvmTrimmer> trimmer = null;
     long lastTrimNanos = System.nanoTime() - TRIM_INTERVAL_NANOS;
     try (RandomAccessFile statm = new RandomAccessFile("/proc/self/statm", "r")) {
       while (!isStopped.getAsBoolean()) {
@@ -69,14 +70,20 @@ record ResidentSizeMonitor(
         boolean isWithinSlack = overheadBytes + pool.getResidentBytes() > targetBytes;
         long requiredBytes = isWithinSlack ? overheadBytes + getIrrevocableResidentBytes() : 0;
         long sinceTrimNanos = System.nanoTime() - lastTrimNanos;
-        if (requiredBytes
-            > (sinceTrimNanos < TRIM_INTERVAL_NANOS ? exhaustionBytes : targetBytes)) {
-          trimmer = trimmer == null ? new JvmTrimmer() : trimmer;
-          trimmer.trimMemory();
+        if (trimmer == null && overheadBytes + limit.guaranteedPoolBytes() > targetBytes) {
+          // Its creation takes too long for the moment at which it is first needed.
+          trimmer =
+              CompletableFuture.supplyAsync(
+                  JvmTrimmer::new, Thread.ofPlatform().name("jvm-trimmer").daemon()::start);
+        }
+        if (trimmer != null
+            && requiredBytes
+                > (sinceTrimNanos < TRIM_INTERVAL_NANOS ? exhaustionBytes : targetBytes)) {
+          trimmer.join().trimMemory();
           lastTrimNanos = System.nanoTime();
-          checkExhaustion(statm, trimmer, exhaustionBytes);
-        } else if (trimmer != null && sinceTrimNanos > COMPACT_HEAP_NANOS) {
-          trimmer.restoreHeapSizing();
+          checkExhaustion(statm, trimmer.join(), exhaustionBytes);
+        } else if (trimmer != null && trimmer.isDone() && sinceTrimNanos > COMPACT_HEAP_NANOS) {
+          trimmer.join().restoreHeapSizing();
         }
         if (Runtime.getRuntime().totalMemory() > committedHeapBytes) {
           // The serial collector expands the old generation to its maximum before it collects it.

@@ -84,6 +84,10 @@ public final class BlockInventory {
     this.random = random;
     catalog = state.getCatalog();
     workers.listAvailable().forEach(this::onWorkerAvailable);
+    if (workers.hasCorruptBlockWithin(QUARANTINE_RECHECK_MILLIS)) {
+      // The previous leader's recheck has ended with its role.
+      loop.schedule(QUARANTINE_RECHECK_MILLIS, dueTimes::clear);
+    }
   }
 
   public void onWorkerAvailable(WorkerSession worker) {

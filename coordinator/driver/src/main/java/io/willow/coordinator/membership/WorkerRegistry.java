@@ -68,6 +68,7 @@ public final class WorkerRegistry {
   private long lastCheckMillis;
   private long lastAbortMillis;
   private long lastChangeMillis;
+  private long lastCorruptionMillis = Long.MIN_VALUE;
 
   /** The available workers that are not draining; computed on demand after each change. */
   private @Nullable WorkerTopology topology;
@@ -144,6 +145,11 @@ public final class WorkerRegistry {
   /** The read error may be transient, so {@link #isCompleteFor} starts again. */
   public void recordCorruptBlock() {
     lastChangeMillis = loop.getElapsedMillis();
+    lastCorruptionMillis = lastChangeMillis;
+  }
+
+  public boolean hasCorruptBlockWithin(long durationMillis) {
+    return lastCorruptionMillis > loop.getElapsedMillis() - durationMillis;
   }
 
   /** Returns how many active workers are on time. Others may not be suspected yet. */

@@ -23,6 +23,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -459,14 +460,34 @@ class ClusterSimulationTest {
       cluster.time.runNextEvent();
     }
     BlockId blockId = cluster.checker.lastBlockId;
-    SimulatedWorker replica = cluster.checker.lastBlockReplicas.getLast();
-    cluster.blockRoute(
-        cluster.checker.lastBlockReplicas.getFirst(), cluster.consensus.leader, 2_000);
-    replica.crash(10);
-    replica.disk.clear();
+    List<SimulatedWorker> holders = cluster.checker.lastBlockReplicas;
+    cluster.blockRoute(holders.getFirst(), cluster.consensus.leader, 2_000);
+    for (SimulatedWorker replica : holders.subList(1, holders.size())) {
+      replica.crash(10);
+      replica.disk.clear();
+    }
     cluster.waitForJobs();
 
     assertThat(StoredBlocks.listBlockIds(cluster.checker.state)).doesNotContain(blockId);
+  }
+
+  @Test
+  void commitNamesThreeCopies() {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    cluster.time.runFor(5_000);
+    cluster.submitRun(List.of(ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "a", List.of())));
+    cluster.waitForJobs();
+
+    assertThat(
+            cluster.consensus.entries.stream()
+                .flatMap(entry -> entry.commands().stream())
+                .flatMap(
+                    command ->
+                        command instanceof Command.EndJob end
+                            ? end.blocks().stream()
+                            : Stream.empty()))
+        .isNotEmpty()
+        .allMatch(block -> block.workerIds().size() == 3);
   }
 
   @Test

@@ -49,6 +49,41 @@ pool has shrunk, or by exceeding 152 MB while a task pins the whole guarantee.
 Among 1,000 workers with TLS on starved CPUs, one reached 252 MB, so TLS adds 8 MB of slack. With 24 such workers on 6 cores,
 the highest peak fell from 233 to 227 MB; that setting did not reproduce the 252.
 
+## A minimum beside a grown JVM
+
+After many different expressions, tasks with five values of 8 MB took a 256 MB worker to 276,996 KiB. `smaps` and native memory tracking, near that peak, on a busy 32-core machine:
+
+| Part | MB | Can it be returned? |
+|---|---|---|
+| Pool, pinned by one minimum | 98 | No |
+| Heap | 43, of which at most 23 live | The free part, after a collection |
+| `malloc` | 36, of which 18 in use between compilations | The free part |
+| Unmodified pages of the class archive and the JVM's files | 41 | Yes; they are in the page cache |
+| Modified pages of the archive, and metaspace | 17 and 13 | No |
+| Code, stacks and the rest | 25 | No |
+
+The fixed caps (heap 48, code 32, one compilation 24) and the guarantee of 104 leave 48 MB for classes and files, which need 70. No division by constants holds, and each new library would change it.
+
+| Option | Result |
+|---|---|
+| No ahead-of-time cache | 273,612 KiB against 276,996: the classes move to metaspace and `malloc` |
+| `MADV_DONTNEED` on the mapped files (an earlier attempt) | 264,420 KiB. Presumably each fault maps its cached neighbors again |
+| The same, after splitting those mappings into parts of 8 KB with alternating advice, since a fault maps nothing beyond its own mapping | File pages fall from 41 MB to 12. Chosen |
+| With it, `malloc_trim`, and free ratios of 10 and 20% for the heap | Not measured separately |
+| A smaller guarantee | Lowers the documented row sizes. Not built |
+| Suspend the compiler | The only supported way, a directive, excludes each method for good. Not built |
+| Back the minimum with a file | Moves the bytes to the page cache, and they return at memory speed. Not built |
+| Replace the JVM with `execv` when trimming does not suffice | Chosen as the last step. Only it frees classes, so it makes the limit independent of the class path |
+
+The pool's floor is gone too: it had kept 52 MB even without a minimum. The first version created the trimmer at its first use, and the process grew by 20 MB meanwhile.
+It is now created on another thread once the largest minimum would no longer fit.
+
+The second version counted a minimum only once it was resident, and collected the heap before it dropped the file pages. A task made 20 MB resident in 30 ms, and the collection
+took 160 ms: 258,312 KiB. A minimum now counts from its grant, and the collection comes last.
+
+What remains is the sampling: the JVM can grow by more than the margin of 6 MB within 2 ms, or while the monitor's thread has no core. Only the kernel could prevent that, and a cgroup
+does not count file pages that another process read first. A replacement costs the worker's shuffle output, like any restart. The first one blames no task, since earlier jobs may be the cause.
+
 ## What could exhaust the heap
 
 An exhausted heap ends the worker. We tried 21 inputs that were meant to, on 4 cores with 96 slots.

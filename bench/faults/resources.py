@@ -85,7 +85,7 @@ def check_resources(history: History) -> Iterator[str]:
 def wait_for_exact_storage(deployment: Deployment, client: RestClient) -> None:
     """Wait until the disks hold the catalog's files, each with all its copies, and no other file."""
     file_count = sum(table["file_count"] for table in client.send_request("tables") if table["kind"] == "stored")
-    copy_count = 2 if deployment.network is None else 3
+    copy_count = min(3, len(deployment.list_workers()))
 
     def count_copies() -> Counter[str]:
         return Counter(path.name for node in deployment.list_workers() for path in node.list_blocks())

@@ -96,18 +96,24 @@ final class JvmTrimmer {
 
   /** Also keeps the heap close to its live size, until {@link #restoreHeapSizing}. */
   void trimMemory() {
+    // The collection comes second, because it takes longest and compilations continue during it.
+    trimNativeMemory();
     if (!isHeapCompact) {
       isHeapCompact = true;
       options.setVMOption(MIN_FREE_RATIO, "10");
       options.setVMOption(MAX_FREE_RATIO, "20");
       System.gc();
+      trimNativeMemory();
     }
+  }
+
+  private void trimNativeMemory() {
+    fileRanges.forEach(range -> adviseRange(range.address, range.bytes, MADV_DONTNEED));
     try {
       int _ = (int) mallocTrim.invokeExact(0L);
     } catch (Throwable e) {
       throw new IllegalStateException("Cannot call malloc_trim", e);
     }
-    fileRanges.forEach(range -> adviseRange(range.address, range.bytes, MADV_DONTNEED));
   }
 
   void restoreHeapSizing() {

@@ -67,18 +67,26 @@ record ResidentSizeMonitor(
           poolBytes = newPoolBytes;
           poolResizer.accept(poolBytes);
         }
-        boolean isWithinSlack = overheadBytes + pool.getResidentBytes() > targetBytes;
-        long requiredBytes = isWithinSlack ? overheadBytes + getIrrevocableResidentBytes() : 0;
+        // A minimum counts from its grant, because its task can make it resident within
+        // milliseconds.
+        long requiredBytes =
+            overheadBytes + limit.guaranteedPoolBytes() > targetBytes
+                ? overheadBytes + irrevocableBytes.getAsLong()
+                : 0;
         long sinceTrimNanos = System.nanoTime() - lastTrimNanos;
-        if (trimmer == null && overheadBytes + limit.guaranteedPoolBytes() > targetBytes) {
+        if (trimmer == null && requiredBytes > 0) {
           // Its creation takes too long for the moment at which it is first needed.
           trimmer =
               CompletableFuture.supplyAsync(
                   JvmTrimmer::new, Thread.ofPlatform().name("jvm-trimmer").daemon()::start);
         }
+        boolean isUrgent =
+            requiredBytes > targetBytes
+                && overheadBytes + getIrrevocableResidentBytes()
+                    > targetBytes + limit.slackBytes() / 2;
         if (trimmer != null
-            && requiredBytes
-                > (sinceTrimNanos < TRIM_INTERVAL_NANOS ? exhaustionBytes : targetBytes)) {
+            && (isUrgent
+                || (requiredBytes > targetBytes && sinceTrimNanos > TRIM_INTERVAL_NANOS))) {
           trimmer.join().trimMemory();
           lastTrimNanos = System.nanoTime();
           checkExhaustion(statm, trimmer.join(), exhaustionBytes);

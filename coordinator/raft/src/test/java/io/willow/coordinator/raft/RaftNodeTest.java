@@ -636,7 +636,6 @@ class RaftNodeTest {
     Path disk = directory.resolve("a");
     startSingleMember(disk, RaftNode.StartMode.BOOTSTRAP);
     RaftNode node = members.get("a").node();
-    StringSet state = members.get("a").state();
     commitValue("first", 0);
 
     Path unmounted = Files.move(disk, directory.resolve("unmounted"));

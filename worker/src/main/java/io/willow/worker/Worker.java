@@ -9,6 +9,7 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.CoordinatorAddress;
 import io.willow.rpc.NodeConfig;
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.codec.FeatureLevels;
 import io.willow.rpc.control.CatalogHistory;
 import io.willow.rpc.control.DiskId;
 import io.willow.rpc.control.WorkerCommand;
@@ -153,7 +154,9 @@ public final class Worker implements AutoCloseable {
             memoryBytes,
             memoryConfig.poolBytes(),
             memory.pageBytes(),
-            memory.getMaxMinimumBytes());
+            memory.getMaxMinimumBytes(),
+            config.properties().get("node.rack"),
+            FeatureLevels.SUPPORTED);
     for (CoordinatorAddress coordinator : config.coordinators()) {
       sessions.add(
           new CoordinatorSession(

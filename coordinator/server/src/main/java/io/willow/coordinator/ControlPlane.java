@@ -10,6 +10,7 @@ import io.willow.coordinator.leader.BlockRepairer;
 import io.willow.coordinator.leader.CacheExpiry;
 import io.willow.coordinator.leader.CompactionPolicy;
 import io.willow.coordinator.leader.DiskSeparation;
+import io.willow.coordinator.leader.FeatureLevelActivator;
 import io.willow.coordinator.leader.JobDispatcher;
 import io.willow.coordinator.leader.TimeLimits;
 import io.willow.coordinator.leader.WorkerReachability;
@@ -32,6 +33,7 @@ import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.StateListener;
 import io.willow.rpc.BlockId;
+import io.willow.rpc.codec.FeatureLevels;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
@@ -103,7 +105,8 @@ public final class ControlPlane {
       BlockInventory inventory,
       BlockRepairer repairer,
       DiskSeparation separation,
-      TimeLimits timeLimits) {}
+      TimeLimits timeLimits,
+      FeatureLevelActivator levelActivator) {}
 
   private final Members.Coordinator self;
   private final Environment environment;
@@ -255,6 +258,7 @@ public final class ControlPlane {
           role.inventory().onTick();
           role.repairer().onTick();
           role.separation().onTick();
+          role.levelActivator().onTick();
           role.timeLimits().cancelOverdueJobs(loop.getWallClockMillis());
         });
     cacheExpiry
@@ -286,7 +290,12 @@ public final class ControlPlane {
               new BlockInventory(loop, background, state, proposer, workers, environment.random()),
               new BlockRepairer(loop, state, proposer, workers, locator),
               new DiskSeparation(loop, state, proposer, workers, environment.random()),
-              new TimeLimits(state.getJobs(), proposer));
+              new TimeLimits(state.getJobs(), proposer),
+              new FeatureLevelActivator(
+                  FeatureLevels.SUPPORTED.max(),
+                  state.getMembers(),
+                  workerId -> workers.findAvailable(workerId) != null,
+                  proposer));
     }
   }
 
@@ -378,6 +387,11 @@ public final class ControlPlane {
   }
 
   public void onWorkerEvent(WorkerSession worker, WorkerEvent event) {
+    if (!worker.getInfo().supportsLevel(state.getMembers().getFeatureLevel())) {
+      // It was admitted before the activation. It reconnects, and is then rejected with the cause.
+      workers.closeSession(worker);
+      return;
+    }
     if (!workers.recordEvent(worker, event)) {
       return;
     }

@@ -45,6 +45,7 @@ import io.willow.plan.file.DataFile;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.CoordinatorAddress;
 import io.willow.rpc.NodeConfig;
+import io.willow.rpc.codec.FeatureLevels;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.data.DataClient;
@@ -178,7 +179,9 @@ public final class CoordinatorNode implements AutoCloseable {
             config.nodeId(),
             sessionId,
             ProcessHandle.current().pid(),
-            config.dataDirectory().toString());
+            config.dataDirectory().toString(),
+            FeatureLevels.SUPPORTED,
+            catalogs.listCatalogNames());
     int unshardedJobCount =
         Math.toIntExact(config.getLong("coordinator.unsharded-jobs", DEFAULT_UNSHARDED_JOBS));
     controlPlane =
@@ -403,8 +406,9 @@ public final class CoordinatorNode implements AutoCloseable {
   private final class RaftBridge implements ReplicatedLog, LogConsumer {
     @Override
     public void append(LogEntry entry) {
+      int featureLevel = controlPlane.getState().getMembers().getFeatureLevel();
       // Compression would block the loop for up to 30 ms. The state ignores a late duplicate.
-      raft.append(() -> StateCodec.ENTRY.encode(entry));
+      raft.append(() -> StateCodec.ENTRY.encode(entry, featureLevel));
     }
 
     @Override
@@ -440,7 +444,7 @@ public final class CoordinatorNode implements AutoCloseable {
     @Override
     public Supplier<byte[]> captureSnapshot() {
       ClusterState.Snapshot snapshot = loop.call(controlPlane.getState()::createSnapshot);
-      return () -> StateCodec.SNAPSHOT.encode(snapshot);
+      return () -> StateCodec.SNAPSHOT.encode(snapshot, snapshot.getFeatureLevel());
     }
 
     @Override

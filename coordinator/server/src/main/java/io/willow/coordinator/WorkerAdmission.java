@@ -156,11 +156,15 @@ final class WorkerAdmission {
     }
   }
 
-  /**
-   * A copy of a host's directory must not replace its running workers, and have its files deleted.
-   */
   private @Nullable String findConflict(WorkerEvent.Register register) {
     WorkerInfo worker = register.worker();
+    int level = state.getMembers().getFeatureLevel();
+    if (!worker.supportsLevel(level)) {
+      return "It supports feature levels %s, but the cluster has activated level %d. Upgrade it"
+          .formatted(worker.featureLevels(), level);
+    }
+    // A copy of a host's directory must not replace its running workers, and have its files
+    // deleted.
     if (workers.findAvailable(worker.id()) instanceof WorkerSession running
         && !running.getInfo().dataDirectory().equals(worker.dataDirectory())) {
       return "It runs in %s, but a worker with its id runs in %s"

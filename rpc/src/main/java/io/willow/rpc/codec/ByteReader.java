@@ -14,6 +14,7 @@ final class ByteReader {
 
   private static final int STREAM_BUFFER_BYTES = 8 << 10;
 
+  final int level;
   final SharedRecords sharedRecords;
   private final Map<Class<?>, RecordMigration<?, ?>> migrations;
   private final @Nullable InputStream source;
@@ -21,18 +22,22 @@ final class ByteReader {
   private int position;
   private int depth;
 
-  ByteReader(byte[] bytes, Map<Class<?>, RecordMigration<?, ?>> migrations) {
+  ByteReader(int level, byte[] bytes, int offset) {
+    this.level = level;
     this.bytes = bytes;
-    this.migrations = migrations;
+    position = offset;
+    migrations = Map.of();
     sharedRecords = SharedRecords.NONE;
     source = null;
   }
 
   /** Trusts {@code source}, and so limits neither its counts nor its depth. */
   ByteReader(
+      int level,
       InputStream source,
       Map<Class<?>, RecordMigration<?, ?>> migrations,
       SharedRecords sharedRecords) {
+    this.level = level;
     this.source = source;
     this.migrations = migrations;
     this.sharedRecords = sharedRecords;

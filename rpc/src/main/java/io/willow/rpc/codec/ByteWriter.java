@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class ByteWriter {
   private static final int STREAM_BUFFER_BYTES = 32 << 10;
 
+  final int level;
   final SharedRecords sharedRecords;
   private final @Nullable OutputStream sink;
   private final int maxDepth;
@@ -21,16 +22,27 @@ final class ByteWriter {
   private long flushedBytes;
   private int depth;
 
-  ByteWriter() {
-    this(null, SharedRecords.NONE, Integer.MAX_VALUE, Long.MAX_VALUE);
+  ByteWriter(int level) {
+    this(level, null, SharedRecords.NONE, Integer.MAX_VALUE, Long.MAX_VALUE);
   }
 
   ByteWriter(
-      @Nullable OutputStream sink, SharedRecords sharedRecords, int maxDepth, long maxBytes) {
+      int level,
+      @Nullable OutputStream sink,
+      SharedRecords sharedRecords,
+      int maxDepth,
+      long maxBytes) {
+    this.level = level;
     this.sink = sink;
     this.sharedRecords = sharedRecords;
     this.maxDepth = maxDepth;
     this.maxBytes = maxBytes;
+  }
+
+  void checkLevel(Object declaration, int requiredLevel) {
+    if (requiredLevel > level) {
+      throw new FeatureLevelException(declaration, requiredLevel, level);
+    }
   }
 
   void enterNested() {

@@ -1,5 +1,6 @@
 package io.willow.rpc.codec;
 
+import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -102,21 +104,26 @@ final class CompositeCodecs {
     private final TagTable<Object> constants;
 
     private final int[] tagsByOrdinal;
+    private final int[] levelsByOrdinal;
 
     EnumCodec(Class<?> type) {
       constants = new TagTable<>(type);
       tagsByOrdinal = new int[type.getEnumConstants().length];
+      levelsByOrdinal = new int[tagsByOrdinal.length];
       for (Object value : type.getEnumConstants()) {
         Enum<?> constant = (Enum<?>) value;
         String tag = Tags.getTag(constant);
         constants.addAlternative(tag, constant);
         tagsByOrdinal[constant.ordinal()] = tag.hashCode();
+        levelsByOrdinal[constant.ordinal()] = Tags.getLevel(constant);
       }
     }
 
     @Override
     public void write(ByteWriter output, Object value) {
-      output.writeLong(tagsByOrdinal[((Enum<?>) value).ordinal()]);
+      int ordinal = ((Enum<?>) value).ordinal();
+      output.checkLevel(value, levelsByOrdinal[ordinal]);
+      output.writeLong(tagsByOrdinal[ordinal]);
     }
 
     @Override
@@ -158,9 +165,12 @@ final class CompositeCodecs {
   }
 
   private static final class ComponentsCodec implements ValueCodec {
-    private record Component(Field field, ValueCodec codec) {}
+    /** {@code absentValue} stands for the component in bytes of a level below {@code level}. */
+    private record Component(
+        Field field, ValueCodec codec, int level, @Nullable Object absentValue) {}
 
     private final Class<?> type;
+    private final int level;
     private final Constructor<?> constructor;
 
     /** Resolved on first use, because a record may contain its own type. */
@@ -168,6 +178,7 @@ final class CompositeCodecs {
 
     ComponentsCodec(Class<?> type) {
       this.type = type;
+      level = Tags.getLevel(type);
       try {
         constructor =
             type.getDeclaredConstructor(
@@ -187,15 +198,27 @@ final class CompositeCodecs {
         for (RecordComponent component : type.getRecordComponents()) {
           var field = type.getDeclaredField(component.getName());
           field.setAccessible(true);
-          resolved.add(new Component(field, getCodec(component.getGenericType())));
+          resolved.add(
+              new Component(
+                  field,
+                  getCodec(component.getGenericType()),
+                  Tags.getLevel(component),
+                  getAbsentValue(field.getType())));
         }
         components = resolved;
       }
       return resolved;
     }
 
+    private static @Nullable Object getAbsentValue(Class<?> type) {
+      return type.isPrimitive()
+          ? Array.get(Array.newInstance(type, 1), 0)
+          : Map.of(List.class, List.of(), Set.class, Set.of(), Map.class, Map.of()).get(type);
+    }
+
     @Override
     public void write(ByteWriter output, Object value) {
+      output.checkLevel(type, level);
       if (output.sharedRecords.isShared(type)
           && output.sharedRecords.tryWriteReference(output, value)) {
         return;
@@ -203,7 +226,11 @@ final class CompositeCodecs {
       output.enterNested();
       try {
         for (Component component : getComponents()) {
-          if (component.field.getType().isPrimitive()) {
+          if (component.level > output.level) {
+            if (!Objects.equals(component.field.get(value), component.absentValue)) {
+              output.checkLevel(component.field, component.level);
+            }
+          } else if (component.field.getType().isPrimitive()) {
             component.codec.write(output, component.field.get(value));
           } else {
             component.codec.writeNullable(output, component.field.get(value));
@@ -232,6 +259,10 @@ final class CompositeCodecs {
         @Nullable Object[] arguments = new Object[constructor.getParameterCount()];
         int index = 0;
         for (Component component : getComponents()) {
+          if (component.level > input.level) {
+            arguments[index++] = component.absentValue;
+            continue;
+          }
           boolean isPresent = component.field.getType().isPrimitive() || input.readByte() != 0;
           arguments[index++] = isPresent ? component.codec.read(input) : null;
         }

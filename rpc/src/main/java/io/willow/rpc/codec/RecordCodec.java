@@ -16,9 +16,9 @@ import java.util.Map;
  *
  * <p>A component declared as {@code Object} holds a scalar, a date, or a list or map of those.
  *
- * <p>The bytes never name a class: decoding constructs only types that the root type declares.
- * Adding an enum constant or a variant is compatible. Changing a record's components is not, so
- * whoever stores these bytes also stores a version.
+ * <p>The bytes never name a class: decoding constructs only types that the root type declares. They
+ * depend on a feature level, which omits what was added {@link io.willow.columnar.Since} a later
+ * one. Any other change of a record's components needs a {@link RecordMigration}.
  */
 public final class RecordCodec<T> {
   private final Class<T> type;
@@ -33,15 +33,60 @@ public final class RecordCodec<T> {
     return new RecordCodec<>(type);
   }
 
+  /**
+   * Returns the lowest supported feature level that can express {@code value}, followed by its
+   * encoding at that level. Use this for bytes that are nested in a message, or kept in memory.
+   */
   public byte[] encode(T value) {
-    ByteWriter output = new ByteWriter();
+    int level = FeatureLevels.SUPPORTED.min();
+    while (true) {
+      ByteWriter output = new ByteWriter(level);
+      output.writeByte(level);
+      try {
+        codec.write(output, value);
+        return output.toByteArray();
+      } catch (FeatureLevelException e) {
+        level = e.getRequiredLevel();
+      }
+    }
+  }
+
+  /**
+   * Encodes {@code value} for a reader that knows {@code level}.
+   *
+   * @throws FeatureLevelException if {@code value} needs a higher level
+   */
+  public byte[] encode(T value, int level) {
+    ByteWriter output = new ByteWriter(level);
     codec.write(output, value);
     return output.toByteArray();
   }
 
+  /**
+   * Decodes the result of {@link #encode(Object)}. The bytes may be untrusted: this allocates no
+   * more than a constant factor of their length.
+   *
+   * @throws MalformedMessageException if {@code bytes} is not exactly one encoded value
+   */
+  public T decode(byte[] bytes) {
+    int level = bytes.length == 0 ? 0 : Byte.toUnsignedInt(bytes[0]);
+    if (!FeatureLevels.SUPPORTED.contains(level)) {
+      throw new MalformedMessageException(
+          "The %s has feature level %d, but this release supports %s"
+              .formatted(type.getSimpleName(), level, FeatureLevels.SUPPORTED));
+    }
+    return readValue(new ByteReader(level, bytes, 1));
+  }
+
+  /** Like {@link #decode(byte[])}, for the result of {@link #encode(Object, int)}. */
+  public T decode(byte[] bytes, int level) {
+    return readValue(new ByteReader(level, bytes, 0));
+  }
+
   /** Encodes {@code value} without holding all of its bytes in memory. */
-  public void writeValue(T value, OutputStream sink, SharedRecords sharedRecords) {
-    ByteWriter output = new ByteWriter(sink, sharedRecords, Integer.MAX_VALUE, Long.MAX_VALUE);
+  public void writeValue(T value, int level, OutputStream sink, SharedRecords sharedRecords) {
+    ByteWriter output =
+        new ByteWriter(level, sink, sharedRecords, Integer.MAX_VALUE, Long.MAX_VALUE);
     codec.write(output, value);
     output.flushBuffer();
   }
@@ -49,9 +94,10 @@ public final class RecordCodec<T> {
   /** Decodes what {@link #writeValue} wrote, at any depth. The caller has verified a checksum. */
   public T readValue(
       InputStream source,
+      int level,
       Map<Class<?>, RecordMigration<?, ?>> migrations,
       SharedRecords sharedRecords) {
-    return readValue(new ByteReader(source, migrations, sharedRecords));
+    return readValue(new ByteReader(level, source, migrations, sharedRecords));
   }
 
   private T readValue(ByteReader input) {
@@ -78,22 +124,12 @@ public final class RecordCodec<T> {
   public int measureBytes(T value, int maxBytes) {
     ByteWriter output =
         new ByteWriter(
-            OutputStream.nullOutputStream(), SharedRecords.NONE, ByteReader.MAX_DEPTH, maxBytes);
+            FeatureLevels.SUPPORTED.max(),
+            OutputStream.nullOutputStream(),
+            SharedRecords.NONE,
+            ByteReader.MAX_DEPTH,
+            maxBytes);
     codec.write(output, value);
     return Math.toIntExact(output.flushBuffer());
-  }
-
-  /**
-   * Decodes untrusted bytes, allocating no more than a constant factor of their length.
-   *
-   * @throws MalformedMessageException if {@code bytes} is not exactly one encoded value
-   */
-  public T decode(byte[] bytes) {
-    return decode(bytes, Map.of());
-  }
-
-  /** Decodes bytes of an earlier version, with a migration for each record that changed since. */
-  public T decode(byte[] bytes, Map<Class<?>, RecordMigration<?, ?>> migrations) {
-    return readValue(new ByteReader(bytes, migrations));
   }
 }

@@ -26,7 +26,7 @@ public final class ChunkStream {
   }
 
   public static void writeFailure(Connection connection, RemoteFailure failure) throws IOException {
-    byte[] bytes = FAILURE_CODEC.encode(failure);
+    byte[] bytes = FAILURE_CODEC.encode(failure, connection.getFeatureLevel());
     connection.writeWithHeader(-bytes.length, ByteBuffer.wrap(bytes));
   }
 

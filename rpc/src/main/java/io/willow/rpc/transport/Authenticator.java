@@ -1,5 +1,6 @@
 package io.willow.rpc.transport;
 
+import io.willow.rpc.codec.FeatureLevels;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -10,23 +11,30 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Mutual challenge-response authentication with the cluster token, which is never sent. All
- * handshake messages have a fixed size, so an unauthenticated peer cannot cause an allocation.
+ * Mutual challenge-response authentication with the cluster token, which is never sent, and
+ * negotiation of the feature level. All handshake messages have a fixed size, so an unauthenticated
+ * peer cannot cause an allocation.
  */
 final class Authenticator {
-  /** "WLW" and the protocol version, which changes with any message's components. */
-  private static final int PROTOCOL_ID = 0x574C5703;
+  /** "WLW" and the version of the handshake. Changing it prevents a rolling upgrade. */
+  private static final int PROTOCOL_ID = 0x574C5704;
 
   private static final String ALGORITHM = "HmacSHA256";
   private static final int NONCE_BYTES = 16;
+
+  /** A nonce, and the lowest and highest supported feature level. The proofs cover all three. */
+  private static final int HELLO_BYTES = NONCE_BYTES + 2 * Integer.BYTES;
+
   private static final int PROOF_BYTES = 32;
   private static final byte CLIENT_ROLE = 1;
   private static final byte SERVER_ROLE = 2;
 
   private final SecretKeySpec key;
+  private final FeatureLevels levels;
   private final SecureRandom random = new SecureRandom();
 
-  Authenticator(String token) {
+  Authenticator(String token, FeatureLevels levels) {
+    this.levels = levels;
     if (token.isEmpty()) {
       throw new IllegalArgumentException("The cluster token is empty");
     }
@@ -34,44 +42,65 @@ final class Authenticator {
   }
 
   void authenticateAsClient(Connection connection) throws IOException {
-    byte[] clientNonce = sendNonce(connection);
-    byte[] serverNonce = receiveNonce(connection);
-    connection.writeFully(ByteBuffer.wrap(computeProof(CLIENT_ROLE, clientNonce, serverNonce)));
+    byte[] clientHello = sendHello(connection);
+    byte[] serverHello = receiveHello(connection);
+    connection.writeFully(ByteBuffer.wrap(computeProof(CLIENT_ROLE, clientHello, serverHello)));
     verifyProof(
         connection,
         readBytes(connection, PROOF_BYTES),
-        computeProof(SERVER_ROLE, clientNonce, serverNonce));
+        computeProof(SERVER_ROLE, clientHello, serverHello));
+    negotiateLevel(connection, serverHello);
   }
 
   void authenticateAsServer(Connection connection) throws IOException {
-    byte[] clientNonce = receiveNonce(connection);
-    byte[] serverNonce = sendNonce(connection);
+    byte[] clientHello = receiveHello(connection);
+    byte[] serverHello = sendHello(connection);
     byte[] proof = readBytes(connection, PROOF_BYTES);
-    byte[] expected = computeProof(CLIENT_ROLE, clientNonce, serverNonce);
+    byte[] expected = computeProof(CLIENT_ROLE, clientHello, serverHello);
     // A refused client gets zeros, which tells it the cause and nothing about the token.
     connection.writeFully(
         ByteBuffer.wrap(
             MessageDigest.isEqual(proof, expected)
-                ? computeProof(SERVER_ROLE, clientNonce, serverNonce)
+                ? computeProof(SERVER_ROLE, clientHello, serverHello)
                 : new byte[PROOF_BYTES]));
     verifyProof(connection, proof, expected);
+    negotiateLevel(connection, clientHello);
   }
 
-  private byte[] sendNonce(Connection connection) throws IOException {
+  private void negotiateLevel(Connection connection, byte[] peerHello) throws IOException {
+    ByteBuffer range = ByteBuffer.wrap(peerHello).position(NONCE_BYTES);
+    FeatureLevels peerLevels = new FeatureLevels(range.getInt(), range.getInt());
+    connection.setFeatureLevel(
+        levels
+            .findHighestCommonLevel(peerLevels)
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "%s supports feature levels %s, but this node supports %s. Run the same or adjacent releases on both"
+                            .formatted(connection.getPeerName(), peerLevels, levels))));
+  }
+
+  private byte[] sendHello(Connection connection) throws IOException {
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
-    connection.writeWithHeader(PROTOCOL_ID, ByteBuffer.wrap(nonce));
-    return nonce;
+    byte[] hello =
+        ByteBuffer.allocate(HELLO_BYTES)
+            .put(nonce)
+            .putInt(levels.min())
+            .putInt(levels.max())
+            .array();
+    connection.writeWithHeader(PROTOCOL_ID, ByteBuffer.wrap(hello));
+    return hello;
   }
 
-  private static byte[] receiveNonce(Connection connection) throws IOException {
+  private static byte[] receiveHello(Connection connection) throws IOException {
     int protocolId = connection.readInt();
     if (protocolId != PROTOCOL_ID) {
       throw new IOException(
           "%s uses protocol %08x, expected %08x"
               .formatted(connection.getPeerName(), protocolId, PROTOCOL_ID));
     }
-    return readBytes(connection, NONCE_BYTES);
+    return readBytes(connection, HELLO_BYTES);
   }
 
   private static void verifyProof(Connection connection, byte[] proof, byte[] expected)
@@ -88,13 +117,13 @@ final class Authenticator {
     return bytes;
   }
 
-  private byte[] computeProof(byte role, byte[] clientNonce, byte[] serverNonce) {
+  private byte[] computeProof(byte role, byte[] clientHello, byte[] serverHello) {
     try {
       Mac mac = Mac.getInstance(ALGORITHM);
       mac.init(key);
       mac.update(role);
-      mac.update(clientNonce);
-      return mac.doFinal(serverNonce);
+      mac.update(clientHello);
+      return mac.doFinal(serverHello);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("The JDK does not provide " + ALGORITHM, e);
     }

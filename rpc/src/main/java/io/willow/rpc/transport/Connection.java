@@ -35,6 +35,7 @@ public final class Connection implements AutoCloseable {
   private final String peerName;
   private final Consumer<Connection> closeListener;
   private @Nullable TlsChannel tls;
+  private volatile int featureLevel;
   private volatile long timeoutNanos;
   private volatile long readStartNanos = NOT_BLOCKED;
   private volatile long writeStartNanos = NOT_BLOCKED;
@@ -89,6 +90,15 @@ public final class Connection implements AutoCloseable {
     } finally {
       writeStartNanos = NOT_BLOCKED;
     }
+  }
+
+  /** Returns the highest feature level that both ends support, at which messages are encoded. */
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  void setFeatureLevel(int level) {
+    featureLevel = level;
   }
 
   public String getPeerName() {
@@ -187,7 +197,7 @@ public final class Connection implements AutoCloseable {
 
   /** Writes one frame: the length of the encoded message, then its bytes. */
   public <T> void writeMessage(RecordCodec<T> codec, T message) throws IOException {
-    byte[] bytes = codec.encode(message);
+    byte[] bytes = codec.encode(message, featureLevel);
     writeWithHeader(checkFrameLength(bytes.length), ByteBuffer.wrap(bytes));
   }
 
@@ -200,7 +210,7 @@ public final class Connection implements AutoCloseable {
     byte[] bytes = new byte[checkFrameLength(length)];
     readFully(ByteBuffer.wrap(bytes));
     try {
-      return codec.decode(bytes);
+      return codec.decode(bytes, featureLevel);
     } catch (MalformedMessageException e) {
       throw new IOException("Malformed message from " + peerName + ": " + e.getMessage(), e);
     }

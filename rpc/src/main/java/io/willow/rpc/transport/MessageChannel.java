@@ -75,7 +75,7 @@ public final class MessageChannel<I, O> implements AutoCloseable {
 
   /** Queues a message without waking the writer. */
   void enqueue(O message) {
-    byte[] bytes = outgoingCodec.encode(message);
+    byte[] bytes = outgoingCodec.encode(message, connection.getFeatureLevel());
     if (bytes.length > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
           "A %s message of %d bytes exceeds the limit of %d bytes"
@@ -123,7 +123,7 @@ public final class MessageChannel<I, O> implements AutoCloseable {
     try {
       while (true) {
         for (byte[] message : connection.readMessage(FRAME_CODEC).messages()) {
-          handler.accept(incomingCodec.decode(message));
+          handler.accept(incomingCodec.decode(message, connection.getFeatureLevel()));
         }
       }
     } catch (IOException _) {

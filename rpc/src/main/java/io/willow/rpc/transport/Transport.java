@@ -1,6 +1,7 @@
 package io.willow.rpc.transport;
 
 import io.willow.rpc.NodeConfig;
+import io.willow.rpc.codec.FeatureLevels;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
@@ -28,7 +29,11 @@ public final class Transport implements AutoCloseable {
   private volatile boolean isClosed;
 
   public Transport(String token, @Nullable SSLContext tlsContext) {
-    this.authenticator = new Authenticator(token);
+    this(token, tlsContext, FeatureLevels.SUPPORTED);
+  }
+
+  Transport(String token, @Nullable SSLContext tlsContext, FeatureLevels levels) {
+    this.authenticator = new Authenticator(token, levels);
     this.tlsContext = tlsContext;
     Thread.ofPlatform().daemon().name("rpc-timeouts").start(this::enforceTimeouts);
   }

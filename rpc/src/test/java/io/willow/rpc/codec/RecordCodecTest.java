@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.data.DataRequest;
+import java.io.ByteArrayInputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecordCodecTest {
   private static final int SEED_COUNT = Integer.getInteger("willow.fuzz.seeds", 1000);
   private static final int MUTATIONS_PER_SEED = 20;
+  private static final int LEVEL = FeatureLevels.SUPPORTED.max();
 
   public record Scalars(
       float single,
@@ -79,16 +81,16 @@ class RecordCodecTest {
   void refusesDeepNesting() {
     byte[] bytes = new byte[1_000_000];
     Arrays.fill(bytes, (byte) 1);
-    assertThatThrownBy(() -> RecordCodec.of(Chain.class).decode(bytes))
+    assertThatThrownBy(() -> RecordCodec.of(Chain.class).decode(bytes, LEVEL))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("nested deeper");
   }
 
   @Test
   void refusesCountAboveRemainingBytes() {
-    ByteWriter output = new ByteWriter();
+    ByteWriter output = new ByteWriter(LEVEL);
     output.writeLong(Integer.MAX_VALUE);
-    assertThatThrownBy(() -> RecordCodec.of(long[].class).decode(output.toByteArray()))
+    assertThatThrownBy(() -> RecordCodec.of(long[].class).decode(output.toByteArray(), LEVEL))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("count=2147483647");
   }
@@ -103,12 +105,19 @@ class RecordCodecTest {
 
   @Test
   void migrationDecodesNestedRecordOfEarlierVersion() {
-    byte[] bytes = RecordCodec.of(SizesV1.class).encode(new SizesV1(List.of(new SizeV1(2)), "end"));
+    byte[] bytes =
+        RecordCodec.of(SizesV1.class).encode(new SizesV1(List.of(new SizeV1(2)), "end"), LEVEL);
     var migration =
         new RecordMigration<>(
             Size.class, SizeV1.class, old -> new Size(old.kilobytes() * 1024L, "B"));
 
-    assertThat(RecordCodec.of(Sizes.class).decode(bytes, Map.of(Size.class, migration)))
+    assertThat(
+            RecordCodec.of(Sizes.class)
+                .readValue(
+                    new ByteArrayInputStream(bytes),
+                    LEVEL,
+                    Map.of(Size.class, migration),
+                    SharedRecords.NONE))
         .isEqualTo(new Sizes(List.of(new Size(2048, "B")), "end"));
   }
 }

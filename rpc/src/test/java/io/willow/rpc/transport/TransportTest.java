@@ -3,6 +3,7 @@ package io.willow.rpc.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.rpc.codec.FeatureLevels;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -86,6 +87,33 @@ class TransportTest {
       assertThatThrownBy(() -> otherCluster.connect(HOST, server.getPort()))
           .hasMessageContaining("different cluster token");
       assertEchoes(transport, server.getPort());
+    }
+  }
+
+  @Test
+  void usesTheHighestCommonFeatureLevel() throws Exception {
+    try (Transport older = new Transport(TOKEN, null, new FeatureLevels(7, 9));
+        Transport newer = new Transport(TOKEN, null, new FeatureLevels(8, 10));
+        RpcServer server =
+            newer.listen(
+                HOST,
+                0,
+                connection ->
+                    connection.writeWithHeader(
+                        connection.getFeatureLevel(), ByteBuffer.allocate(0)));
+        Connection connection = older.connect(HOST, server.getPort())) {
+      assertThat(connection.getFeatureLevel()).isEqualTo(9);
+      assertThat(connection.readInt()).isEqualTo(9);
+    }
+  }
+
+  @Test
+  void refusesNodeWithoutACommonFeatureLevel() throws Exception {
+    try (Transport older = new Transport(TOKEN, null, new FeatureLevels(8, 9));
+        Transport newer = new Transport(TOKEN, null, new FeatureLevels(10, 11));
+        RpcServer server = newer.listen(HOST, 0, TransportTest::echoMessages)) {
+      assertThatThrownBy(() -> older.connect(HOST, server.getPort()))
+          .hasMessageContaining("supports feature levels 10 to 11, but this node supports 8 to 9");
     }
   }
 

@@ -11,6 +11,7 @@ import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.FormerSchemas;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.SemanticsVersion;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.plan.node.PlanPrinter;
@@ -212,7 +213,13 @@ final class JobPreparation {
           ErrorCode.DEPENDENCY_CYCLE, "View " + spec.target() + " refers to itself");
     }
     return PreparedJob.ofChange(
-        new CatalogChange.Put(new TableDefinition.View(view.schema(), view.query(), inputs)));
+        new CatalogChange.Put(
+            new TableDefinition.View(
+                view.schema(),
+                view.query(),
+                inputs,
+                Math.max(spec.semanticsVersion(), SemanticsVersion.LEVEL_7),
+                spec.owner())));
   }
 
   private PreparedJob prepareInsert(PlannedStatement.Insert insert) {

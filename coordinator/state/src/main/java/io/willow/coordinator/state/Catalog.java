@@ -3,9 +3,11 @@ package io.willow.coordinator.state;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.willow.columnar.Since;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.spi.TableRecord;
+import io.willow.sql.session.TableScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -37,11 +39,14 @@ public final class Catalog {
       Map<String, Long> currentVersionIds,
       BlockCatalog.Snapshot blocks,
       Map<Long, List<Segment.Snapshot>> stagedFiles,
-      Map<Long, PendingCommit> pendingCommits) {}
+      Map<Long, PendingCommit> pendingCommits,
+      @Since(8) Map<String, Database> databases) {}
 
   private final StateListener listener;
   private final BlockCatalog blocks;
   private final NavigableMap<String, Long> currentVersionIds = new TreeMap<>();
+
+  private final Map<String, Database> createdDatabases = new TreeMap<>();
   private final Map<Long, TableVersion> versions = new LinkedHashMap<>();
   private final Map<Long, Integer> referenceCounts = new LinkedHashMap<>();
 
@@ -78,6 +83,29 @@ public final class Catalog {
     return currentVersionIds.subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
         .map(this::getVersion)
         .toList();
+  }
+
+  /** Returns the created databases and those that tables imply, without the default one. */
+  public Map<String, Database> listDatabases() {
+    Map<String, Database> databases = new TreeMap<>(createdDatabases);
+    currentVersionIds.keySet().stream()
+        .map(TableScope::getDatabase)
+        .filter(name -> !name.isEmpty())
+        .forEach(name -> databases.putIfAbsent(name, Database.IMPLIED));
+    return databases;
+  }
+
+  void createDatabase(String name, Database database) {
+    createdDatabases.putIfAbsent(name, database);
+  }
+
+  void dropDatabase(long jobId, String name, long timeMillis) {
+    createdDatabases.remove(name);
+    for (TableVersion table : listTables(name + ".")) {
+      if (TableScope.getDatabase(table.name()).equals(name)) {
+        applyChange(jobId, table.name(), new CatalogChange.Drop(), List.of(), timeMillis);
+      }
+    }
   }
 
   public TableVersion getVersion(long versionId) {
@@ -252,7 +280,8 @@ public final class Catalog {
         new TreeMap<>(currentVersionIds),
         blocks.createSnapshot(),
         staged,
-        new TreeMap<>(pendingCommits));
+        new TreeMap<>(pendingCommits),
+        new TreeMap<>(createdDatabases));
   }
 
   void rewriteViews(UnaryOperator<String> rewriter) {
@@ -263,7 +292,11 @@ public final class Catalog {
                     version.id(),
                     version.name(),
                     new TableDefinition.View(
-                        view.schema(), rewriter.apply(view.sql()), view.referencedTables()),
+                        view.schema(),
+                        rewriter.apply(view.sql()),
+                        view.referencedTables(),
+                        view.semanticsVersion(),
+                        view.owner()),
                     version.segments(),
                     version.committedAtMillis(),
                     version.history(),
@@ -277,6 +310,8 @@ public final class Catalog {
     referenceCounts.clear();
     stagedFiles.clear();
     pendingCommits.clear();
+    createdDatabases.clear();
+    createdDatabases.putAll(snapshot.databases());
     currentVersionIds.putAll(snapshot.currentVersionIds());
     referenceCounts.putAll(snapshot.referenceCounts());
     pendingCommits.putAll(snapshot.pendingCommits());

@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import io.willow.columnar.Since;
 import java.util.List;
 import java.util.Map;
 
@@ -39,4 +40,12 @@ public sealed interface CatalogChange {
   record Restore(long versionId) implements CatalogChange {}
 
   record ExpireVersions(List<Long> versionIds) implements CatalogChange {}
+
+  /** Has no effect if {@code name} was created before. The job's target is only its lock. */
+  @Since(8)
+  record CreateDatabase(String name, Map<String, String> properties) implements CatalogChange {}
+
+  /** Drops the database with its tables and views, all of which the job must have locked. */
+  @Since(8)
+  record DropDatabase(String name) implements CatalogChange {}
 }

@@ -47,7 +47,13 @@ record CatalogV4(
               false));
     }
     return new Catalog.Snapshot(
-        migrated, referenceCounts, currentVersionIds, blocks.createSnapshot(), Map.of(), Map.of());
+        migrated,
+        referenceCounts,
+        currentVersionIds,
+        blocks.createSnapshot(),
+        Map.of(),
+        Map.of(),
+        Map.of());
   }
 
   private static List<Segment.Snapshot> listSegments(Version version, BlockCatalog blocks) {

@@ -24,7 +24,11 @@ public final class ClusterState {
       Members.Snapshot members,
       Catalog.Snapshot catalog,
       JobTable.Snapshot jobs,
-      Map<Long, StageProfile> profiles) {}
+      Map<Long, StageProfile> profiles) {
+    public int getFeatureLevel() {
+      return members.featureLevel();
+    }
+  }
 
   private final SequencedMap<Long, Long> appliedSequences = new LinkedHashMap<>();
   private final Members members = new Members();
@@ -151,6 +155,13 @@ public final class ClusterState {
               new Command.AssignDriver(run.firstJobId(), 1, admit.sessionId()), timeMillis);
         }
       }
+      case Command.ActivateFeatureLevel(int level) -> {
+        if (members.canActivateLevel(level)) {
+          members.activateLevel(level);
+        }
+      }
+      case Command.ForgetCatalog(String name) -> members.forgetCatalog(name);
+      case Command.SetJobsHeld set -> jobs.setJobsHeld(set);
       case Command.SaveDiskCheck save -> members.setDiskCheck(save.check());
       case Command.ConfirmInventory confirm ->
           members.confirmInventory(confirm.workerId(), confirm.incarnation());
@@ -254,8 +265,12 @@ public final class ClusterState {
     if (!jobs.isCurrentDriver(command.jobId(), command.epoch())) {
       return;
     }
-    String target = jobs.getJob(command.jobId()).spec().target();
-    if (target != null) {
+    JobSpec spec = jobs.getJob(command.jobId()).spec();
+    if (command.change() instanceof CatalogChange.CreateDatabase create) {
+      catalog.createDatabase(create.name(), new Database(spec.owner(), create.properties()));
+    } else if (command.change() instanceof CatalogChange.DropDatabase drop) {
+      catalog.dropDatabase(command.jobId(), drop.name(), timeMillis);
+    } else if (spec.target() instanceof String target) {
       catalog.applyChange(command.jobId(), target, command.change(), command.blocks(), timeMillis);
     }
     catalog.removePendingCommit(command.jobId());

@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import io.willow.columnar.Since;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
@@ -117,6 +118,18 @@ public sealed interface Command {
   /** Records that a worker has gained and lost copies of blocks. */
   record UpdateReplicas(String workerId, List<BlockId> added, List<BlockId> removed)
       implements Command {}
+
+  /** Raises the feature level, if {@link Members#canActivateLevel}. */
+  @Since(8)
+  record ActivateFeatureLevel(int level) implements Command {}
+
+  /** Removes the name of an external catalog, unless a coordinator's latest process has it. */
+  @Since(8)
+  record ForgetCatalog(String name) implements Command {}
+
+  /** Sets or clears a flag of those {@code jobIds} that are running. A job's end clears it too. */
+  @Since(8)
+  record SetJobsHeld(List<Long> jobIds, boolean isHeld) implements Command {}
 
   /** Tells the leader that a coordinator process reaches few workers. It changes no state. */
   record ReportReachableWorkers(long sessionId, int workerCount) implements Command {}

@@ -7,6 +7,7 @@ import io.willow.columnar.Schema;
 import io.willow.memory.MemoryCurve;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.codec.FeatureLevels;
 import io.willow.rpc.codec.RecordMigration;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** The versions of the stored format of log entries and snapshots. See docs/stored-formats.md. */
 final class FormatHistory {
   /**
-   * Append only: element {@code i} lists the records whose change created version {@code i + 2}.
+   * Append only: element {@code i} lists the records that version {@code i + 2} changed other than
+   * by adding a component with {@link io.willow.columnar.Since}.
    */
   private static final List<List<RecordMigration<?, ?>>> CHANGES =
       List.of(
@@ -58,9 +60,12 @@ final class FormatHistory {
               new RecordMigration<>(JobSpec.class, JobSpecV6.class, JobSpecV6::migrate),
               new RecordMigration<>(Job.Execution.class, ExecutionV6.class, ExecutionV6::migrate),
               new RecordMigration<>(
-                  JobTable.Snapshot.class, JobTableV6.class, JobTableV6::migrate)));
+                  JobTable.Snapshot.class, JobTableV6.class, JobTableV6::migrate)),
+          List.of(
+              new RecordMigration<>(JobSpec.class, JobSpecV7.class, JobSpecV7::migrate),
+              new RecordMigration<>(TableDefinition.View.class, ViewV7.class, ViewV7::migrate)));
 
-  static final int CURRENT_VERSION = CHANGES.size() + 1;
+  static final int CURRENT_VERSION = FeatureLevels.SUPPORTED.max();
 
   private record StageProfileV1(
       int taskCount,
@@ -167,7 +172,8 @@ final class FormatHistory {
               ExpiredRunIds.createSegments(requireNonNull(idsByIsGenerated.get(true)), timeMillis)),
           Map.of(),
           Map.of(),
-          Map.of());
+          Map.of(),
+          List.of());
     }
   }
 
@@ -203,7 +209,8 @@ final class FormatHistory {
           downstreamBytes,
           JobSpec.Locks.WHOLE_TABLES,
           null,
-          /* isFromFirstRelease= */ true);
+          SemanticsVersion.FIRST_RELEASE,
+          Identity.ADMINISTRATOR);
     }
   }
 
@@ -226,7 +233,9 @@ final class FormatHistory {
           drainingWorkerIds,
           inventoryIncarnations,
           List.of(),
-          Members.DiskCheck.NONE);
+          Members.DiskCheck.NONE,
+          0,
+          List.of());
     }
   }
 
@@ -253,7 +262,9 @@ final class FormatHistory {
           memoryBytes,
           poolBytes,
           pageBytes,
-          maxMinimumBytes);
+          maxMinimumBytes,
+          null,
+          null);
     }
   }
 
@@ -265,7 +276,8 @@ final class FormatHistory {
       long downstreamBytes,
       JobSpec.Locks locks) {
     JobSpec migrate() {
-      return new JobSpec(name, statement, target, inputs, downstreamBytes, locks);
+      return new JobSpecV7(name, statement, target, inputs, downstreamBytes, locks, null, false)
+          .migrate();
     }
   }
 
@@ -337,7 +349,46 @@ final class FormatHistory {
       Map<String, Integer> queueWeights) {
     JobTable.Snapshot migrate() {
       return new JobTable.Snapshot(
-          nextJobId, runs, jobs, retention, queueWeights, Map.of(), Map.of());
+          nextJobId, runs, jobs, retention, queueWeights, Map.of(), Map.of(), List.of());
+    }
+  }
+
+  private record JobSpecV7(
+      String name,
+      JobSpec.Statement statement,
+      @Nullable String target,
+      List<String> inputs,
+      long downstreamBytes,
+      JobSpec.Locks locks,
+      JobSpec.@Nullable Origin origin,
+      boolean isFromFirstRelease) {
+    JobSpec migrate() {
+      return new JobSpec(
+          name,
+          statement,
+          target,
+          inputs,
+          downstreamBytes,
+          locks,
+          origin,
+          inferSemanticsVersion(),
+          Identity.ADMINISTRATOR);
+    }
+
+    private int inferSemanticsVersion() {
+      if (isFromFirstRelease) {
+        return SemanticsVersion.FIRST_RELEASE;
+      }
+      return statement instanceof JobSpec.Sql && origin == null
+          ? SemanticsVersion.BEFORE_LEVEL_7
+          : SemanticsVersion.LEVEL_7;
+    }
+  }
+
+  private record ViewV7(Schema schema, String sql, List<String> referencedTables) {
+    TableDefinition.View migrate() {
+      return new TableDefinition.View(
+          schema, sql, referencedTables, SemanticsVersion.LEVEL_7, Identity.ADMINISTRATOR);
     }
   }
 
@@ -351,7 +402,8 @@ final class FormatHistory {
               .formatted(version, CURRENT_VERSION));
     }
     Map<Class<?>, RecordMigration<?, ?>> migrations = new HashMap<>();
-    CHANGES.subList(version - 1, CHANGES.size()).stream()
+    CHANGES.stream()
+        .skip(version - 1)
         .flatMap(List::stream)
         .forEach(change -> migrations.putIfAbsent(change.type(), change));
     return migrations;

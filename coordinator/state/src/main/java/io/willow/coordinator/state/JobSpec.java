@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param downstreamBytes the estimated work on the longest chain of jobs that wait for this one
  * @param origin null unless the job is from a script or is a compaction, and before format version
  *     7
- * @param isFromFirstRelease whether version 0.1 accepted the job, whose SQL then has that version's
- *     rules
+ * @param semanticsVersion the {@link SemanticsVersion} of {@code statement}
+ * @param owner the owner of the run's attempt that queued the job
  */
 public record JobSpec(
     String name,
@@ -29,7 +29,12 @@ public record JobSpec(
     long downstreamBytes,
     Locks locks,
     @Nullable Origin origin,
-    boolean isFromFirstRelease) {
+    int semanticsVersion,
+    Identity owner) {
+  public JobSpec {
+    owner = Identity.normalizeOwner(owner);
+  }
+
   /**
    * The statement's identity in its run.
    *
@@ -118,30 +123,69 @@ public record JobSpec(
       long downstreamBytes,
       Locks locks,
       @Nullable Origin origin) {
-    this(name, statement, target, inputs, downstreamBytes, locks, origin, false);
+    this(
+        name,
+        statement,
+        target,
+        inputs,
+        downstreamBytes,
+        locks,
+        origin,
+        SemanticsVersion.CURRENT,
+        Identity.ADMINISTRATOR);
+  }
+
+  public boolean isFromFirstRelease() {
+    return semanticsVersion == SemanticsVersion.FIRST_RELEASE;
   }
 
   /** Returns whether the job has the rules of a release before format version 7. */
   public boolean isFromEarlierRelease() {
-    return isFromFirstRelease || (statement instanceof Sql && origin == null);
+    return semanticsVersion < SemanticsVersion.LEVEL_7;
   }
 
-  JobSpec withSubmissionTime(long timeMillis) {
-    return origin == null
-        ? this
-        : withOrigin(
-            new Origin(
-                origin.fileKey, origin.statementHash, origin.predecessorDistance, timeMillis));
+  JobSpec withSubmission(long timeMillis, Identity submitter) {
+    Origin timed =
+        origin == null
+            ? null
+            : new Origin(
+                origin.fileKey, origin.statementHash, origin.predecessorDistance, timeMillis);
+    return new JobSpec(
+        name,
+        statement,
+        target,
+        inputs,
+        downstreamBytes,
+        locks,
+        timed,
+        semanticsVersion,
+        submitter);
   }
 
   JobSpec withStatement(Statement newStatement) {
     return new JobSpec(
-        name, newStatement, target, inputs, downstreamBytes, locks, origin, isFromFirstRelease);
+        name,
+        newStatement,
+        target,
+        inputs,
+        downstreamBytes,
+        locks,
+        origin,
+        semanticsVersion,
+        owner);
   }
 
   public JobSpec withOrigin(Origin newOrigin) {
     return new JobSpec(
-        name, statement, target, inputs, downstreamBytes, locks, newOrigin, isFromFirstRelease);
+        name,
+        statement,
+        target,
+        inputs,
+        downstreamBytes,
+        locks,
+        newOrigin,
+        semanticsVersion,
+        owner);
   }
 
   /** Returns the names that the job locks for writing. */
@@ -149,7 +193,11 @@ public record JobSpec(
     return Stream.of(target, locks.secondTarget()).filter(Objects::nonNull).toList();
   }
 
-  /** What a job does. */
+  /**
+   * What a job does. Another form of statement, such as a plan, is a variant with {@link
+   * io.willow.columnar.Since}. A stored statement is never rewritten, because the id of the job's
+   * commit is derived from {@link #describeStatement}.
+   */
   public sealed interface Statement {}
 
   public record Sql(String text) implements Statement {}
@@ -221,7 +269,8 @@ public record JobSpec(
         new Locks(
             scopes, locks.writeScope(), locks.secondTarget(), locks.locations(), locks.keepsRows()),
         origin,
-        isFromFirstRelease);
+        semanticsVersion,
+        owner);
   }
 
   public JobSpec withLocationLocks(List<LocationLock> locations) {
@@ -238,7 +287,8 @@ public record JobSpec(
             locations,
             locks.keepsRows()),
         origin,
-        isFromFirstRelease);
+        semanticsVersion,
+        owner);
   }
 
   public String describeStatement() {

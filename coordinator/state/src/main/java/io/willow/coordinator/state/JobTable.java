@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.willow.api.JobState;
 import io.willow.api.RunIds;
 import io.willow.columnar.Schema;
+import io.willow.columnar.Since;
 import io.willow.spi.RowScope;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -47,7 +48,8 @@ public final class JobTable {
       RunRetention.Snapshot retention,
       Map<String, Integer> queueWeights,
       Map<Long, Long> fences,
-      Map<String, Schema> formerSchemas) {}
+      Map<String, Schema> formerSchemas,
+      @Since(8) List<Long> heldJobIds) {}
 
   private record Compressors(RecordCompressor<Run> runs, RecordCompressor<Job> jobs) {
     Compressors() {
@@ -71,6 +73,7 @@ public final class JobTable {
   private long nextJobId = 1;
   private final NavigableSet<Long> unfinishedJobIds = new TreeSet<>();
   private final NavigableSet<Long> runningJobIds = new TreeSet<>();
+  private final Set<Long> heldJobIds = new TreeSet<>();
 
   JobTable(Catalog catalog, StateListener listener) {
     this.catalog = catalog;
@@ -260,7 +263,8 @@ public final class JobTable {
     putRun(run);
     unfinishedRunIds.add(spec.id());
     for (JobSpec job : jobSpecs) {
-      JobSpec expanded = job.expandViews(catalog::getViewInputs).withSubmissionTime(timeMillis);
+      JobSpec expanded =
+          job.expandViews(catalog::getViewInputs).withSubmission(timeMillis, spec.owner());
       addJob(new Job(nextJobId++, spec.id(), expanded, null, null, 0, 0));
     }
     listener.onRunSubmitted(run);
@@ -343,6 +347,19 @@ public final class JobTable {
   public boolean isCurrentDriver(long jobId, long epoch) {
     Job job = findJob(jobId);
     return job != null && job.execution() != null && job.execution().epoch() == epoch;
+  }
+
+  /** See {@link Command.SetJobsHeld}. */
+  public boolean isHeld(long jobId) {
+    return heldJobIds.contains(jobId);
+  }
+
+  void setJobsHeld(Command.SetJobsHeld command) {
+    if (command.isHeld()) {
+      command.jobIds().stream().filter(runningJobIds::contains).forEach(heldJobIds::add);
+    } else {
+      command.jobIds().forEach(heldJobIds::remove);
+    }
   }
 
   void fixLayout(Command.FixLayout command) {
@@ -472,6 +489,7 @@ public final class JobTable {
     queues.countJobs(getRun(job), job.getState(), -1);
     if (job.execution() != null) {
       runningJobIds.remove(job.id());
+      heldJobIds.remove(job.id());
       catalog.discardStagedFiles(job.id());
       job.execution().snapshot().values().forEach(catalog::releaseVersion);
       if (outcome.isUncommitted()
@@ -531,7 +549,9 @@ public final class JobTable {
         spec.locks().secondTarget() instanceof String name
             ? new JobSpec.Locks(Map.of(), RowScope.ALL, name, List.of())
             : JobSpec.Locks.WHOLE_TABLES,
-        spec.origin());
+        spec.origin(),
+        spec.semanticsVersion(),
+        spec.owner());
   }
 
   private static List<String> shrinkInputs(List<String> inputs) {
@@ -632,7 +652,8 @@ public final class JobTable {
         retention.createSnapshot(),
         queues.createSnapshot(),
         fences.createSnapshot(),
-        formerSchemas.getSchemas());
+        formerSchemas.getSchemas(),
+        List.copyOf(heldJobIds));
   }
 
   void restoreSnapshot(Snapshot snapshot) {
@@ -646,6 +667,8 @@ public final class JobTable {
     locks = new TableLocks();
     unfinishedJobIds.clear();
     runningJobIds.clear();
+    heldJobIds.clear();
+    heldJobIds.addAll(snapshot.heldJobIds());
 
     nextJobId = snapshot.nextJobId();
     snapshot.runs().forEach(this::putRun);

@@ -1,5 +1,7 @@
 package io.willow.coordinator.state;
 
+import io.willow.columnar.Since;
+import io.willow.rpc.codec.FeatureLevels;
 import io.willow.rpc.control.CatalogHistory;
 import io.willow.rpc.control.WorkerInfo;
 import java.util.Collection;
@@ -11,13 +13,35 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every node that has joined the cluster, whether or not it is reachable now. */
 public final class Members {
-  /** The latest process of a coordinator. {@code sessionId} is random for each process. */
-  public record Coordinator(String id, long sessionId, long pid, String dataDirectory) {}
+  /**
+   * The latest process of a coordinator.
+   *
+   * @param sessionId random for each process
+   * @param featureLevels null in a record of level 7 or lower
+   * @param catalogNames the external catalogs for which the process has settings
+   */
+  public record Coordinator(
+      String id,
+      long sessionId,
+      long pid,
+      String dataDirectory,
+      @Since(8) @Nullable FeatureLevels featureLevels,
+      @Since(8) List<String> catalogNames) {
+    /** Describes a process of this release without external catalogs. */
+    public Coordinator(String id, long sessionId, long pid, String dataDirectory) {
+      this(id, sessionId, pid, dataDirectory, FeatureLevels.SUPPORTED, List.of());
+    }
+
+    boolean supportsLevel(int level) {
+      return featureLevels != null && featureLevels.contains(level);
+    }
+  }
 
   /**
    * How many files of a one-host cluster had all their copies on one disk.
@@ -34,7 +58,9 @@ public final class Members {
       List<String> drainingWorkerIds,
       Map<String, Long> inventoryIncarnations,
       List<CatalogHistory.Epoch> epochs,
-      DiskCheck diskCheck) {}
+      DiskCheck diskCheck,
+      @Since(8) int featureLevel,
+      @Since(8) List<String> catalogNames) {}
 
   private final Map<String, Coordinator> coordinators = new TreeMap<>();
   private final Map<String, WorkerInfo> workers = new LinkedHashMap<>();
@@ -43,6 +69,10 @@ public final class Members {
 
   private List<CatalogHistory.Epoch> epochs = List.of();
   private DiskCheck diskCheck = DiskCheck.NONE;
+  private int featureLevel = FeatureLevels.SUPPORTED.min();
+
+  /** Copied on each write, because planner threads read it. */
+  private Set<String> catalogNames = Set.of();
 
   /** Computed on demand and cleared by each membership change. */
   private @Nullable Topology topology;
@@ -111,6 +141,48 @@ public final class Members {
     return workers.values().stream().filter(worker -> !isDraining(worker.id()));
   }
 
+  /** Returns the level at which entries and snapshots are written. It never falls. */
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  /**
+   * Returns whether {@code level} is new, and the latest process of every node supports it. Nodes
+   * that are down count, but not draining workers, which may never return.
+   */
+  public boolean canActivateLevel(int level) {
+    return level > featureLevel
+        && coordinators.values().stream().allMatch(node -> node.supportsLevel(level))
+        && streamActiveWorkers().allMatch(node -> node.supportsLevel(level));
+  }
+
+  void activateLevel(int level) {
+    featureLevel = level;
+  }
+
+  /** Returns the external catalogs that any coordinator has had, except forgotten ones. */
+  public Set<String> getCatalogNames() {
+    return catalogNames;
+  }
+
+  /** Returns the ids of the coordinators whose latest process has the catalog {@code name}. */
+  public List<String> listCoordinatorsOfCatalog(String name) {
+    return coordinators.values().stream()
+        .filter(coordinator -> coordinator.catalogNames().contains(name))
+        .map(Coordinator::id)
+        .toList();
+  }
+
+  void forgetCatalog(String name) {
+    if (listCoordinatorsOfCatalog(name).isEmpty()) {
+      setCatalogNames(catalogNames.stream().filter(other -> !other.equals(name)));
+    }
+  }
+
+  private void setCatalogNames(Stream<String> names) {
+    catalogNames = Collections.unmodifiableSet(new TreeSet<>(names.toList()));
+  }
+
   List<CatalogHistory.Epoch> getEpochs() {
     return epochs;
   }
@@ -138,6 +210,7 @@ public final class Members {
 
   void registerCoordinator(Coordinator coordinator) {
     coordinators.put(coordinator.id(), coordinator);
+    setCatalogNames(Stream.concat(catalogNames.stream(), coordinator.catalogNames().stream()));
   }
 
   void registerWorker(WorkerInfo worker) {
@@ -161,7 +234,9 @@ public final class Members {
         List.copyOf(drainingWorkerIds),
         new TreeMap<>(inventoryIncarnations),
         epochs,
-        diskCheck);
+        diskCheck,
+        featureLevel,
+        List.copyOf(catalogNames));
   }
 
   void restoreSnapshot(Snapshot snapshot) {
@@ -175,5 +250,7 @@ public final class Members {
     inventoryIncarnations.putAll(snapshot.inventoryIncarnations());
     epochs = snapshot.epochs();
     diskCheck = snapshot.diskCheck();
+    featureLevel = Math.max(snapshot.featureLevel(), FeatureLevels.SUPPORTED.min());
+    setCatalogNames(snapshot.catalogNames().stream());
   }
 }

@@ -2,6 +2,7 @@ package io.willow.coordinator.state;
 
 import io.willow.api.QueueStatus;
 import io.willow.api.RunIds;
+import io.willow.columnar.Since;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
  * @param maxJobs the most jobs of this run that execute at once, or 0 for no limit
  * @param ownerSessionId for a query or an export, the coordinator process that streams the result
  *     and therefore drives the job; otherwise {@link #NO_OWNER}
+ * @param owner the user who submitted the latest attempt
  */
 public record RunSpec(
     String id,
@@ -23,7 +25,8 @@ public record RunSpec(
     int priority,
     Map<String, String> parameters,
     long ownerSessionId,
-    Scheduling scheduling) {
+    Scheduling scheduling,
+    @Since(8) Identity owner) {
   public static final long NO_OWNER = 0;
 
   private static final int MAX_FINISHED_PARAMETER_CHARACTERS = 256;
@@ -41,6 +44,27 @@ public record RunSpec(
   public RunSpec {
     parameters = parameters.isEmpty() ? Map.of() : parameters;
     scheduling = scheduling.equals(Scheduling.DEFAULT) ? Scheduling.DEFAULT : scheduling;
+    owner = Identity.normalizeOwner(owner);
+  }
+
+  /** Describes a run of the administrator. */
+  public RunSpec(
+      String id,
+      long fingerprint,
+      int maxJobs,
+      int priority,
+      Map<String, String> parameters,
+      long ownerSessionId,
+      Scheduling scheduling) {
+    this(
+        id,
+        fingerprint,
+        maxJobs,
+        priority,
+        parameters,
+        ownerSessionId,
+        scheduling,
+        Identity.ADMINISTRATOR);
   }
 
   /** The queue and the time limits of {@link io.willow.api.RunRequest}. */
@@ -121,7 +145,8 @@ public record RunSpec(
   }
 
   private RunSpec withParameters(Map<String, String> values) {
-    return new RunSpec(id, fingerprint, maxJobs, priority, values, ownerSessionId, scheduling);
+    return new RunSpec(
+        id, fingerprint, maxJobs, priority, values, ownerSessionId, scheduling, owner);
   }
 
   /** Returns the length of the parameters and of the statements of {@code jobs}. */

@@ -1,6 +1,7 @@
 package io.willow.coordinator.state;
 
 import io.willow.columnar.Schema;
+import io.willow.rpc.codec.FeatureLevels;
 import io.willow.rpc.codec.RecordCodec;
 import io.willow.rpc.codec.SharedRecords;
 import java.io.ByteArrayInputStream;
@@ -14,7 +15,7 @@ import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
-/** The stored form of log entries and snapshots: a format version, then the gzipped record. */
+/** The stored form of log entries and snapshots: the feature level, then the gzipped record. */
 public final class StateCodec<T> {
   public static final StateCodec<LogEntry> ENTRY = new StateCodec<>(LogEntry.class, Set.of());
 
@@ -32,12 +33,17 @@ public final class StateCodec<T> {
     codec = RecordCodec.of(type);
   }
 
+  /** Encodes at the highest level, which is only safe for bytes that no other node reads. */
   public byte[] encode(T value) {
+    return encode(value, FeatureLevels.SUPPORTED.max());
+  }
+
+  public byte[] encode(T value, int featureLevel) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    bytes.writeBytes(
-        ByteBuffer.allocate(Integer.BYTES).putInt(FormatHistory.CURRENT_VERSION).array());
+    bytes.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(featureLevel).array());
     try (OutputStream body = new GZIPOutputStream(bytes)) {
-      codec.writeValue(value, body, new SharedRecords(sharedTypes, /* hasReferences= */ true));
+      codec.writeValue(
+          value, featureLevel, body, new SharedRecords(sharedTypes, /* hasReferences= */ true));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -50,6 +56,7 @@ public final class StateCodec<T> {
     try (InputStream body = openBody(bytes)) {
       return codec.readValue(
           body,
+          version,
           migrations,
           new SharedRecords(sharedTypes, version >= FIRST_VERSION_WITH_REFERENCES));
     } catch (IOException e) {

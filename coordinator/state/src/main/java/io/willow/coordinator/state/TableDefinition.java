@@ -75,6 +75,12 @@ public sealed interface TableDefinition {
     }
   }
 
-  record View(Schema schema, String sql, List<String> referencedTables)
+  /** {@code semanticsVersion} is the {@link SemanticsVersion} of {@code sql}. */
+  record View(
+      Schema schema,
+      String sql,
+      List<String> referencedTables,
+      int semanticsVersion,
+      Identity owner)
       implements TableDefinition {}
 }

@@ -9,6 +9,9 @@ import io.willow.columnar.Schema;
 import io.willow.memory.MemoryCurve;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.codec.FeatureLevels;
+import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.GrantSensitivity;
 import io.willow.scheduler.StageProfile;
@@ -119,7 +122,9 @@ class ClusterStateTest {
     commit(
         startJob(createJob("v")),
         1,
-        new CatalogChange.Put(new TableDefinition.View(Schema.of(), "", List.of("a"))));
+        new CatalogChange.Put(
+            new TableDefinition.View(
+                Schema.of(), "", List.of("a"), SemanticsVersion.CURRENT, Identity.ADMINISTRATOR)));
     long writerId = submitJob(createJob("a"));
     long readerId = submitJob(createJob("b", "v"));
 
@@ -354,6 +359,107 @@ class ClusterStateTest {
 
     submitJob(new JobSpec("files", JobSpec.Subquery.createUnique(1), null, List.of(), 0));
     assertThat(state.getJobs().findJob(jobId)).isNotNull();
+  }
+
+  @Test
+  void featureLevelRisesOnlyOnceEveryNodeSupportsIt() {
+    int oldLevel = FeatureLevels.SUPPORTED.min();
+    int newLevel = FeatureLevels.SUPPORTED.max() + 1;
+    Command activation = new Command.ActivateFeatureLevel(newLevel);
+    registerCoordinator("c1", newLevel);
+    registerCoordinator("c2", oldLevel);
+    apply(activation);
+    assertThat(state.getMembers().getFeatureLevel()).isEqualTo(oldLevel);
+
+    registerCoordinator("c2", newLevel);
+    apply(
+        new Command.RegisterWorker(
+            new WorkerInfo(new WorkerAddress("w1", "h", 1), 1, 1, "", 1, 1, 1, 1, 1, 1)));
+    apply(activation);
+    assertThat(state.getMembers().getFeatureLevel()).isEqualTo(oldLevel);
+
+    apply(new Command.SetDraining("w1", true));
+    apply(activation);
+    apply(new Command.ActivateFeatureLevel(oldLevel));
+    assertThat(copyThroughSnapshot().getMembers().getFeatureLevel()).isEqualTo(newLevel);
+  }
+
+  @Test
+  void catalogNameOutlivesItsSettingUntilItIsForgotten() {
+    int level = FeatureLevels.SUPPORTED.max();
+    registerCoordinator("c1", level, "lake");
+    apply(new Command.ForgetCatalog("lake"));
+    registerCoordinator("c1", level);
+    assertThat(copyThroughSnapshot().getMembers().getCatalogNames()).containsExactly("lake");
+
+    apply(new Command.ForgetCatalog("lake"));
+    assertThat(copyThroughSnapshot().getMembers().getCatalogNames()).isEmpty();
+  }
+
+  @Test
+  void droppedDatabaseTakesOnlyItsOwnTables() {
+    commit(
+        startJob(createJob("empty.$database")),
+        1,
+        new CatalogChange.CreateDatabase("empty", Map.of("k", "v")));
+    for (String table : List.of("t", "sales.t", "sales.x.t", "sales2.t")) {
+      commit(startJob(createJob(table)), 1, CREATE, "1");
+    }
+    commit(startJob(createJob("sales.*")), 1, new CatalogChange.DropDatabase("sales"));
+
+    Catalog catalog = copyThroughSnapshot().getCatalog();
+    assertThat(catalog.listDatabases())
+        .containsOnlyKeys("empty", "sales.x", "sales2")
+        .containsEntry("empty", new Database(Identity.ADMINISTRATOR, Map.of("k", "v")));
+    assertThat(catalog.listTables())
+        .extracting(TableVersion::name)
+        .containsExactly("sales.x.t", "sales2.t", "t");
+    assertThat(unreferencedBlocks).hasSize(1);
+  }
+
+  @Test
+  void jobKeepsTheOwnerOfItsRun() {
+    Identity owner = new Identity("ann");
+    apply(
+        new Command.SubmitRun(
+            new RunSpec("night", 0, 0, 0, Map.of(), 0, RunSpec.Scheduling.DEFAULT, owner),
+            List.of(createJob("a"))));
+    apply(new Command.CancelJob(1, "test"));
+
+    JobTable jobs = copyThroughSnapshot().getJobs();
+    assertThat(jobs.getJob(1).spec().owner()).isEqualTo(owner);
+    assertThat(jobs.findRun("night").spec().owner()).isEqualTo(owner);
+  }
+
+  @Test
+  void onlyARunningJobIsHeld() {
+    long runningId = startJob(createJob("a"));
+    long queuedId = submitJob(createJob("b"));
+    apply(new Command.SetJobsHeld(List.of(runningId, queuedId), true));
+    assertThat(copyThroughSnapshot().getJobs().isHeld(runningId)).isTrue();
+    assertThat(state.getJobs().isHeld(queuedId)).isFalse();
+
+    commit(runningId, 1, CREATE);
+    assertThat(state.getJobs().isHeld(runningId)).isFalse();
+  }
+
+  private void registerCoordinator(String id, int maxLevel, String... catalogNames) {
+    apply(
+        new Command.RegisterCoordinator(
+            new Members.Coordinator(
+                id,
+                1,
+                1,
+                "",
+                new FeatureLevels(FeatureLevels.SUPPORTED.min(), maxLevel),
+                List.of(catalogNames))));
+  }
+
+  private ClusterState copyThroughSnapshot() {
+    ClusterState copy = new ClusterState(new StateListener() {});
+    copy.restoreSnapshot(
+        StateCodec.SNAPSHOT.decode(StateCodec.SNAPSHOT.encode(state.createSnapshot())));
+    return copy;
   }
 
   private void apply(Command command) {

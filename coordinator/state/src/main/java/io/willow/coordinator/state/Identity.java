@@ -1,0 +1,14 @@
+package io.willow.coordinator.state;
+
+import org.jspecify.annotations.Nullable;
+
+/** The user on whose behalf a run was submitted, or an object created. */
+public record Identity(String userName) {
+  /** The holder of the cluster token, who also owns everything from before feature level 8. */
+  public static final Identity ADMINISTRATOR = new Identity("admin");
+
+  /** Shares the common value among decoded records. {@code stored} is null below level 8. */
+  static Identity normalizeOwner(@Nullable Identity stored) {
+    return stored == null || stored.equals(ADMINISTRATOR) ? ADMINISTRATOR : stored;
+  }
+}

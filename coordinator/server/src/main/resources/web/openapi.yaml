@@ -215,6 +215,21 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/SessionState" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/checks:
+    post:
+      summary: Bind scripts against the catalogs in the order of a run, and report which would run. Nothing runs or changes.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/CheckRequest", required: [jobs] }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/CheckReport" }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/tables:
     get:
       summary: List tables and views.

@@ -45,6 +45,9 @@ public interface CoordinatorApi {
    */
   void submitRun(RunRequest request);
 
+  /** Binds scripts against the catalogs in the order of a run. Runs and changes nothing. */
+  CheckReport checkJobs(CheckRequest request);
+
   /** Returns when the run has finished or {@code waitMillis} have elapsed. */
   RunReport getRun(String runId, long waitMillis);
 

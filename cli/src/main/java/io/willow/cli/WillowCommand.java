@@ -55,6 +55,7 @@ public final class WillowCommand {
                 AotCacheCommand.class,
                 "completion",
                 CompletionCommand.class));
+    subcommands.put("check", CheckCommand.class);
     if (arguments.length > 0
         && subcommands.containsKey(arguments[0])
         && !arguments[0].equals("completion")) {
@@ -65,7 +66,7 @@ public final class WillowCommand {
     commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
-        .setExecutionExceptionHandler((failure, _, _) -> reportFailure(failure));
+        .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
     if (subcommands.containsKey("sql")) {
       // A statement may start with a "--" comment.
       requireNonNull(commandLine.getSubcommands().get("sql"))
@@ -79,20 +80,26 @@ public final class WillowCommand {
     System.exit(exitCode);
   }
 
-  private static int reportFailure(Exception failure) throws Exception {
+  private static int reportFailure(Exception failure, CommandLine command) throws Exception {
     String message =
         switch (failure) {
-          case NoSuchFileException missing -> "no such file or directory: " + missing.getFile();
-          case AccessDeniedException denied -> "permission denied: " + denied.getFile();
+          case IOException ioFailure -> describeFailure(ioFailure);
           case ApiException _,
               JsonParseException _,
-              IOException _,
               UncheckedIOException _,
               IllegalArgumentException _ ->
               failure.getMessage();
           default -> throw failure;
         };
     System.err.println("error: " + message);
-    return 1;
+    return command.getCommandSpec().exitCodeOnExecutionException();
+  }
+
+  static String describeFailure(IOException failure) {
+    return switch (failure) {
+      case NoSuchFileException missing -> "no such file or directory: " + missing.getFile();
+      case AccessDeniedException denied -> "permission denied: " + denied.getFile();
+      default -> String.valueOf(failure.getMessage());
+    };
   }
 }

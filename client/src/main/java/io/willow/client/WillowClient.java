@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonObject;
 import io.willow.api.ApiException;
+import io.willow.api.CheckReport;
+import io.willow.api.CheckRequest;
 import io.willow.api.ClusterStatus;
 import io.willow.api.ColumnInfo;
 import io.willow.api.CoordinatorApi;
@@ -174,6 +176,11 @@ public final class WillowClient implements CoordinatorApi {
   /** Runs a statement without parameters under a new idempotency key. */
   public QueryResult executeQuery(String sql) {
     return executeQuery(new QueryRequest(RunIds.generateId(), sql, Map.of()));
+  }
+
+  @Override
+  public CheckReport checkJobs(CheckRequest request) {
+    return callJson("POST", "checks", request, NO_TIMEOUT, CheckReport.class);
   }
 
   @Override

@@ -21,6 +21,7 @@ import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.ReplicatedLog;
 import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.service.BlockFile;
+import io.willow.coordinator.service.CheckService;
 import io.willow.coordinator.service.ClusterReporter;
 import io.willow.coordinator.service.CoordinatorService;
 import io.willow.coordinator.service.DefinitionLoader;
@@ -280,6 +281,12 @@ public final class CoordinatorNode implements AutoCloseable {
                 this::getReadiness),
             access,
             submitter,
+            new CheckService(
+                access,
+                controlPlane.getState(),
+                new DefinitionLoader(access, controlPlane.getState(), catalogs),
+                catalogs,
+                PlannerSettings.readConfig(config)),
             controlPlane.getState(),
             controlPlane.getProposer(),
             controlPlane.getWorkers(),

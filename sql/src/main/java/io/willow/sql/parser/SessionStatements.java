@@ -37,12 +37,22 @@ record SessionStatements(ParseContext context, Session session) {
           true;
       // The grammar takes any text as a path, including a further statement.
       case RefreshResourceContext refresh -> refresh.stringLit() != null || isSingleWord(refresh);
+      // A statement that needs a class of the jar is refused by itself. The grammar takes any text
+      // as the path, including a further statement.
+      case ManageResourceContext resource ->
+          getText(resource).matches("(?i)ADD\\s+JARS?\\s+(\\S+|'[^']*'|\"[^\"]*\")");
       case RepairTableContext repair -> repair.DROP() != null;
       // GrammarExtensions lets this statement stand in for WRITE ORDERED BY.
       case RecoverPartitionsContext recover ->
           recover.RECOVER().getText().equalsIgnoreCase("write");
       default -> false;
     };
+  }
+
+  private static String getText(ParserRuleContext tree) {
+    return tree.start
+        .getInputStream()
+        .getText(Interval.of(tree.start.getStartIndex(), tree.stop.getStopIndex()));
   }
 
   /** Returns whether no whitespace separates the tokens after the first keyword. */

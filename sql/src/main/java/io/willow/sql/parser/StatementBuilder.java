@@ -20,6 +20,7 @@ import io.willow.sql.syntax.Statement.InspectCatalog;
 import io.willow.sql.syntax.Statement.InspectTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Builds the statement of a job from its parse tree. */
@@ -49,6 +50,15 @@ record StatementBuilder(ParseContext context, Session session) {
           throw context.createUnsupported(
               tree, context.getText(command.unsupportedHiveNativeCommands()));
 
+      case ManageResourceContext resource ->
+          throw context.createUnsupported(
+              tree,
+              resource.op.getType() == ADD && resource.getChild(1).getText().matches("(?i)jars?")
+                  ? "ADD JAR with anything but one path before the semicolon"
+                  : (resource.op.getText() + " " + resource.getChild(1).getText())
+                      .toUpperCase(Locale.ROOT));
+      case CreateFunctionContext _ ->
+          throw context.createUnsupported(tree, "CREATE FUNCTION with a Java class");
       case VisitExecuteImmediateContext _ ->
           throw context.createUnsupported(tree, "EXECUTE IMMEDIATE");
       default ->

@@ -177,6 +177,24 @@ public final class JobOrdering {
       SplitRun run,
       Function<List<String>, NameDefinitions> definitionLoader,
       Function<List<JobSpec>, BitSet> committedFinder) {
+    this(run, definitionLoader, committedFinder, /* addsHiddenWriters= */ true);
+  }
+
+  /**
+   * A file whose target is a variable without a value may write any table. A run must assume that,
+   * but in a check it would hide the results of all other files.
+   */
+  public static JobOrdering orderForCheck(
+      SplitRun run, Function<List<String>, NameDefinitions> definitionLoader) {
+    return new JobOrdering(
+        run, definitionLoader, _ -> new BitSet(), /* addsHiddenWriters= */ false);
+  }
+
+  private JobOrdering(
+      SplitRun run,
+      Function<List<String>, NameDefinitions> definitionLoader,
+      Function<List<JobSpec>, BitSet> committedFinder,
+      boolean addsHiddenWriters) {
     List<ParsedFile> files =
         listFiles(run).parallelStream()
             .map(
@@ -205,7 +223,9 @@ public final class JobOrdering {
     Set<String> reachedNames = Catalog.expandViews(usedNames, earlierViewInputs);
     List<Node> nodes = new ArrayList<>();
     for (ParsedFile file : files) {
-      addHiddenWriters(file, reachedNames, definitions);
+      if (addsHiddenWriters) {
+        addHiddenWriters(file, reachedNames, definitions);
+      }
       for (Node node : file.nodes()) {
         node.index = nodes.size();
         node.keepsSubdirectories =
@@ -336,6 +356,11 @@ public final class JobOrdering {
     }
   }
 
+  /** Returns the key of a file whose name is unique in its run. */
+  public static String formatFileKey(String name) {
+    return "'" + name + "'";
+  }
+
   private static List<SourceFile> listFiles(SplitRun run) {
     RunRequest request = run.request();
     Map<String, Long> counts =
@@ -352,7 +377,7 @@ public final class JobOrdering {
       files.add(
           new SourceFile(
               source.name(),
-              "'" + source.name() + "'" + suffix,
+              formatFileKey(source.name()) + suffix,
               source.sql(),
               run.scripts().get(files.size())));
     }

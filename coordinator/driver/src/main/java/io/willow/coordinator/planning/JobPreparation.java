@@ -7,12 +7,11 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.preparation.JobPreparer;
 import io.willow.coordinator.driver.preparation.PreparedJob;
+import io.willow.coordinator.planning.DefinitionRules.EntryKind;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.FormerSchemas;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
-import io.willow.coordinator.state.SemanticsVersion;
-import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.plan.node.PlanPrinter;
 import io.willow.spi.ExternalCatalog;
@@ -194,32 +193,18 @@ final class JobPreparation {
   }
 
   private boolean shouldCreate(IfExists ifExists, boolean isView) {
-    if (ifExists == IfExists.REPLACE) {
-      checkTargetKind(isView);
-    }
-    boolean exists = statements.hasEntry(getTargetName());
-    if (exists && ifExists == IfExists.FAIL) {
-      throw new WillowException(
-          ErrorCode.TABLE_ALREADY_EXISTS,
-          "Table " + spec.target() + " already exists. Replace it or drop it first");
-    }
-    return !exists || ifExists == IfExists.REPLACE;
+    return DefinitionRules.shouldCreate(getTargetName(), findTargetKind(), ifExists, isView);
+  }
+
+  private EntryKind findTargetKind() {
+    return statements.hasEntry(getTargetName())
+        ? EntryKind.forEntry(context.findView(getTargetName()) != null)
+        : EntryKind.NONE;
   }
 
   private PreparedJob prepareView(PlannedStatement.CreateView view) {
-    List<String> inputs = StatementParser.parseView(view.query()).listTableNames();
-    if (context.expandViews(inputs).contains(spec.target())) {
-      throw new WillowException(
-          ErrorCode.DEPENDENCY_CYCLE, "View " + spec.target() + " refers to itself");
-    }
     return PreparedJob.ofChange(
-        new CatalogChange.Put(
-            new TableDefinition.View(
-                view.schema(),
-                view.query(),
-                inputs,
-                Math.max(spec.semanticsVersion(), SemanticsVersion.LEVEL_7),
-                spec.owner())));
+        new CatalogChange.Put(DefinitionRules.defineView(spec, view, context)));
   }
 
   private PreparedJob prepareInsert(PlannedStatement.Insert insert) {
@@ -258,26 +243,9 @@ final class JobPreparation {
   }
 
   private PreparedJob prepareDrop(PlannedStatement.Drop drop) {
-    if (!statements.hasEntry(getTargetName())) {
-      if (drop.ifExists()) {
-        return TableStatements.NO_EFFECT;
-      }
-      throw createNotFoundError(spec.name());
-    }
-    checkTargetKind(drop.view());
-    return statements.dropEntry();
-  }
-
-  /** Keeps a statement about a view from deleting a table of that name, and the reverse. */
-  private void checkTargetKind(boolean isView) {
-    boolean hasView = target != null && target.definition() instanceof TableDefinition.View;
-    if (isView != hasView && statements.hasEntry(getTargetName())) {
-      throw new WillowException(
-          ErrorCode.INVALID_QUERY,
-          spec.target()
-              + (isView ? " is a table. Use DROP TABLE" : " is a view. Use DROP VIEW")
-              + " to remove it");
-    }
+    return DefinitionRules.shouldDrop(getTargetName(), findTargetKind(), drop)
+        ? statements.dropEntry()
+        : TableStatements.NO_EFFECT;
   }
 
   private PreparedJob prepareAddFiles(JobSpec.AddFiles source) {

@@ -64,7 +64,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One job's view of its tables. Each is loaded once, on first use. */
-final class SnapshotContext implements PlanningContext {
+sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   private static final long MIN_SPLIT_BYTES = 2L << 20;
 
   /** Splits grow with the table so that their number stays near this. */
@@ -452,6 +452,14 @@ final class SnapshotContext implements PlanningContext {
   @Override
   public Collection<String> expandViews(List<String> names) {
     return Catalog.expandViews(names, this::listViewInputs);
+  }
+
+  /** Returns null unless {@code name} is a view of Willow's own catalog. */
+  TableDefinition.@Nullable View findView(String name) {
+    return request.tables().get(name) instanceof TableVersion table
+            && table.definition() instanceof TableDefinition.View view
+        ? view
+        : null;
   }
 
   List<String> listViewInputs(String name) {

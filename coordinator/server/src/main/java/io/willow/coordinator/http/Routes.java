@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.ApiException;
 import io.willow.api.ApiException.Kind;
+import io.willow.api.CheckRequest;
 import io.willow.api.ClusterStatus;
 import io.willow.api.CoordinatorApi;
 import io.willow.api.ExportRequest;
@@ -85,6 +86,12 @@ final class Routes {
     addJson(
         "POST /api/v1/sessions",
         (call, _) -> api.resolveSession(call.readJson(QueryRequest.class)));
+    addJson(
+        "POST /api/v1/checks",
+        (call, _) -> {
+          CheckRequest check = call.readJson(CheckRequest.class);
+          return call.callWhileConnected(() -> api.checkJobs(check));
+        });
     addJson("GET /api/v1/tables", (_, _) -> api.listTables());
     addJson("GET /api/v1/tables/(.+)", (_, name) -> api.getTable(name));
     addJson(

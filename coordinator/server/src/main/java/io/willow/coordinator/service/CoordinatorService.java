@@ -3,6 +3,8 @@ package io.willow.coordinator.service;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.ApiException;
+import io.willow.api.CheckReport;
+import io.willow.api.CheckRequest;
 import io.willow.api.ClusterStatus;
 import io.willow.api.ColumnInfo;
 import io.willow.api.CoordinatorApi;
@@ -68,6 +70,7 @@ public final class CoordinatorService implements CoordinatorApi {
   private final WorkerTelemetry telemetry;
   private final FileConnector files;
   private final JobSubmitter submitter;
+  private final CheckService checker;
   private final JobReporter jobReporter;
   private final RunReporter runReporter;
   private final TimelineHistory timelines;
@@ -78,6 +81,7 @@ public final class CoordinatorService implements CoordinatorApi {
       ClusterReporter clusterReporter,
       EventLoopClient access,
       JobSubmitter submitter,
+      CheckService checker,
       ClusterState state,
       Proposer proposer,
       WorkerRegistry workers,
@@ -94,6 +98,7 @@ public final class CoordinatorService implements CoordinatorApi {
     this.access = access;
     this.telemetry = telemetry;
     this.submitter = submitter;
+    this.checker = checker;
     ProgressCollector collector = new ProgressCollector(access, state, workers, drivers, peers);
     jobReporter =
         new JobReporter(access, state, peers, collector, inspector, new JobHistory(history));
@@ -184,6 +189,11 @@ public final class CoordinatorService implements CoordinatorApi {
   @Override
   public void submitRun(RunRequest request) {
     submitter.submitRun(RequestVariables.mergeVariables(request));
+  }
+
+  @Override
+  public CheckReport checkJobs(CheckRequest request) {
+    return checker.checkJobs(request);
   }
 
   @Override

@@ -144,7 +144,7 @@ public record RunSpec(
     return withParameters(values);
   }
 
-  private RunSpec withParameters(Map<String, String> values) {
+  public RunSpec withParameters(Map<String, String> values) {
     return new RunSpec(
         id, fingerprint, maxJobs, priority, values, ownerSessionId, scheduling, owner);
   }

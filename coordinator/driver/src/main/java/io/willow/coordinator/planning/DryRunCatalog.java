@@ -1,0 +1,130 @@
+package io.willow.coordinator.planning;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSnapshot.Metadata;
+import io.willow.sql.StatementSummary;
+import io.willow.sql.session.TableScope;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog as the jobs of a check would leave it. Concurrent jobs must write different names,
+ * and read none that another one writes.
+ */
+final class DryRunCatalog {
+  private final Map<String, TableVersion> storedVersions;
+
+  /** Empty for a dropped name. A path has the files that a job would write there. */
+  private final Map<String, Optional<Entry>> changedEntries = new ConcurrentHashMap<>();
+
+  private final Set<String> droppedDatabases = ConcurrentHashMap.newKeySet();
+  private final Map<String, LoadedMetadata> loadedMetadata = new ConcurrentHashMap<>();
+
+  /** {@code metadata} is null for a view. */
+  record Entry(TableDefinition definition, @Nullable Metadata metadata) {
+    static Entry ofTable(Metadata metadata) {
+      return new Entry(new TableDefinition.Managed(metadata.schema(), List.of()), metadata);
+    }
+  }
+
+  private static final class LoadedMetadata {
+    boolean isLoaded;
+    @Nullable Metadata value;
+    @Nullable RuntimeException failure;
+  }
+
+  /** {@code storedVersions} has the keys of a job's snapshot, for all tables. */
+  DryRunCatalog(Map<String, TableVersion> storedVersions) {
+    this.storedVersions = storedVersions;
+  }
+
+  /** Returns whether a checked job has defined or dropped {@code name}. */
+  boolean isChanged(String name) {
+    return changedEntries.containsKey(name)
+        || droppedDatabases.contains(TableScope.getDatabase(name));
+  }
+
+  @Nullable Entry findChangedEntry(String name) {
+    return changedEntries.getOrDefault(name, Optional.empty()).orElse(null);
+  }
+
+  /** A null {@code entry} drops the name. */
+  void setEntry(String name, @Nullable Entry entry) {
+    changedEntries.put(name, Optional.ofNullable(entry));
+  }
+
+  /** No other job may run concurrently. */
+  void dropDatabase(String database) {
+    droppedDatabases.add(database);
+    changedEntries
+        .keySet()
+        .removeIf(name -> !name.contains("/") && TableScope.getDatabase(name).equals(database));
+  }
+
+  Map<String, TableVersion> createSnapshot(JobSpec job) {
+    Set<String> names = new HashSet<>(job.inputs());
+    names.addAll(job.listTargets());
+    if (names.contains(StatementSummary.CATALOG_LISTING)) {
+      names.addAll(storedVersions.keySet());
+      changedEntries.keySet().stream().filter(name -> !name.contains("/")).forEach(names::add);
+    }
+    Map<String, TableVersion> snapshot = new HashMap<>();
+    for (String name : names) {
+      if (findChangedEntry(name) instanceof Entry entry) {
+        snapshot.put(
+            name,
+            new TableVersion(
+                0,
+                name,
+                entry.definition,
+                List.of(),
+                0,
+                List.of(),
+                false,
+                new TableVersion.Totals(0, 0, 0)));
+      } else if (!isChanged(name) && storedVersions.get(name) instanceof TableVersion version) {
+        snapshot.put(name, version);
+        for (long versionId : version.history()) {
+          String key = TableVersion.formatHistoryKey(name, versionId);
+          snapshot.put(key, requireNonNull(storedVersions.get(key)));
+        }
+      }
+    }
+    return snapshot;
+  }
+
+  /**
+   * Loads an unchanged table once for all jobs, also if that fails. Returns null if there is none.
+   */
+  @Nullable Metadata loadMetadata(String name, Supplier<@Nullable TableSnapshot> loader) {
+    LoadedMetadata loaded = loadedMetadata.computeIfAbsent(name, _ -> new LoadedMetadata());
+    synchronized (loaded) {
+      if (!loaded.isLoaded) {
+        try {
+          loaded.value = loader.get() instanceof TableSnapshot table ? table.getMetadata() : null;
+        } catch (WillowException | UncheckedIOException failure) {
+          loaded.failure = failure;
+        }
+        loaded.isLoaded = true;
+      }
+      if (loaded.failure != null) {
+        throw loaded.failure;
+      }
+      return loaded.value;
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.willow.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.CheckReport;
+import io.willow.api.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code willow check} must predict {@code willow run}, and change nothing. */
+class CheckCommandTest {
+  private final TestCluster cluster = TestCluster.getShared();
+  private final String database = "check_" + UUID.randomUUID().toString().replace("-", "");
+  private final Path outputDirectory = cluster.getFilesDirectory().resolve(database);
+
+  @TempDir Path jobDirectory;
+
+  private void writeJob(String name, String script) throws IOException {
+    Files.writeString(jobDirectory.resolve(name + ".hql"), "USE ${database};\n" + script);
+  }
+
+  private TestCluster.CommandResult tryCommand(String command, String option) {
+    return cluster.tryCommand(
+        command,
+        jobDirectory,
+        option,
+        "-d",
+        "database=" + database,
+        "--param=output=" + outputDirectory);
+  }
+
+  private CheckReport checkJobs(int expectedExitCode) {
+    TestCluster.CommandResult result = tryCommand("check", "--json");
+    assertThat(result.exitCode()).as(result.toString()).isEqualTo(expectedExitCode);
+    return Json.GSON.fromJson(result.output(), CheckReport.class);
+  }
+
+  @Test
+  void jobsSeeWhatEarlierJobsWouldDefine() throws IOException {
+    cluster.queryRows("CREATE TABLE " + database + ".stored AS SELECT 1 AS n, 'a' AS day");
+    writeJob(
+        "a_report", "CREATE TABLE report AS SELECT added, n FROM recent JOIN renamed USING (n)");
+    writeJob(
+        "b_tables",
+        """
+        CREATE TEMPORARY VIEW source AS SELECT * FROM stored;
+        CACHE TABLE source;
+        CREATE TABLE events (n INT) USING parquet PARTITIONED BY (day STRING) LOCATION '${output}/events';
+        INSERT INTO events SELECT * FROM source;
+        ALTER TABLE events ADD COLUMNS (added INT);
+        ALTER TABLE events DROP PARTITION (day < 'a');
+        CREATE VIEW recent AS SELECT * FROM events;
+        INSERT OVERWRITE DIRECTORY '${output}/files' USING parquet SELECT n FROM source;
+        CREATE TABLE copy AS SELECT n FROM parquet.`${output}/files`;
+        UPDATE copy SET n = n + 1;
+        ALTER TABLE copy RENAME TO renamed
+        """);
+
+    assertThat(checkJobs(0).readyCount()).isEqualTo(2);
+
+    assertThat(outputDirectory).doesNotExist();
+    assertThat(cluster.queryRows("SHOW TABLES IN " + database)).hasSize(1);
+    TestCluster.CommandResult run = tryCommand("run", "--priority=0");
+    assertThat(run.exitCode()).as(run.errors()).isZero();
+    assertThat(checkJobs(1).blockers())
+        .extracting(CheckReport.Blocker::cause)
+        .allMatch(cause -> cause.endsWith("already exists"));
+  }
+
+  @Test
+  void reportCountsCausesAndDependents() throws IOException {
+    writeJob("a", "CREATE TABLE a AS SELECT my_udf(1) AS n");
+    writeJob("b", "SELECT 1;\nSELECT 2, my_udf(2)");
+    writeJob("c", "CREATE TABLE c AS SELECT * FROM a");
+    writeJob("d", "SELECT * FROM c");
+    writeJob("e", "CREATE TABLE e AS SELECT 1 AS n; DROP TABLE e; SELECT * FROM e");
+    writeJob("f", "SELECT 1");
+    Files.write(jobDirectory.resolve("g.sql"), new byte[] {(byte) 0xE9});
+
+    CheckReport report = checkJobs(1);
+
+    assertThat(report.files())
+        .map(file -> file.name() + " " + Json.formatEnum(file.state()))
+        .containsExactly(
+            "a blocked",
+            "b blocked",
+            "c skipped",
+            "d skipped",
+            "e blocked",
+            "f ready",
+            "g blocked");
+    assertThat(report.files().get(1).error()).contains("line 3, column 11");
+    assertThat(report.blockers().getFirst())
+        .isEqualTo(new CheckReport.Blocker("The function my_udf is not supported", 2, 2, "a"));
+    assertThat(tryCommand("check", "-dunused=").output())
+        .contains("Depends on a", "1 of 7 files are ready, 4 blocked, 2 skipped");
+  }
+
+  @Test
+  void fileWithAnUnknownTargetHidesNoOtherFile() throws IOException {
+    writeJob("a", "CREATE TABLE ${missing} AS SELECT 1 AS n");
+    writeJob("b", "ADD JAR /lib/udfs.jar; CREATE TABLE b AS SELECT 1 AS n; SELECT * FROM b");
+    writeJob("c", "CREATE TEMPORARY FUNCTION f AS 'com.example.F'; SELECT f(n) FROM b");
+
+    assertThat(checkJobs(1).files())
+        .extracting(CheckReport.FileResult::cause)
+        .containsExactly(
+            "The variable ${missing} has no value",
+            null,
+            "CREATE FUNCTION with a Java class is not supported");
+  }
+
+  @Test
+  void failedCheckHasItsOwnExitCode() {
+    assertThat(tryCommand("check", "--json").exitCode()).isEqualTo(2);
+  }
+}

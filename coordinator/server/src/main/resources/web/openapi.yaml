@@ -56,6 +56,16 @@ paths:
         "200":
           description: Success.
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/catalogs/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+    delete:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
+      summary: Forget the name of an external catalog. Answers 409 while a coordinator has its settings.
+      responses:
+        "200":
+          description: Success.
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/workers/{id}/memory-budget:
     parameters:
       - { name: id, in: path, required: true, schema: { type: string } }

@@ -35,6 +35,12 @@ public interface CoordinatorApi {
   void forceDrain(String workerId);
 
   /**
+   * Lets managed tables use the name of a former external catalog. No coordinator may still have
+   * its settings. An unknown name is no error.
+   */
+  void forgetCatalog(String name);
+
+  /**
    * Limits a worker's grants until it restarts. Its tasks shrink, spill or pause to fit; admitted
    * tasks keep their minimums, and one task is always admitted.
    */

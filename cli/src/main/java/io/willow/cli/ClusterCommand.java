@@ -144,6 +144,14 @@ final class ClusterCommand {
     cluster.createClient().setDraining(id, false);
   }
 
+  @Command(
+      name = "forget-catalog",
+      description = "Let managed tables use the name of an external catalog that was removed.")
+  void forgetCatalog(@Mixin ClusterOption cluster, @Parameters(paramLabel = "NAME") String name)
+      throws IOException {
+    cluster.createClient().forgetCatalog(name);
+  }
+
   private static boolean isDrained(NodeStatus node) {
     if (node.state() == NodeStatus.State.DOWN) {
       throw new ApiException(

@@ -104,6 +104,12 @@ public final class WillowClient implements CoordinatorApi {
   }
 
   @Override
+  public void forgetCatalog(String name) {
+    callJson(
+        "DELETE", "catalogs/" + encodeSegment(name), null, WRITE_TIMEOUT_MILLIS, JsonObject.class);
+  }
+
+  @Override
   public void forceDrain(String workerId) {
     callJson(
         "PUT",

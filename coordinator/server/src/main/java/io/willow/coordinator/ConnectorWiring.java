@@ -8,19 +8,19 @@ import io.willow.format.table.FileCatalog;
 import io.willow.format.table.SplitPlanner;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Function;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** The only class that names connector implementations. */
 public final class ConnectorWiring {
   private ConnectorWiring() {}
 
-  /** See {@link CatalogManager} for {@code coordinatorFinder}. */
+  /** See {@link CatalogManager} for {@code loggedCatalogNames}. */
   public static CatalogManager createCatalogManager(
       ExternalStorage storage,
       FileCatalog files,
       Map<String, String> settings,
-      Function<String, Optional<String>> coordinatorFinder) {
+      Supplier<Set<String>> loggedCatalogNames) {
     SplitPlanner splitPlanner = new SplitPlanner(files);
     return new CatalogManager(
         storage,
@@ -29,6 +29,6 @@ public final class ConnectorWiring {
             new DirectoryConnectorFactory(storage, files),
             new IcebergConnectorFactory(storage, splitPlanner)),
         settings,
-        coordinatorFinder);
+        loggedCatalogNames);
   }
 }

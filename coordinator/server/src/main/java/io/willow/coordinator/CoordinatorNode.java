@@ -8,7 +8,6 @@ import io.willow.coordinator.history.HistoryWriter;
 import io.willow.coordinator.history.JobHistory;
 import io.willow.coordinator.http.HttpEndpoint;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.peer.PeerCatalogs;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.peer.PeerReply;
 import io.willow.coordinator.peer.PeerRequest;
@@ -67,7 +66,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -114,7 +112,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final CredentialRefresher credentials;
   private final FileCatalog files;
   private final CatalogManager catalogs;
-  private final PeerCatalogs peerCatalogs;
+
   private final SqlJobPreparer preparer;
   private final BatchingSender commandSender = new BatchingSender();
   private final Deque<AutoCloseable> servers = new ArrayDeque<>();
@@ -151,8 +149,8 @@ public final class CoordinatorNode implements AutoCloseable {
     files = new FileCatalog(this::openFile);
     catalogs =
         ConnectorWiring.createCatalogManager(
-            storage, files, config.properties(), this::findCatalogCoordinator);
-    peerCatalogs = new PeerCatalogs(peers, config.nodeId(), catalogs.listCatalogNames());
+            storage, files, config.properties(), this::getLoggedCatalogNames);
+
     preparer =
         new SqlJobPreparer(
             catalogs,
@@ -263,7 +261,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         "coordinators does not list node.id " + config.nodeId()));
     CompletableFuture<Void> warmUp = preparer.warmUp();
     servers.push(peers.listen(config.host(), self.raftPort(), this::handlePeerRequest));
-    Thread.startVirtualThread(peerCatalogs::exchangeNames);
+
     raft.start();
     loop.execute(controlPlane::start);
     servers.push(transport.listen(config.host(), config.rpcPort(), this::serveWorker));
@@ -367,8 +365,8 @@ public final class CoordinatorNode implements AutoCloseable {
     return new PeerReply.Readiness(config.nodeId(), waitReason);
   }
 
-  private Optional<String> findCatalogCoordinator(String catalog) {
-    return peerCatalogs.findCoordinator(catalog);
+  private Set<String> getLoggedCatalogNames() {
+    return controlPlane.getState().getMembers().getCatalogNames();
   }
 
   private PeerReply handlePeerRequest(PeerRequest request) throws IOException {
@@ -382,7 +380,7 @@ public final class CoordinatorNode implements AutoCloseable {
         historyWriter.addJobsOfPeer(store.jobs());
         yield new PeerReply.StoredJobs(List.of());
       }
-      case PeerRequest.ExchangeCatalogs exchange -> peerCatalogs.handleExchange(exchange);
+
       case PeerRequest.CheckReady _ -> getReadiness();
       case PeerRequest.ListProgress _ ->
           new PeerReply.Progress(loop.call(() -> controlPlane.getDrivers().listProgress()));

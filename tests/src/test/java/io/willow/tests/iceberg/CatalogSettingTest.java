@@ -1,6 +1,7 @@
 package io.willow.tests.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.willow.client.ClusterAddress;
@@ -44,11 +45,41 @@ class CatalogSettingTest {
           cluster.runCommand("cluster", "restart-node", configuredId);
           failure = catchThrowable(() -> cluster.queryRows(statement));
         }
-        assertThat(failure).hasMessageContaining("Catalog lake is configured on " + configuredId);
+        assertThat(failure).hasMessageContaining("Catalog lake is not configured");
       }
 
       cluster.queryRows("CREATE TABLE other.db.t AS TABLE t");
       assertThat(cluster.queryRows("TABLE other.db.t")).containsExactly(List.of("1"));
+    }
+  }
+
+  @Test
+  void nameOfARemovedCatalogStaysReservedUntilItIsForgotten() throws Exception {
+    try (RestCatalogServer catalog = new RestCatalogServer();
+        TestCluster cluster =
+            TestCluster.start(
+                "--coordinators=1",
+                "--workers=1",
+                "--worker-memory=256m",
+                "--aot-cache=off",
+                "--set=catalog.lake.uri=" + catalog.getUri())) {
+      assertThatThrownBy(() -> cluster.getClient().forgetCatalog("lake"))
+          .hasMessageContaining("still configured on coordinator-1");
+      Path settings = cluster.getDirectory().resolve("willow.properties");
+      Files.write(
+          settings,
+          Files.readAllLines(settings).stream()
+              .filter(line -> !line.contains("catalog.lake"))
+              .toList());
+      cluster.runCommand("cluster", "restart-node", "coordinator-1");
+
+      String statement = "CREATE TABLE lake.db.t AS SELECT 1 AS id";
+      assertThatThrownBy(() -> cluster.queryRows(statement))
+          .hasMessageContaining("Catalog lake is not configured");
+
+      cluster.runCommand("cluster", "forget-catalog", "Lake");
+      cluster.queryRows(statement);
+      assertThat(cluster.queryRows("TABLE lake.db.t")).containsExactly(List.of("1"));
     }
   }
 

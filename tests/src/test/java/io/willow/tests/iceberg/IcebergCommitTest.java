@@ -554,11 +554,10 @@ class IcebergCommitTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail("The sketch of a large listing identifies about 3,500 later entries")
   void jobKeepsTheFilesOfALargeDirectoryThatGrowsByHalfBeforeAFailover() throws IOException {
     String[] laterPaths =
-        IntStream.range(0, 5000).mapToObj("p=0/late-%d.csv"::formatted).toArray(String[]::new);
-    assertThat(countRowsAcrossFailover("growing", 10_000, "", laterPaths)).isEqualTo(10_000);
+        IntStream.range(0, 7500).mapToObj("p=0/late-%d.csv"::formatted).toArray(String[]::new);
+    assertThat(countRowsAcrossFailover("growing", 15_000, "", laterPaths)).isEqualTo(15_000);
   }
 
   /** Counts files of one row, while {@code laterPaths} get two rows just before the failover. */

@@ -43,7 +43,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -87,7 +86,7 @@ public final class LargeTableBenchmark {
     FileCatalog footers = new FileCatalog(_ -> storage.open(sample));
     preparer =
         new SqlJobPreparer(
-            ConnectorWiring.createCatalogManager(storage, footers, Map.of(), _ -> Optional.empty()),
+            ConnectorWiring.createCatalogManager(storage, footers, Map.of(), Set::of),
             _ -> Set.of(),
             new PlannerSettings(1, Map.of()),
             new PlanningCrashes());

@@ -14,21 +14,17 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What all directory tables of one job have read: a version of each log, and the entries of each
  * scanned directory. A later driver of the job restores the entries. Thread-safe.
  */
 public final class DirectorySnapshot implements PinnedListings {
-  /** Bounds a running job's share of the replicated state to about 100 KB. */
-  private static final int MAX_ENCODED_VALUE_COUNT = 10_000;
-
+  /** Marks the summary of a large listing at feature level 7. Such a job starts over. */
   private static final String SKETCH_PREFIX = "sketch:";
 
   private static final long MAX_SCHEMA_BYTES = Runtime.getRuntime().maxMemory() / 8;
@@ -42,18 +38,12 @@ public final class DirectorySnapshot implements PinnedListings {
 
   private final AtomicLong schemaBytes = new AtomicLong();
 
-  /** The {@link ListingSketch} of an earlier driver's listings, if they were too large to log. */
-  private long @Nullable [] restoredSketch;
-
   /** {@code text} is a result of {@link #encodeListings}. */
   public static DirectorySnapshot decodeListings(String text) {
     DirectorySnapshot snapshot = new DirectorySnapshot();
     LongBuffer values =
-        ByteBuffer.wrap(Base64.getDecoder().decode(text.replace(SKETCH_PREFIX, ""))).asLongBuffer();
-    if (text.startsWith(SKETCH_PREFIX)) {
-      snapshot.restoredSketch = new long[values.remaining()];
-      values.get(snapshot.restoredSketch);
-    }
+        ByteBuffer.wrap(Base64.getDecoder().decode(text.startsWith(SKETCH_PREFIX) ? "" : text))
+            .asLongBuffer();
     while (values.hasRemaining()) {
       long key = values.get();
       long[] hashes = new long[Math.toIntExact(values.get())];
@@ -69,10 +59,7 @@ public final class DirectorySnapshot implements PinnedListings {
     restoredListings.add(listing);
   }
 
-  /**
-   * Returns the key, size and hashes of each listing, or their sketch if they are too many. The
-   * text is stored in the log.
-   */
+  /** Returns the key, size and hashes of each listing. The text is stored in the log. */
   @Override
   public String encodeListings() {
     long[] values =
@@ -81,14 +68,7 @@ public final class DirectorySnapshot implements PinnedListings {
                 key ->
                     LongStream.concat(
                         LongStream.of(key, streamHashes(key).count()), streamHashes(key)))
-            .limit(MAX_ENCODED_VALUE_COUNT + 1)
             .toArray();
-    return values.length > MAX_ENCODED_VALUE_COUNT
-        ? SKETCH_PREFIX + encodeValues(ListingSketch.createSketch(streamSketchedHashes()))
-        : encodeValues(values);
-  }
-
-  private static String encodeValues(long[] values) {
     ByteBuffer bytes = ByteBuffer.allocate(values.length * Long.BYTES);
     bytes.asLongBuffer().put(values);
     return Base64.getEncoder().encodeToString(bytes.array());
@@ -104,36 +84,6 @@ public final class DirectorySnapshot implements PinnedListings {
     return requireNonNull(listings.get(key))
         .streamHashes()
         .filter(hash -> !omittedHashes.contains(hash));
-  }
-
-  /** Adds the key, because several listings may have the same entry. */
-  private LongStream streamSketchedHashes() {
-    return streamPinnedKeys().flatMap(key -> streamHashes(key).map(hash -> key + hash));
-  }
-
-  /**
-   * Once the job is planned, returns these listings without the entries that an earlier driver's
-   * sketch lacks. The result is empty if there are none or too many, or if an entry has changed or
-   * gone.
-   */
-  @Override
-  public Optional<DirectorySnapshot> findSketchedSnapshot() {
-    Set<Long> difference =
-        Optional.ofNullable(restoredSketch)
-            .flatMap(sketch -> ListingSketch.findDifference(sketch, streamSketchedHashes()))
-            .orElse(Set.of());
-    if (difference.isEmpty()
-        || streamSketchedHashes().filter(difference::contains).count() < difference.size()) {
-      return Optional.empty();
-    }
-    DirectorySnapshot snapshot = new DirectorySnapshot();
-    streamPinnedKeys()
-        .forEach(
-            key ->
-                snapshot.restoreListing(
-                    key,
-                    streamHashes(key).filter(hash -> !difference.contains(key + hash)).toArray()));
-    return Optional.of(snapshot);
   }
 
   /** Returns whether an entry that an earlier driver has listed has changed or gone. */

@@ -28,7 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -48,18 +48,18 @@ public final class CatalogManager {
   private final SplitPlanner splitPlanner;
   private final Map<String, Connector> connectors = new LinkedHashMap<>();
   private final Map<String, ExternalCatalog> catalogs = new TreeMap<>();
-  private final Function<String, Optional<String>> coordinatorFinder;
+  private final Supplier<Set<String>> loggedCatalogNames;
 
-  /** {@code coordinatorFinder} returns the id of another coordinator that has the given catalog. */
+  /** {@code loggedCatalogNames} returns the catalogs that any coordinator has had. */
   public CatalogManager(
       ExternalStorage storage,
       SplitPlanner splitPlanner,
       List<ConnectorFactory> factories,
       Map<String, String> settings,
-      Function<String, Optional<String>> coordinatorFinder) {
+      Supplier<Set<String>> loggedCatalogNames) {
     this.storage = storage;
     this.splitPlanner = splitPlanner;
-    this.coordinatorFinder = coordinatorFinder;
+    this.loggedCatalogNames = loggedCatalogNames;
     Map<String, Map<String, String>> unassigned = groupCatalogSettings(settings);
     for (ConnectorFactory factory : factories) {
       Map<String, Map<String, String>> accepted = new TreeMap<>(unassigned);
@@ -136,13 +136,17 @@ public final class CatalogManager {
    * Returns the external catalog of a table or database, unless Willow's own catalog has the name.
    */
   public @Nullable ExternalCatalog findCatalog(String name) {
-    if (name.contains(".")
-        && catalogs.get(name.substring(0, name.indexOf('.'))) instanceof ExternalCatalog named) {
-      return named;
+    return findCatalogName(name, catalogs.keySet()).map(catalogs::get).orElse(null);
+  }
+
+  private static Optional<String> findCatalogName(String name, Set<String> catalogNames) {
+    String qualifier = name.substring(0, Math.max(0, name.indexOf('.')));
+    if (catalogNames.contains(qualifier)) {
+      return Optional.of(qualifier);
     }
-    return DEFAULT_CATALOG_NAME.matcher(name).matches()
-        ? catalogs.get(ExternalCatalog.DEFAULT_NAME)
-        : null;
+    return Optional.of(ExternalCatalog.DEFAULT_NAME)
+        .filter(catalogNames::contains)
+        .filter(_ -> DEFAULT_CATALOG_NAME.matcher(name).matches());
   }
 
   /** Returns whether {@code name} may be in a catalog outside the cluster. */
@@ -151,19 +155,16 @@ public final class CatalogManager {
   }
 
   /**
-   * Throws if only other coordinators have the catalog of {@code database}. This one would take its
-   * tables for managed ones.
+   * Throws if {@code table} is in a catalog of the cluster for which this coordinator has no
+   * settings. It would take the table for a managed one.
    */
-  public void checkCatalogIsConfigured(String database) {
-    if (!database.contains(".") || isOutsideName(database)) {
-      return;
-    }
-    String catalog = database.substring(0, database.indexOf('.'));
-    if (coordinatorFinder.apply(catalog).orElse(null) instanceof String coordinatorId) {
+  public void checkCatalogIsConfigured(String table) {
+    if (findCatalogName(table, loggedCatalogNames.get()).orElse(null) instanceof String catalog
+        && !catalogs.containsKey(catalog)) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
-          "Catalog %1$s is configured on %2$s, but not on the coordinator of this job. Start every coordinator with the same catalog.%1$s.* settings"
-              .formatted(catalog, coordinatorId));
+          "Catalog %1$s is not configured on the coordinator of this job. Start every coordinator with the same catalog.%1$s.* settings, or remove the name with 'willow cluster forget-catalog %1$s'"
+              .formatted(catalog));
     }
   }
 

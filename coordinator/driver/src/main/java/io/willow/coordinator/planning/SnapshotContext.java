@@ -388,7 +388,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
 
   @Override
   public List<String> listOutsideTables(String database) {
-    catalogs.checkCatalogIsConfigured(database);
+    catalogs.checkCatalogIsConfigured(database.isEmpty() ? "*" : database + ".*");
     return catalogs.findCatalog(database) instanceof ExternalCatalog catalog
         ? catalog.listTables(database)
         : List.of();

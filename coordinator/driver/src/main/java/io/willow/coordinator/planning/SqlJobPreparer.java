@@ -16,7 +16,6 @@ import io.willow.coordinator.state.RunSpec;
 import io.willow.plan.CancellableThread;
 import io.willow.spi.ExternalCatalog;
 import io.willow.spi.PinnedListings;
-import io.willow.sql.session.TableScope;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -111,24 +110,17 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   private PreparedJob planJob(Request request) {
     request.job().spec().listTargets().stream()
         .filter(target -> !target.contains("/") && !request.tables().containsKey(target))
-        .map(TableScope::getDatabase)
         .forEach(catalogs::checkCatalogIsConfigured);
     catalogs.inheritEndpointVerification(request.job(), request.tables());
     ExternalUse use =
         request.job().execution() instanceof Job.Execution execution
             ? execution.externalUse()
             : ExternalUse.NONE;
-    PinnedListings restored =
-        catalogs
-            .getFileConnector()
-            .restoreListings(use.tableVersions().getOrDefault(ExternalUse.DIRECTORY_LISTINGS, ""));
+    PinnedListings restored = catalogs.getFileConnector().restoreListings(use.getListings());
     try {
       PreparedJob prepared = planJob(request, restored);
       catalogs.verifyOutputEndpoint(prepared.externalUse());
-      if (restored.findSketchedSnapshot().orElse(null) instanceof PinnedListings sketched) {
-        restored = sketched;
-        return planJob(request, restored);
-      }
+
       return prepared;
     } catch (UncheckedIOException e) {
       if (!restored.isOutdated()) {

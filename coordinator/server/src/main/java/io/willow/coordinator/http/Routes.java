@@ -54,6 +54,7 @@ final class Routes {
     addAction("PUT /api/v1/workers/(.+)/drain", (_, id) -> api.setDraining(id, true));
     addAction("DELETE /api/v1/workers/(.+)/drain", (_, id) -> api.setDraining(id, false));
     addAction("PUT /api/v1/workers/(.+)/forced-drain", (_, id) -> api.forceDrain(id));
+    addAction("DELETE /api/v1/catalogs/(.+)", (_, name) -> api.forgetCatalog(name));
     addAction(
         "PUT /api/v1/workers/(.+)/memory-budget",
         (call, id) -> api.setMemoryBudget(id, call.readJson(MemoryBudget.class)));

@@ -17,6 +17,4 @@ public sealed interface PeerReply {
   record StoredJobs(List<JobHistory.EncodedJob> jobs) implements PeerReply {}
 
   record Failure(String message) implements PeerReply {}
-
-  record Catalogs(String coordinatorId, List<String> names) implements PeerReply {}
 }

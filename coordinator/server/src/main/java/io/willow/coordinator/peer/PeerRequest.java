@@ -22,7 +22,4 @@ public sealed interface PeerRequest {
 
   /** Adds jobs that the sender drove to the receiver's history. */
   record StoreJobs(List<JobHistory.EncodedJob> jobs) implements PeerRequest {}
-
-  /** Reports the sender's outside catalogs. Answered by {@link PeerReply.Catalogs}. */
-  record ExchangeCatalogs(String coordinatorId, List<String> names) implements PeerRequest {}
 }

@@ -51,6 +51,7 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -146,6 +147,21 @@ public final class CoordinatorService implements CoordinatorApi {
   @Override
   public void forceDrain(String workerId) {
     changeDraining(workerId, new Command.SetDraining(workerId, true));
+  }
+
+  @Override
+  public void forgetCatalog(String name) {
+    String catalog = name.toLowerCase(Locale.ROOT);
+    new RequestFence(access, state, "catalog/" + catalog)
+        .applyOnce(() -> List.of(new Command.ForgetCatalog(catalog)));
+    List<String> coordinatorIds =
+        access.callOnLoop(() -> state.getMembers().listCoordinatorsOfCatalog(catalog));
+    if (!coordinatorIds.isEmpty()) {
+      throw new ApiException(
+          ApiException.Kind.CONFLICT,
+          "Catalog %1$s is still configured on %2$s. First restart them without the catalog.%1$s.* settings"
+              .formatted(catalog, String.join(", ", coordinatorIds)));
+    }
   }
 
   private void changeDraining(String workerId, Command change) {

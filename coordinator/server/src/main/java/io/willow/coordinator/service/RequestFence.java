@@ -6,6 +6,7 @@ import io.willow.api.ApiException;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.FenceTable;
+import io.willow.coordinator.state.RunRetention;
 import io.willow.coordinator.state.RunSpec;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,11 @@ final class RequestFence {
   private static final long APPLIED = 1;
   private static final long FAILED = 2;
 
+  /** A cancellation's value is its time, followed by this many random bits. */
+  private static final int RANDOM_BIT_COUNT = 20;
+
   private final EventLoopClient access;
+  private final ClusterState state;
   private final FenceTable registers;
   private final Caller caller = Caller.getCurrent();
   private final String subjectKey;
@@ -33,9 +38,13 @@ final class RequestFence {
   private long subjectVersion;
   private long cancellationVersion;
 
+  /** The value of a cancellation that is older than the retention of ids, or else 0. */
+  private long expiredCancellation;
+
   /** {@code subject} names what the request changes. */
   RequestFence(EventLoopClient access, ClusterState state, String subject) {
     this.access = access;
+    this.state = state;
     registers = state.getJobs().getFences();
     subjectKey = "subject/" + subject;
     cancellationKey = "cancellation/" + subject;
@@ -80,10 +89,18 @@ final class RequestFence {
             () ->
                 Optional.of(
                     new long[] {
-                      registers.getValue(subjectKey), registers.getValue(cancellationKey)
+                      registers.getValue(subjectKey),
+                      registers.getValue(cancellationKey),
+                      state.getLastEntryMillis()
                     }));
     subjectVersion = versions[0];
     cancellationVersion = versions[1];
+    // Before feature level 8 the values were negative, and had no time.
+    long ageMillis = versions[2] - (cancellationVersion >> RANDOM_BIT_COUNT);
+    expiredCancellation =
+        cancellationVersion > 0 && ageMillis > RunRetention.CHOSEN_ID_RETENTION.toMillis()
+            ? cancellationVersion
+            : 0;
   }
 
   /**
@@ -95,14 +112,15 @@ final class RequestFence {
     return new Command.CompareAndSet(
         run.hasOwner()
             ? Map.of(cancellationKey, cancellationVersion)
-            : Map.of(cancellationKey, 0L, subjectKey, subjectVersion, callKey, 0L),
+            : Map.of(cancellationKey, expiredCancellation, subjectKey, subjectVersion, callKey, 0L),
         Map.of(),
         List.of(submission));
   }
 
   /** Throws the reason why a guarded submission of {@code run} has no effect, if there is one. */
   void checkGuard(RunSpec run) {
-    if (readRegister(cancellationKey) != (run.hasOwner() ? cancellationVersion : 0)) {
+    if (readRegister(cancellationKey)
+        != (run.hasOwner() ? cancellationVersion : expiredCancellation)) {
       throw new ApiException(ApiException.Kind.CONFLICT, JobSubmitter.CANCELLATION_REASON);
     }
     checkCallHasNotFailed();
@@ -115,7 +133,8 @@ final class RequestFence {
 
   /** Returns a command after which no guarded submission has an effect. */
   Command createCancellation() {
-    return new Command.CompareAndSet(Map.of(), Map.of(cancellationKey, createVersion()), List.of());
+    return new Command.CompareAndSet(
+        Map.of(), Map.of(cancellationKey, createTimedVersion()), List.of());
   }
 
   /** Stops the guarded submissions that have read their versions, unless this call has ended. */
@@ -123,7 +142,9 @@ final class RequestFence {
     access.commit(
         new Command.CompareAndSet(
             Map.of(callKey, 0L),
-            Map.of(isFinal ? cancellationKey : subjectKey, createVersion()),
+            isFinal
+                ? Map.of(cancellationKey, createTimedVersion())
+                : Map.of(subjectKey, createVersion()),
             List.of()));
   }
 
@@ -144,6 +165,11 @@ final class RequestFence {
 
   private long readRegister(String key) {
     return access.callOnLoop(() -> registers.getValue(key));
+  }
+
+  private static long createTimedVersion() {
+    return (System.currentTimeMillis() << RANDOM_BIT_COUNT)
+        | (createVersion() & ((1 << RANDOM_BIT_COUNT) - 1));
   }
 
   private static long createVersion() {

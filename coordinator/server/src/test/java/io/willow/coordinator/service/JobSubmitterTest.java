@@ -29,15 +29,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobSubmitterTest {
   private static final long OTHER_SESSION_ID = 9;
@@ -69,7 +68,7 @@ class JobSubmitterTest {
                   new ExternalStorage(new Properties()),
                   new FileCatalog(new ExternalStorage(new Properties())),
                   Map.of(),
-                  _ -> Optional.empty()));
+                  Set::of));
       submitter = new JobSubmitter(access, sessionId, state, proposer, definitions, 0);
     }
 
@@ -133,9 +132,6 @@ class JobSubmitterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cancellation's register has no time, and only later registers displace it",
-      withExceptions = ApiException.class)
   void idOfACancelledRunIsUsableAfterItsRetention() {
     JobSubmitter submitter = new Coordinator(1, false).submitter;
     submitter.submitRun(createRequest("night"));
@@ -145,6 +141,7 @@ class JobSubmitterTest {
     assertThat(submitter.isSubmitted("night")).isFalse();
 
     submitter.submitRun(createRequest("night"));
+    assertThat(submitter.isSubmitted("night")).isTrue();
   }
 
   /** Releases up to format version 3 logged all statements but the last as {@code ID#INDEX}. */

@@ -37,6 +37,7 @@ public final class ClusterState {
   private final JobTable jobs;
   private final StateListener listener;
   private boolean areFirstReleaseViewsMarked;
+  private long lastEntryMillis;
 
   public ClusterState(StateListener listener) {
     this.listener = listener;
@@ -69,10 +70,16 @@ public final class ClusterState {
     return appliedSequences.getOrDefault(sessionId, 0L);
   }
 
+  /** Returns the time of the last entry that this process applied. Snapshots omit it. */
+  public long getLastEntryMillis() {
+    return lastEntryMillis;
+  }
+
   public void applyEntry(LogEntry entry) {
     if (entry.sequence() <= getAppliedSequence(entry.sessionId())) {
       return;
     }
+    lastEntryMillis = entry.timeMillis();
     appliedSequences.putLast(entry.sessionId(), entry.sequence());
     if (appliedSequences.size() > MAX_SESSIONS) {
       appliedSequences.pollFirstEntry();
@@ -184,6 +191,7 @@ public final class ClusterState {
       case Command.AssignDriver assign -> jobs.assignDriver(assign, timeMillis);
       case Command.FixLayout fix -> jobs.fixLayout(fix);
       case Command.SetExternalUse set -> jobs.setExternalUse(set);
+      case Command.StageListings stage -> jobs.stageListings(stage);
       case Command.DiscardLayout discard -> jobs.discardLayout(discard);
       case Command.EndJob end -> endJob(end, timeMillis);
       case Command.SaveCounters save -> jobs.saveCounters(save.jobId(), save.counters());

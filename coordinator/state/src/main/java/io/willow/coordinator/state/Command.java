@@ -77,6 +77,13 @@ public sealed interface Command {
   /** Records what the job's plan uses outside the cluster, if {@code epoch} is the job's epoch. */
   record SetExternalUse(long jobId, long epoch, ExternalUse use) implements Command {}
 
+  /**
+   * Logs a part of the {@link ExternalUse#DIRECTORY_LISTINGS} of the next {@link SetExternalUse} of
+   * the same {@code epoch}, for which they are too large. The parts take effect only with it.
+   */
+  @Since(8)
+  record StageListings(long jobId, long epoch, String part) implements Command {}
+
   /** Keeps later drivers from adopting the tasks of a stage that no other stage reads. */
   record DiscardLayout(long jobId, long epoch, int stageId) implements Command {}
 

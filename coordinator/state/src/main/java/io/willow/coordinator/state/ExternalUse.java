@@ -29,6 +29,17 @@ public record ExternalUse(
     this(tableVersions, outputDirectory, Map.of());
   }
 
+  /** Returns the encoded entries of the scanned directories, or an empty string. */
+  public String getListings() {
+    return tableVersions.getOrDefault(DIRECTORY_LISTINGS, "");
+  }
+
+  public ExternalUse withListings(String listings) {
+    Map<String, String> versions = new TreeMap<>(tableVersions);
+    versions.compute(DIRECTORY_LISTINGS, (_, _) -> listings.isEmpty() ? null : listings);
+    return new ExternalUse(versions, outputDirectory, formerSchemas);
+  }
+
   public ExternalUse markPlannedQuery() {
     Map<String, String> versions = new TreeMap<>(tableVersions);
     versions.put(PLANNED_QUERY, "");

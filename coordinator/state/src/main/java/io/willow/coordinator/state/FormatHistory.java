@@ -173,7 +173,8 @@ final class FormatHistory {
           Map.of(),
           Map.of(),
           Map.of(),
-          List.of());
+          List.of(),
+          Map.of());
     }
   }
 
@@ -349,7 +350,7 @@ final class FormatHistory {
       Map<String, Integer> queueWeights) {
     JobTable.Snapshot migrate() {
       return new JobTable.Snapshot(
-          nextJobId, runs, jobs, retention, queueWeights, Map.of(), Map.of(), List.of());
+          nextJobId, runs, jobs, retention, queueWeights, Map.of(), Map.of(), List.of(), Map.of());
     }
   }
 

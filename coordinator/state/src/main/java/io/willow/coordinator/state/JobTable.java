@@ -49,7 +49,8 @@ public final class JobTable {
       Map<String, Integer> queueWeights,
       Map<Long, Long> fences,
       Map<String, Schema> formerSchemas,
-      @Since(8) List<Long> heldJobIds) {}
+      @Since(8) List<Long> heldJobIds,
+      @Since(8) Map<Long, List<String>> stagedListings) {}
 
   private record Compressors(RecordCompressor<Run> runs, RecordCompressor<Job> jobs) {
     Compressors() {
@@ -74,6 +75,9 @@ public final class JobTable {
   private final NavigableSet<Long> unfinishedJobIds = new TreeSet<>();
   private final NavigableSet<Long> runningJobIds = new TreeSet<>();
   private final Set<Long> heldJobIds = new TreeSet<>();
+
+  /** By job, the parts of {@link Command.StageListings}. The lists are immutable. */
+  private final Map<Long, List<String>> stagedListings = new TreeMap<>();
 
   JobTable(Catalog catalog, StateListener listener) {
     this.catalog = catalog;
@@ -325,6 +329,7 @@ public final class JobTable {
       queues.countJobs(getRun(job), JobState.QUEUED, -1);
       queues.countJobs(getRun(job), JobState.RUNNING, 1);
     } else if (previous != null && command.epoch() == previous.epoch() + 1) {
+      stagedListings.remove(job.id());
       catalog.discardStagedFiles(job.id());
       job =
           job.withExecution(
@@ -399,8 +404,21 @@ public final class JobTable {
                 execution.externalUse())));
   }
 
+  void stageListings(Command.StageListings command) {
+    if (isCurrentDriver(command.jobId(), command.epoch())) {
+      stagedListings.merge(
+          command.jobId(),
+          List.of(command.part()),
+          (earlier, added) -> Stream.concat(earlier.stream(), added.stream()).toList());
+    }
+  }
+
   void setExternalUse(Command.SetExternalUse command) {
     if (isCurrentDriver(command.jobId(), command.epoch())) {
+      ExternalUse use =
+          stagedListings.remove(command.jobId()) instanceof List<String> parts
+              ? command.use().withListings(String.join("", parts))
+              : command.use();
       Job job = getJob(command.jobId());
       Job.Execution execution = requireNonNull(job.execution());
       putJob(
@@ -411,7 +429,7 @@ public final class JobTable {
                   execution.snapshot(),
                   execution.planFingerprint(),
                   execution.layouts(),
-                  command.use())));
+                  use)));
       formerSchemas.addSchemas(command.use().formerSchemas());
     }
   }
@@ -490,6 +508,7 @@ public final class JobTable {
     if (job.execution() != null) {
       runningJobIds.remove(job.id());
       heldJobIds.remove(job.id());
+      stagedListings.remove(job.id());
       catalog.discardStagedFiles(job.id());
       job.execution().snapshot().values().forEach(catalog::releaseVersion);
       if (outcome.isUncommitted()
@@ -653,7 +672,8 @@ public final class JobTable {
         queues.createSnapshot(),
         fences.createSnapshot(),
         formerSchemas.getSchemas(),
-        List.copyOf(heldJobIds));
+        List.copyOf(heldJobIds),
+        new TreeMap<>(stagedListings));
   }
 
   void restoreSnapshot(Snapshot snapshot) {
@@ -669,6 +689,8 @@ public final class JobTable {
     runningJobIds.clear();
     heldJobIds.clear();
     heldJobIds.addAll(snapshot.heldJobIds());
+    stagedListings.clear();
+    stagedListings.putAll(snapshot.stagedListings());
 
     nextJobId = snapshot.nextJobId();
     snapshot.runs().forEach(this::putRun);

@@ -72,7 +72,7 @@ public final class Members {
   private int featureLevel = FeatureLevels.SUPPORTED.min();
 
   /** Copied on each write, because planner threads read it. */
-  private Set<String> catalogNames = Set.of();
+  private volatile Set<String> catalogNames = Set.of();
 
   /** Computed on demand and cleared by each membership change. */
   private @Nullable Topology topology;
@@ -160,7 +160,9 @@ public final class Members {
     featureLevel = level;
   }
 
-  /** Returns the external catalogs that any coordinator has had, except forgotten ones. */
+  /**
+   * Returns the external catalogs that any coordinator has had, except forgotten ones. Thread-safe.
+   */
   public Set<String> getCatalogNames() {
     return catalogNames;
   }

@@ -443,6 +443,24 @@ class ClusterStateTest {
     assertThat(state.getJobs().isHeld(runningId)).isFalse();
   }
 
+  @Test
+  void stagedListingsTakeEffectOnlyTogetherAndForTheirDriver() {
+    long jobId = startJob(createJob("a"));
+    apply(new Command.SetExternalUse(jobId, 1, ExternalUse.NONE.withListings("first")));
+    apply(new Command.StageListings(jobId, 1, "abandoned"));
+    apply(new Command.AssignDriver(jobId, 2, 2));
+    apply(new Command.StageListings(jobId, 1, "fenced"));
+    apply(new Command.StageListings(jobId, 2, "sec"));
+    assertThat(state.getJobs().getJob(jobId).execution().externalUse().getListings())
+        .isEqualTo("first");
+
+    state.restoreSnapshot(copyThroughSnapshot().createSnapshot());
+    apply(new Command.StageListings(jobId, 2, "ond"));
+    apply(new Command.SetExternalUse(jobId, 2, ExternalUse.NONE));
+    assertThat(state.getJobs().getJob(jobId).execution().externalUse().getListings())
+        .isEqualTo("second");
+  }
+
   private void registerCoordinator(String id, int maxLevel, String... catalogNames) {
     apply(
         new Command.RegisterCoordinator(

@@ -31,6 +31,12 @@ import org.slf4j.LoggerFactory;
 public final class JobCommit {
   private static final Logger LOG = LoggerFactory.getLogger(JobCommit.class);
 
+  /** Keeps each entry small enough to be measured on the event loop. */
+  private static final int MAX_LISTING_PART_LENGTH = 128 << 10;
+
+  /** The listings of about 3 million files, which are on the heap of every coordinator. */
+  private static final long MAX_TOTAL_LISTING_LENGTH = 32 << 20;
+
   private final ClusterState state;
   private final Proposer proposer;
   private final ExternalCommit externalCommit;
@@ -71,8 +77,34 @@ public final class JobCommit {
   /** The entry precedes those that fix the job's layouts, and so its first task. */
   public void logExternalUse(ExternalUse use) {
     if (!use.equals(ExternalUse.NONE)) {
-      proposer.propose(new Command.SetExternalUse(job.id(), epoch, use));
+      proposeExternalUse(use, () -> {});
     }
+  }
+
+  /**
+   * Omits large listings that exceed the cluster's limit. A later driver then lists again, and any
+   * difference changes the plan's fingerprint, which discards all of the earlier driver's work.
+   */
+  private void proposeExternalUse(ExternalUse use, Runnable onApplied) {
+    String listings = use.getListings();
+    boolean isLarge = listings.length() > MAX_LISTING_PART_LENGTH;
+    if (isLarge && listings.length() + sumOtherListingLengths() <= MAX_TOTAL_LISTING_LENGTH) {
+      for (int start = 0; start < listings.length(); start += MAX_LISTING_PART_LENGTH) {
+        int end = Math.min(listings.length(), start + MAX_LISTING_PART_LENGTH);
+        proposer.propose(
+            new Command.StageListings(job.id(), epoch, listings.substring(start, end)));
+      }
+    }
+    proposer.propose(
+        new Command.SetExternalUse(job.id(), epoch, isLarge ? use.withListings("") : use),
+        onApplied);
+  }
+
+  private long sumOtherListingLengths() {
+    return state.getJobs().listRunningJobs().stream()
+        .filter(other -> other.id() != job.id())
+        .mapToLong(other -> requireNonNull(other.execution()).externalUse().getListings().length())
+        .sum();
   }
 
   public boolean mayDelayWriters() {
@@ -81,8 +113,8 @@ public final class JobCommit {
 
   /** Runs {@code onLogged} unless a writer has ended the query; see {@link UnplannedQueries}. */
   public void logPlannedQuery(ExternalUse use, Runnable onLogged) {
-    proposer.propose(
-        new Command.SetExternalUse(job.id(), epoch, use.markPlannedQuery()),
+    proposeExternalUse(
+        use.markPlannedQuery(),
         () -> {
           if (state.getJobs().isCurrentDriver(job.id(), epoch)) {
             onLogged.run();

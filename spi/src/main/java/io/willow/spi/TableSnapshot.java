@@ -106,9 +106,9 @@ public interface TableSnapshot {
 
   /**
    * Returns the locations of the files that are worth rewriting and may have rows of {@code
-   * request}. {@code options} are those of {@code rewrite_data_files}.
+   * request}.
    */
-  default Set<String> selectFilesToCompact(ScanRequest request, Map<String, String> options) {
+  default Set<String> selectFilesToCompact(CompactionRequest request) {
     throw new WillowException(
         ErrorCode.UNSUPPORTED, "Only managed and Iceberg tables can be compacted");
   }

@@ -10,6 +10,7 @@ import io.willow.sql.syntax.Operator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A validated statement. {@link StatementSummary#target} names what it changes. */
@@ -71,12 +72,20 @@ public sealed interface PlannedStatement {
   record ChangeTable(TableChange change) implements PlannedStatement {}
 
   /**
-   * @param filter the plan of a query whose scan has the rows to compact, or null for all
+   * @param filter the argument {@code where}, or null to compact all files
    * @param order the text of an ORDER BY list, or empty
    * @param options the entries of the argument {@code options}
    */
-  record CompactTable(@Nullable JobPlan filter, String order, Map<String, String> options)
-      implements PlannedStatement {}
+  record CompactTable(@Nullable Filter filter, String order, Map<String, String> options)
+      implements PlannedStatement {
+    /**
+     * @param rowQuery gives the matching rows. It is not run: its scans prune the table's files
+     * @param hasResidual whether those scans apply only a part of the condition
+     * @param fileQueryPlanner plans a query for the names of the files that have a matching row
+     */
+    public record Filter(
+        JobPlan rowQuery, boolean hasResidual, Supplier<JobPlan> fileQueryPlanner) {}
+  }
 
   record CreateView(String query, Schema schema, IfExists ifExists) implements PlannedStatement {}
 

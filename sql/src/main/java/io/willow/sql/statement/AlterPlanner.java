@@ -7,7 +7,6 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.Literal;
-import io.willow.plan.node.JobPlan;
 import io.willow.spi.CompactionSelector;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableCapability;
@@ -171,16 +170,10 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
 
   private PlannedStatement planCompaction(
       Statement.CallProcedure call, Map<String, String> options) {
-    JobPlan filter = null;
-    if (findText(call, "where") instanceof String condition) {
-      Span span = session.getRoot().span();
-      JobPlanner planner = new JobPlanner(context);
-      QueryNode rows =
-          QueryNode.Select.createAll(
-                  new TableName(span, TableScope.createAbsoluteParts(call.target())))
-              .withWhere(StatementParser.parseExpression(condition));
-      filter = planner.planResult(planner.bindQuery(session.withRoot(rows)));
-    }
+    PlannedStatement.CompactTable.Filter filter =
+        findText(call, "where") instanceof String condition
+            ? CompactionFilters.planFilter(call.target(), condition, session, context)
+            : null;
     // A Z-order is approximated by the order of its columns.
     String order = requireNonNullElse(findText(call, "sort_order"), "");
     String keys = order.replaceFirst("(?i)^\\s*zorder\\s*\\((.*)\\)\\s*$", "$1");

@@ -8,7 +8,6 @@ import org.apache.iceberg.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which files of an earlier partition spec a compaction moves, as a dynamic overwrite shows. */
 class IcebergCompactionTest extends IcebergFixture {
@@ -22,7 +21,6 @@ class IcebergCompactionTest extends IcebergFixture {
       quoteCharacter = '`',
       textBlock =
           """
-          options => map('rewrite-all', 'true'), where => "region LIKE 'e%'"    | The argument where
           options => map('min-input-files', '2', 'max-file-group-input-files', '1') | max-file-group-input-files
           options => map('rewrite-all', 'true', 'output-spec-id', '0')          | output-spec-id
           options => map('rewrite-all', 'true', 'max-files-to-rewrite', '1')    | max-files-to-rewrite
@@ -47,6 +45,9 @@ class IcebergCompactionTest extends IcebergFixture {
           options => map('min-input-files', '2', 'min-file-size-bytes', '1')    | 1 2 3 4 9
           options => map('min-input-files', '2'), where => "region LIKE 'x%'"   | 1 2 3 4 9
           where => "region LIKE 'e%'"                                           | 1 2 3 4 9
+          options => map('min-input-files', '2'), where => "region LIKE 'e%'"   | 2 3 4 9
+          options => map('min-input-files', '2'), where => "id + day < 5"       | 2 4 9
+          options => map('min-input-files', '3'), where => "id + day = 4"       | 1 2 3 4 9
           """)
   void argumentsSelectTheFilesThatSparkMoves(String arguments, String expectedIds) {
     String table = createEvolvedTable();
@@ -54,20 +55,71 @@ class IcebergCompactionTest extends IcebergFixture {
     assertIdsAfterOverwrite(table, expectedIds);
   }
 
-  @Test
-  @ExpectedToFail("LIKE is not converted to an Iceberg filter, so the call is refused")
-  void prefixPatternSelectsTheFilesThatSparkMoves() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          region LIKE 'e%'                             | 2 3 4 9
+          region NOT LIKE 'e%'                         | 1 2 4 9
+          region NOT IN ('eu', 'x')                    | 1 2 4 9
+          upper(region) = 'EU'                         | 2 3 4 9
+          region = (SELECT 'eu')                       | 2 3 4 9
+          region IN (SELECT 'us' AS r)                 | 1 2 4 9
+          region = (SELECT max(region) FROM $TABLE)    | 1 2 4 9
+          day = 1 AND EXISTS (SELECT 1 FROM range(0))  | 1 2 3 4 9
+          upper($NAME.region) = 'US'                   | 1 2 4 9
+          rand(1) < 0                                  | 1 2 3 4 9
+          """)
+  void onlyFilesWithAMatchingRowMove(String condition, String expectedIds) {
     String table = createEvolvedTable();
-    execute(formatCompaction(table, REWRITE_ALL + ", where => \"region LIKE 'e%'\""));
-    assertIdsAfterOverwrite(table, "2 3 4 9");
+    String where =
+        condition.replace("$TABLE", table).replace("$NAME", table.replace("lake.db.", ""));
+    execute(formatCompaction(table, REWRITE_ALL + ", where => \"" + where + '"'));
+    assertIdsAfterOverwrite(table, expectedIds);
+  }
+
+  /** In Tokyo, the file of id 1 spans January 2 to 4, and that of id 3 has January 5. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          date(ts) = '2026-01-03'                        | 3 9
+          date(ts) = '2026-01-01'                        | 1 1 3 9
+          date(ts) > '2026-01-04'                        | 1 1 9
+          date(ts) <> '2026-01-05'                       | 3 9
+          '2026-01-04' >= to_date(ts)                    | 3 9
+          date(ts) BETWEEN '2026-01-04' AND '2026-01-05' | 9
+          date_trunc('day', ts) = '2026-01-05'           | 1 1 9
+          """)
+  void computedFilterMovesSmallFiles(String condition, String expectedIds) {
+    String table = "lake.db.timed_" + tableCount.incrementAndGet();
+    execute(
+        """
+        SET TIME ZONE 'Asia/Tokyo';
+        CREATE TABLE %1$s (id INT, day INT, ts TIMESTAMP) USING iceberg PARTITIONED BY (day, id);
+        INSERT INTO %1$s VALUES (1, 1, TIMESTAMP '2026-01-02 00:00:00'),
+          (1, 1, TIMESTAMP '2026-01-04 23:59:59'), (3, 1, TIMESTAMP '2026-01-05 00:00:00');
+        ALTER TABLE %1$s DROP PARTITION FIELD id;
+        CALL system.rewrite_data_files(table => '%1$s', where => "%2$s",
+          options => map('min-file-size-bytes', '0', 'max-file-size-bytes', '9'));
+        SET spark.sql.sources.partitionOverwriteMode=dynamic;
+        INSERT OVERWRITE %1$s PARTITION (day = 1) VALUES (9, NULL)
+        """
+            .formatted(table, condition));
+    assertRows("SELECT id FROM " + table, expectedIds.split(" "));
   }
 
   @Test
-  @ExpectedToFail("The scan's filters omit a subquery, so every file moves")
-  void subquerySelectsTheFilesThatSparkMoves() {
-    String table = createEvolvedTable();
-    execute(formatCompaction(table, REWRITE_ALL + ", where => \"region = (SELECT 'eu')\""));
-    assertIdsAfterOverwrite(table, "2 3 4 9");
+  void filterOfAManagedTableMayHaveASubquery() {
+    execute(
+        "CREATE TABLE managed_days PARTITIONED BY (day) AS SELECT 1 AS id, 1 AS day",
+        "INSERT INTO managed_days VALUES (2, 1)",
+        formatCompaction("managed_days", "where => 'day = (SELECT max(day) FROM managed_days)'"));
+    assertRows("SELECT id FROM managed_days", "1", "2");
   }
 
   @Test

@@ -109,18 +109,16 @@ final class EarlierSpecSelector {
         || (double) deletedRowCount / entry.file().recordCount() >= deleteRatioThreshold;
   }
 
-  /** Unless {@code isFilterExact}, the added files are a superset of those that Spark considers. */
-  void addSelectionTo(CompactionSelector selector, boolean isFilterExact) {
-    if (candidates.getLocations().isEmpty()
-        || options.containsKey(CompactionSelector.KEEP_EARLIER_SPECS)
-        // Routine maintenance must not fail, and a file that stays loses no rows.
-        || (!isFilterExact && !rewritesAll)
-        || !isGroupRewritten()) {
+  /** If this is false, it is also false for every subset of the added files. */
+  boolean movesFiles() {
+    return !candidates.getLocations().isEmpty()
+        && !options.containsKey(CompactionSelector.KEEP_EARLIER_SPECS)
+        && isGroupRewritten();
+  }
+
+  void addSelectionTo(CompactionSelector selector) {
+    if (!movesFiles()) {
       return;
-    }
-    if (!isFilterExact) {
-      throw newUnsupportedError(
-          "The argument where with other predicates than comparisons of a column with a literal of its type, IN and IS NULL");
     }
     if (options.containsKey("max-files-to-rewrite")) {
       throw newUnsupportedError("The option max-files-to-rewrite");

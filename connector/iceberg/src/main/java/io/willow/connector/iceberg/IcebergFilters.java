@@ -13,6 +13,7 @@ import io.willow.plan.function.ScalarFunction;
 import io.willow.spi.ScanRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expression.Operation;
 import org.apache.iceberg.expressions.Expressions;
@@ -33,6 +34,8 @@ final class IcebergFilters {
           ScalarFunction.LESS_THAN_OR_EQUAL, Operation.LT_EQ,
           ScalarFunction.GREATER_THAN, Operation.GT,
           ScalarFunction.GREATER_THAN_OR_EQUAL, Operation.GT_EQ);
+
+  private static final Pattern PREFIX_PATTERN = Pattern.compile("[^%_\\\\]+%");
 
   private final org.apache.iceberg.Schema table;
   private final Schema columns;
@@ -98,6 +101,20 @@ final class IcebergFilters {
                       ? Operation.IS_NULL
                       : Operation.NOT_NULL,
                   field.name())
+              : omitPredicate();
+      case STARTS_WITH ->
+          isNegated
+              ? omitPredicate()
+              : compare(Operation.STARTS_WITH, arguments.getFirst(), arguments.getLast());
+      case LIKE ->
+          !isNegated
+                  && arguments.size() == 2
+                  && arguments.getLast() instanceof Literal(String pattern, DataType type)
+                  && PREFIX_PATTERN.matcher(pattern).matches()
+              ? compare(
+                  Operation.STARTS_WITH,
+                  arguments.getFirst(),
+                  new Literal(pattern.substring(0, pattern.length() - 1), type))
               : omitPredicate();
       default -> omitPredicate();
     };

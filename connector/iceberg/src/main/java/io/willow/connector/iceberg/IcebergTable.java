@@ -12,6 +12,7 @@ import io.willow.format.table.SplitPlanner;
 import io.willow.plan.file.ColumnProfile;
 import io.willow.plan.file.FileFormat;
 import io.willow.plan.file.ScanSplit;
+import io.willow.spi.CompactionRequest;
 import io.willow.spi.CompactionSelector;
 import io.willow.spi.ScanRequest;
 import io.willow.spi.SnapshotSelector;
@@ -27,6 +28,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ManifestFile;
@@ -223,27 +225,50 @@ final class IcebergTable implements TableSnapshot {
   }
 
   @Override
-  public Set<String> selectFilesToCompact(ScanRequest request, Map<String, String> options) {
+  public Set<String> selectFilesToCompact(CompactionRequest request) {
     CompactionSelector selector = new CompactionSelector();
-    EarlierSpecSelector earlierSpecs = new EarlierSpecSelector(metadata, options);
-    Expression filter = IcebergFilters.convertFilters(files.schema(), request);
+    EarlierSpecSelector candidates = new EarlierSpecSelector(metadata, request.options());
+    ScanRequest scan = DayRanges.replaceDateComparisons(request.scan());
+    Expression filter = IcebergFilters.convertFilters(files.schema(), scan);
+    forEachEntry(
+        filter,
+        (entry, location) -> {
+          candidates.addFile(entry, location);
+          if (entry.file().specId() == metadata.defaultSpecId()) {
+            selector.addFile(
+                List.of(entry.file().partition()),
+                location,
+                entry.file().fileSizeInBytes(),
+                !entry.deletes().isEmpty());
+          }
+        });
+    boolean isFilterExact =
+        !request.hasResidualFilter() && IcebergFilters.convertsExactly(files.schema(), scan);
+    // Only a move to the current spec is visible in results, so only that is worth a query.
+    (candidates.movesFiles() && !isFilterExact ? selectMatchingFiles(filter, request) : candidates)
+        .addSelectionTo(selector);
+    return selector.getLocations();
+  }
+
+  private EarlierSpecSelector selectMatchingFiles(Expression filter, CompactionRequest request) {
+    Set<String> locations = request.matchingFiles().get();
+    EarlierSpecSelector selector = new EarlierSpecSelector(metadata, request.options());
+    forEachEntry(
+        filter,
+        (entry, location) -> {
+          if (locations.contains(location)) {
+            selector.addFile(entry, location);
+          }
+        });
+    return selector;
+  }
+
+  private void forEachEntry(Expression filter, BiConsumer<IcebergFiles.Entry, String> action) {
     try (Stream<IcebergFiles.Entry> entries =
         IcebergErrors.call(handle.getName(), () -> files.openEntries(filter))) {
       entries.forEach(
-          entry -> {
-            String location = StoreFileIo.toDataFile(entry.file()).location();
-            earlierSpecs.addFile(entry, location);
-            if (entry.file().specId() == metadata.defaultSpecId()) {
-              selector.addFile(
-                  List.of(entry.file().partition()),
-                  location,
-                  entry.file().fileSizeInBytes(),
-                  !entry.deletes().isEmpty());
-            }
-          });
+          entry -> action.accept(entry, StoreFileIo.toDataFile(entry.file()).location()));
     }
-    earlierSpecs.addSelectionTo(selector, IcebergFilters.convertsExactly(files.schema(), request));
-    return selector.getLocations();
   }
 
   @Override

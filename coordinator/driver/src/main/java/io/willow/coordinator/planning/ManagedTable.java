@@ -21,6 +21,7 @@ import io.willow.plan.file.FileFormat;
 import io.willow.plan.file.ScanSplit;
 import io.willow.plan.file.TableTarget;
 import io.willow.rpc.BlockId;
+import io.willow.spi.CompactionRequest;
 import io.willow.spi.CompactionSelector;
 import io.willow.spi.PartitionField;
 import io.willow.spi.ScanRequest;
@@ -216,10 +217,10 @@ final class ManagedTable implements TableSnapshot {
   }
 
   @Override
-  public Set<String> selectFilesToCompact(ScanRequest request, Map<String, String> options) {
+  public Set<String> selectFilesToCompact(CompactionRequest request) {
     CompactionSelector selector = new CompactionSelector();
     version.segments().stream()
-        .filter(segment -> request.partitionFilter().test(segment.getPartitionValues()))
+        .filter(segment -> request.scan().partitionFilter().test(segment.getPartitionValues()))
         .flatMap(Segment::streamBlocks)
         .forEach(
             block ->

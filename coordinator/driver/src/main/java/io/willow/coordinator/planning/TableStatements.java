@@ -14,9 +14,11 @@ import io.willow.plan.node.JobPlan;
 import io.willow.plan.node.PlanNode;
 import io.willow.spi.Connector;
 import io.willow.spi.ExternalCatalog;
+import io.willow.spi.CompactionRequest;
 import io.willow.spi.ScanRequest;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableRecord;
+import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -130,8 +133,7 @@ final class TableStatements {
   PreparedJob rewriteFiles(JobPlan fileQuery, Function<String, JobPlan> writePlanner) {
     // Fails before the query runs if the table cannot be changed.
     context.getTable(getTargetName()).beginWrite(new WriteMode.ReplaceFiles(Set.of(), true));
-    Set<String> locations =
-        subqueryRunner.apply(prepareQuery(fileQuery, new PreparedJob.Rows(fileQuery.schema())));
+    Set<String> locations = runFileQuery(fileQuery);
     return writeRows(
         writePlanner.apply(context.selectFiles(getTargetName(), locations)),
         new WriteMode.ReplaceFiles(locations, true));
@@ -139,25 +141,37 @@ final class TableStatements {
 
   /** Merges the target's small files, and applies its delete files. */
   PreparedJob compactTable(PlannedStatement.CompactTable compaction) {
-    String name = getTargetName();
-    Stream<ScanRequest> requests =
-        compaction.filter() instanceof JobPlan filter
-            ? filter.stages().stream()
-                .flatMap(stage -> stage.findNodes(PlanNode.Scan.class).stream())
-                .filter(scan -> scan.table().equals(name))
-                .map(context::createScanRequest)
-            : Stream.of(
-                new ScanRequest(Schema.of(), List.of(), _ -> true, ScanRequest.ALL_FILES, 1));
+    TableSnapshot table = context.getTable(getTargetName());
     return compactFiles(
-        requests
-            .flatMap(
-                scan ->
-                    context
-                        .getTable(name)
-                        .selectFilesToCompact(scan, compaction.options())
-                        .stream())
+        createCompactionRequests(compaction)
+            .flatMap(selection -> table.selectFilesToCompact(selection).stream())
             .collect(Collectors.toSet()),
         compaction.order());
+  }
+
+  /** A filter that is always false has no scan of the target, and a subquery may add one. */
+  private Stream<CompactionRequest> createCompactionRequests(
+      PlannedStatement.CompactTable compaction) {
+    if (!(compaction.filter() instanceof PlannedStatement.CompactTable.Filter filter)) {
+      ScanRequest allRows =
+          new ScanRequest(Schema.of(), List.of(), _ -> true, ScanRequest.ALL_FILES, 1);
+      return Stream.of(new CompactionRequest(allRows, false, Set::of, compaction.options()));
+    }
+    Supplier<Set<String>> matchingFiles = () -> runFileQuery(filter.fileQueryPlanner().get());
+    return filter.rowQuery().stages().stream()
+        .flatMap(stage -> stage.findNodes(PlanNode.Scan.class).stream())
+        .filter(scan -> scan.table().equals(getTargetName()))
+        .map(
+            scan ->
+                new CompactionRequest(
+                    context.createScanRequest(scan),
+                    filter.hasResidual(),
+                    matchingFiles,
+                    compaction.options()));
+  }
+
+  private Set<String> runFileQuery(JobPlan fileQuery) {
+    return subqueryRunner.apply(prepareQuery(fileQuery, new PreparedJob.Rows(fileQuery.schema())));
   }
 
   /** The table may have been dropped or replaced since the job was submitted. */

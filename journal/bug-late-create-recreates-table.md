@@ -2,7 +2,7 @@
 
 Known by reading (K15), and shown by a model that did not write the code.
 
-**Status:** open
+**Status:** no fix is possible within the REST protocol. It is [a documented limit](../docs/tables.md#commits-to-a-rest-catalog).
 
 - **Symptom:** A request that arrives after its retry and after a later `DROP TABLE` creates the table again.
 - **Cause:** The protocol allows one precondition for a creation, that the name is free, and the drop has made it true again.
@@ -12,4 +12,7 @@ Known by reading (K15), and shown by a model that did not write the code.
 - **Why no protocol is safe:** After the drop, the catalog is in the state that it had before the creation, so it accepts the same requests again.
   Only an entry that stays forever could prevent that. A temporary name without one makes it worse: a repeated request then creates a second
   table with the live one's location at once, and purging that deletes live data.
-- **Test:** `IcebergCommitTest#lateCreationDoesNotRecreateADroppedTable`, expected to fail.
+- **Optional features do not close it:** `Idempotency-Key` makes a catalog ignore a copy of one request for a limited time, but a retry is another request, with a new
+  table UUID. A late `register` would fail once its metadata file is deleted, but that endpoint is optional, and needs other rights than a creation.
+- **Harm:** The table has the rows of its committed job again. A later table of the same name makes the request fail, so no data is replaced.
+- **Test:** `IcebergCommitTest#lateCreationSucceedsOnlyWhileTheNameIsFree`.

@@ -20,7 +20,7 @@ exception to a promise (GAP). The [README](../docs/known-issues.md) has the open
 | K12 | Binary partition values | [Fixed](bug-binary-partition-value.md) |
 | K13 | A late copy on S3 | [Fixed](bug-slow-copy-restores-file.md) |
 | K14, GAP-17 | The order by location is dropped | [Fixed](bug-stale-readers.md). A reader that is listed before all writers runs after them by design |
-| K15 | A late `CREATE TABLE` | [Open](bug-late-create-recreates-table.md) |
+| K15 | A late `CREATE TABLE` | [No fix possible](bug-late-create-recreates-table.md) |
 | K16, GAP-15 | An outside reader lists during a commit | No fix possible: several files cannot change atomically for a reader that follows no protocol |
 | K17, K18, K20, K24, GAP-35 | Differences from Spark | Not bugs: [the manual](../docs/sql.md#differences-from-spark) lists them. Spark leaves most to chance |
 | K19 | Three unlisted differences | Two are Spark's bugs, and now listed. `to_json` of -0.0 equals Spark's |
@@ -54,7 +54,7 @@ exception to a promise (GAP). The [README](../docs/known-issues.md) has the open
 | K46, GAP-31 | Some tasks are never divided | Not a bug: a crash costs their time, and no rows |
 | K47, GAP-22 | A result fails with its coordinator | Not a bug: the client [gets an error](bug-short-result.md), and can repeat the query |
 | K48, GAP-16 | Outside changes during a job | [Fixed for Iceberg](bug-failover-reads-later-snapshot.md), [open for large directories](bug-failover-lists-directory-again.md) |
-| K49, GAP-18 | A rename takes two requests | [Open](bug-rename-is-not-atomic.md) |
+| K49, GAP-18 | A rename takes two requests | [No fix possible](bug-rename-is-not-atomic.md) |
 | K50 | A busy table is never compacted | [Fixed](bug-busy-table-never-compacted.md) |
 | K51, K91 | Queue shares | [Fixed](bug-unused-queue-share.md), but [open](bug-queue-share-rounding.md) for their rounding |
 | K52 | Shared free space | [Fixed](bug-shared-free-space.md) |

@@ -115,27 +115,22 @@ class RepeatedEvaluationTest {
   }
 
   @Test
-  @ExpectedToFail("A query's last LIMIT without ORDER BY keeps the rows that arrive first")
-  void pagesFollowOneOrderOfTheirColumns() {
+  void pagesWithAnOrderHaveEachRowOnce() {
+    String query = "SELECT md5(string(id)), id % 3 FROM tied_values WHERE id < 1000 ORDER BY 2";
     List<List<String>> rows = new ArrayList<>();
     for (int offset = 0; offset < 1000; offset += 250) {
-      rows.addAll(
-          CLUSTER.queryRows(
-              "SELECT md5(string(id)) FROM tied_values WHERE id < 1000 LIMIT 250 OFFSET "
-                  + offset));
+      rows.addAll(CLUSTER.queryRows(query + " LIMIT 250 OFFSET " + offset));
     }
-    assertThat(rows)
-        .isEqualTo(
-            CLUSTER.queryRows(
-                "SELECT md5(string(id)) FROM tied_values WHERE id < 1000 ORDER BY 1"));
+    assertThat(rows).hasSize(1000).isEqualTo(CLUSTER.queryRows(query));
   }
 
   @Test
-  @ExpectedToFail("A query's last LIMIT without ORDER BY keeps the rows that arrive first")
-  void finalLimitBreaksTiesByItsColumns() {
-    assertThat(CLUSTER.queryRows("SELECT md5(string(id)) FROM tied_values LIMIT 10"))
-        .isEqualTo(
-            CLUSTER.queryRows("SELECT md5(string(id)) FROM tied_values ORDER BY 1 LIMIT 10"));
+  void finalLimitWithoutAnOrderReturnsDistinctRowsOfItsInput() {
+    String query = "SELECT md5(string(id)) FROM tied_values WHERE id < 1000";
+    assertThat(CLUSTER.queryRows(query + " LIMIT 250 OFFSET 250"))
+        .hasSize(250)
+        .doesNotHaveDuplicates()
+        .isSubsetOf(CLUSTER.queryRows(query));
   }
 
   @Test

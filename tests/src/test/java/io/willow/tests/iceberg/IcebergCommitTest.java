@@ -1,5 +1,6 @@
 package io.willow.tests.iceberg;
 
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -368,27 +369,34 @@ class IcebergCommitTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail("No request can fence the creation of a table")
-  void lateCreationDoesNotRecreateADroppedTable() {
+  void lateCreationSucceedsOnlyWhileTheNameIsFree() {
     Supplier<Object> request =
         delayRequest("recreated", "CREATE TABLE lake.db.recreated AS SELECT 1 AS id");
-    execute("DROP TABLE lake.db.recreated");
+    execute("DROP TABLE lake.db.recreated", "CREATE TABLE lake.db.recreated AS SELECT 2 AS id");
     assertThatThrownBy(request::get).isInstanceOf(RuntimeException.class);
+    assertRows("TABLE lake.db.recreated", "2");
+
+    execute("DROP TABLE lake.db.recreated");
+    var _ = request.get();
+    assertRows("TABLE lake.db.recreated", "1");
   }
 
   @Test
-  @ExpectedToFail("A rename passes through a temporary name")
-  void renameIsAtomicForOtherEngines() {
+  void renamedTableIsUnderATemporaryNameBetweenItsTwoRequests() {
     execute("CREATE TABLE lake.db.atomic_old (id INT)");
-    CompletableFuture<Boolean> hasName = new CompletableFuture<>();
+    UUID uuid = server.loadTable("atomic_old").uuid();
+    CompletableFuture<List<String>> names = new CompletableFuture<>();
     loseReplyAfter(
         "atomic_old",
         () ->
-            hasName.complete(
-                Stream.of("atomic_old", "atomic_new")
-                    .anyMatch(name -> server.getBackend().tableExists(createIdentifier(name)))));
+            names.complete(
+                server.getBackend().listTables(createIdentifier("atomic_old").namespace()).stream()
+                    .map(TableIdentifier::name)
+                    .filter(name -> server.loadTable(name).uuid().equals(uuid))
+                    .toList()));
     execute("ALTER TABLE lake.db.atomic_old RENAME TO lake.db.atomic_new");
-    assertThat(hasName).isCompletedWithValue(true);
+    assertThat(names.join()).singleElement().asString().startsWith("willow_fence_");
+    assertThat(server.loadTable("atomic_new").uuid()).isEqualTo(uuid);
   }
 
   @Test

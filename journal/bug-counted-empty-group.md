@@ -6,6 +6,10 @@ Found by a model that did not write the code (wdir-3).
 - **Cause:** Long text went to the linear engine, which does not end a counted loop at an empty match.
 - **Fix:** `HybridRegex` gives a pattern with a counted group that can be empty to the JDK also where that needs checks of the stack depth.
 - **Failed attempt:** Doing so for every counted group made `^(\w+ ){2,}\d+$` 23 times as slow on texts of 3 KB (bsql-7).
-- **Status:** open for text that exceeds the JDK's limits of heap (150 KB for one repeated group), depth or reads, and for patterns of more than 12 groups.
-- **Test:** `SparkCompatibilityTest.countedGroupDoesNotDependOnTheLengthOfTheText`. `countedGroupEndsAtAnEmptyMatchInTextTooLongToBacktrack` is expected to fail.
+- **Second fix:** Text above 150 KB, and patterns of more than 12 groups, still went to the linear engine. `CountedGroups` now finds such groups in the syntax tree,
+  and the linear engine only rejects texts without a match. Every other text is backtracked, within the limits of a pattern with lookarounds. A bounded repetition
+  no longer reserves the 48 bytes per byte of the JDK's memo, which only unbounded ones use, so 1 MB fits a 256 MB worker.
+- **Rejected:** Expanding the repetition for the linear engine. No regular construct says "stop if this iteration was empty" without changing the groups.
+- **Status:** fixed. A matching text beyond [those limits](../docs/functions.md#limits) fails its row instead of giving another capture. `RLIKE` stays linear unless the group is empty only at an anchor.
+- **Test:** In `SparkCompatibilityTest`: `countedGroupDoesNotDependOnTheLengthOfTheText`, `countedGroupEndsAtAnEmptyMatchInLongText`, `countedGroupMatchesAsInJava`.
 - **Cost:** Such patterns walk the stack every 256 reads in text above 256 bytes. That made other patterns 4 to 23 times as slow.

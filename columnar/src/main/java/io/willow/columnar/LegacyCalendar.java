@@ -20,6 +20,7 @@ public final class LegacyCalendar {
   /** The instant 1900-01-01 00:00 UTC, before which the legacy zone offsets are constant. */
   public static final long FIRST_COMMON_MICROS = -2_208_988_800_000_000L;
 
+  private static final int SKIPPED_DAY_COUNT = 10;
   private static final long MILLIS_PER_DAY = 86_400_000;
   private static final long MICROS_PER_SECOND = 1_000_000;
 
@@ -53,11 +54,14 @@ public final class LegacyCalendar {
     }
     ZonedDateTime time =
         Instant.ofEpochSecond(Math.floorDiv(micros, MICROS_PER_SECOND)).atZone(zone);
+    // As in Spark, the ten days that the legacy calendar lacks become the day after them.
+    long daysBeforeCutover = FIRST_COMMON_DAY - time.toLocalDate().toEpochDay();
+    boolean isSkippedDay = daysBeforeCutover > 0 && daysBeforeCutover <= SKIPPED_DAY_COUNT;
     calendar.clear();
     calendar.set(
         time.getYear(),
         time.getMonthValue() - 1,
-        time.getDayOfMonth(),
+        time.getDayOfMonth() + (isSkippedDay ? (int) daysBeforeCutover : 0),
         time.getHour(),
         time.getMinute(),
         time.getSecond());

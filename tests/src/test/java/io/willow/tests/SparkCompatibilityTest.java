@@ -14,13 +14,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs functions and queries on a cluster and compares their results with those recorded from
@@ -201,18 +202,36 @@ class SparkCompatibilityTest {
   }
 
   @Test
-  @ExpectedToFail("to_csv formats a date as date_format does, and is NULL only for a NULL struct")
-  void toCsvOfAnUnusualFieldMatchesSpark() {
+  void toCsvIsNullOnlyForAnEmptyRecord() {
+    assertThat(
+            cluster
+                .queryRows(
+                    """
+                    SELECT to_csv(struct(int(NULL))), to_csv(struct(nullif(id, 0))), to_csv(struct(id)),
+                      to_csv(struct('')), to_csv(struct(int(NULL), int(NULL))),
+                      to_csv(struct(int(NULL)), map('nullValue', 'N'))
+                    FROM range(1)
+                    """)
+                .getFirst())
+        .containsExactly(null, null, "0", "\"\"", ",", "N");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"04, 04", "05, 15", "10, 15", "14, 15", "15, 15", "16, 16"})
+  void legacyPatternsFormatASkippedDayAsTheDayAfterTheGap(String day, String expectedDay) {
+    String expected = "1582-10-" + expectedDay;
     assertThat(
             cluster
                 .queryRows(
                     """
                     SET spark.sql.legacy.timeParserPolicy=LEGACY;
-                    SELECT to_csv(struct(DATE '1582-10-10' + int(id))), to_csv(struct(int(NULL)))
-                    FROM range(1)
-                    """)
+                    SELECT to_csv(struct(d)), to_csv(struct(DATE '1582-10-%1$s')),
+                      date_format(d + INTERVAL 13 HOURS, 'yyyy-MM-dd HH')
+                    FROM (SELECT DATE '1582-10-%1$s' + int(id) AS d FROM range(1))
+                    """
+                        .formatted(day))
                 .getFirst())
-        .containsExactly("1582-10-15", null);
+        .containsExactly(expected, expected, expected + " 13");
   }
 
   @Test
@@ -301,11 +320,35 @@ class SparkCompatibilityTest {
   }
 
   @Test
-  @ExpectedToFail("The linear engine, which takes text above 150 KB, repeats after an empty match")
-  void countedGroupEndsAtAnEmptyMatchInTextTooLongToBacktrack() {
+  void countedGroupEndsAtAnEmptyMatchInLongText() {
     assertThat(
             cluster.queryRows(
-                "SELECT length(regexp_extract(repeat('a', n), '(?:(?:^|,)([^,]*)){2}', 1)) FROM VALUES (200000) t(n)"))
-        .containsExactly(List.of("0"));
+                "SELECT length(regexp_extract(repeat('a', n), '(?:(?:^|,)([^,]*)){2}', 1)) FROM VALUES (200000), (1000000) t(n)"))
+        .containsExactly(List.of("0"), List.of("0"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          (?:(?:^|,)([^,]*)){2}(x)?(x)?(x)?(x)?(x)?(x)?(x)?(x)?(x)?(x)?(x)?(x)?
+          (?:(?:\\b|,)(a*)){2}b
+          ^(?:(^|a+)){2}b
+          (a*,?){2}b
+          """)
+  void countedGroupMatchesAsInJava(String pattern) {
+    for (String text : List.of("aaab", "a".repeat(300) + "b")) {
+      Matcher expected = Pattern.compile(pattern).matcher(text);
+      boolean isFound = expected.find();
+      assertThat(
+              cluster.queryRows(
+                  "SELECT length(regexp_extract(s, r'%1$s', 1)), s RLIKE r'%1$s' FROM (SELECT if(id = 0, '%2$s', '') AS s FROM range(1))"
+                      .formatted(pattern, text)))
+          .containsExactly(
+              List.of(
+                  Integer.toString(isFound ? expected.group(1).length() : 0),
+                  Boolean.toString(isFound)));
+    }
   }
 }

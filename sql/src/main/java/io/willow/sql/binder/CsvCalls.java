@@ -171,6 +171,10 @@ final class CsvCalls {
         createCall(
             ScalarFunction.CONCAT_WS,
             Lists.concat(List.of(calls.separator), Lists.map(fields, calls::formatField)));
+    // Spark's writer gives no line for an empty record, which only one field can produce.
+    if (fields.size() == 1 && !Dialect.getCurrent().usesFormerRules()) {
+      record = createCall(ScalarFunction.NULLIF, record, createString(""));
+    }
     return createCall(ScalarFunction.NVL2, struct, record, Expressions.UNTYPED_NULL);
   }
 

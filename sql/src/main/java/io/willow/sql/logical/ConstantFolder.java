@@ -1,5 +1,6 @@
 package io.willow.sql.logical;
 
+import java.time.temporal.Temporal;
 import static java.util.stream.Collectors.joining;
 
 import io.willow.columnar.DataType;
@@ -96,7 +97,8 @@ public final class ConstantFolder {
       return null;
     }
     if (configured.mode().usesLegacyPatterns()
-        && call.arguments().getFirst() instanceof Literal(LocalDate date, _)
+        && call.arguments().getFirst() instanceof Literal(Temporal time, _)
+        && LocalDate.from(time) instanceof LocalDate date
         && (date.getYear() < 1 || date.getYear() == 1582 || date.getYear() > 9999)) {
       // Only in these years can the legacy text of a date differ from the ISO text.
       return null;

@@ -16,7 +16,10 @@ final class BacktrackingRegex implements Regex {
   /** The heap per byte of text: its copy, its characters and their offsets. */
   private static final int TEXT_HEAP_FACTOR = 7;
 
-  /** The JDK keeps a growing hash set of the indexes at which a repeated group has failed. */
+  /**
+   * The JDK keeps a growing hash set of the indexes at which a group has failed, if its repetition
+   * has no upper bound.
+   */
   private static final int REPEATED_GROUP_HEAP_FACTOR = 48;
 
   private static final long MAX_READ_COUNT = 500_000_000;
@@ -27,13 +30,16 @@ final class BacktrackingRegex implements Regex {
   private static final int READS_PER_DEPTH_CHECK = 256;
   static final int MAX_SHORT_TEXT_LENGTH = READS_PER_DEPTH_CHECK;
   static final Pattern REPEATED_GROUP = Pattern.compile("\\)[*+{]");
+  private static final Pattern BOUNDED_GROUP = Pattern.compile("\\)\\{(\\d+,)?\\d{1,9}}");
 
   private final Pattern pattern;
   private final long repeatedGroupCount;
+  private final long unboundedGroupCount;
 
   BacktrackingRegex(String text) {
     pattern = compilePattern(text);
     repeatedGroupCount = REPEATED_GROUP.matcher(text).results().count();
+    unboundedGroupCount = repeatedGroupCount - BOUNDED_GROUP.matcher(text).results().count();
   }
 
   static Pattern compilePattern(String pattern) {
@@ -50,7 +56,7 @@ final class BacktrackingRegex implements Regex {
   }
 
   long computeHeapBytes(int textBytes) {
-    return (TEXT_HEAP_FACTOR + REPEATED_GROUP_HEAP_FACTOR * repeatedGroupCount) * textBytes;
+    return (TEXT_HEAP_FACTOR + REPEATED_GROUP_HEAP_FACTOR * unboundedGroupCount) * textBytes;
   }
 
   @Override
@@ -59,7 +65,7 @@ final class BacktrackingRegex implements Regex {
       throw new RowException(
           ErrorCode.LIMIT_EXCEEDED,
           call.getRow(),
-          "A pattern with lookarounds, backreferences, possessive quantifiers or \\X, or with too many groups or repetitions for this --worker-memory, searches at most "
+          "A pattern with lookarounds, backreferences, possessive quantifiers, \\X or a counted group that can be empty, or with too many groups or repetitions for this --worker-memory, searches at most "
               + Invocation.MAX_STRING_BYTES
               + " bytes");
     }

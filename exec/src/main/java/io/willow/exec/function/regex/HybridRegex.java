@@ -9,14 +9,15 @@ import java.lang.ref.Reference;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 import org.safere.BoundedPattern;
+import org.safere.CountedGroups;
 import org.safere.Utf8Input;
 
 /**
  * Matches in linear time. The JDK locates matches, as in Spark, until it exceeds a linear budget of
- * reads. SafeRE takes over from there, and tells whether a text matches at all.
+ * reads. SafeRE takes over from there, and tells whether a text matches at all. Only a counted
+ * group that can be empty stays with the JDK, and so can fail a row at its limits.
  */
 final class HybridRegex implements Regex {
   private static final Pattern END_ANCHOR = Pattern.compile("\\$|\\\\Z");
@@ -71,7 +72,11 @@ final class HybridRegex implements Regex {
   private final @Nullable BacktrackingRegex backtracking;
   private final int patternLength;
   private final boolean alwaysPrefersBacktracking;
-  private final boolean hasEmptyCountedGroup;
+  private final CountedGroups countedGroups;
+
+  /** Replaces SafeRE for a pattern that it would match differently. */
+  private final @Nullable BacktrackingRegex exactFallback;
+
   private final boolean hasEndAnchor;
   private final boolean hasWordBoundary;
   private int remainingBacktrackedTextCount;
@@ -81,7 +86,6 @@ final class HybridRegex implements Regex {
    * @param avoidsCompilation whether SafeRE takes only the texts that exceed the JDK's budget
    */
   HybridRegex(int index, String pattern, long programBytes, boolean avoidsCompilation) {
-    // The JDK ends a counted repetition at an empty match, even below its count. SafeRE does not.
     alwaysPrefersBacktracking = avoidsCompilation || pattern.contains("){");
     linear =
         new ParsedArgument<>(
@@ -95,35 +99,11 @@ final class HybridRegex implements Regex {
                   programBytes);
             });
     backtracking = tryCompileBacktracking(pattern);
-    hasEmptyCountedGroup = backtracking != null && mayCountEmptyMatch(pattern);
+    countedGroups = CountedGroups.analyzePattern(pattern);
+    exactFallback = countedGroups.affectsCaptures() ? new BacktrackingRegex(pattern) : null;
     patternLength = pattern.length();
     hasEndAnchor = END_ANCHOR.matcher(pattern).find();
     hasWordBoundary = WORD_BOUNDARY.matcher(pattern).find();
-  }
-
-  /** Tries each earlier parenthesis as the start of a counted group, so it needs no parser. */
-  private static boolean mayCountEmptyMatch(String pattern) {
-    for (int start = pattern.indexOf('('); start >= 0; start = pattern.indexOf('(', start + 1)) {
-      int end = pattern.indexOf("){", start);
-      for (int count = 0; end >= 0 && count < MAX_GROUP_COUNT; count++) {
-        if (isPatternOfEmptyText(pattern.substring(start, end + 1))) {
-          return true;
-        }
-        end = pattern.indexOf("){", end + 1);
-      }
-    }
-    return false;
-  }
-
-  private static boolean isPatternOfEmptyText(String candidate) {
-    try {
-      return Pattern.matches(candidate, "");
-    } catch (PatternSyntaxException _) {
-      return false;
-    } catch (StackOverflowError _) {
-      // Only thousands of consecutive empty matches recurse that deep.
-      return true;
-    }
   }
 
   private static @Nullable BacktrackingRegex tryCompileBacktracking(String pattern) {
@@ -139,9 +119,19 @@ final class HybridRegex implements Regex {
 
   @Override
   public RegexMatcher createMatcher(Invocation call, byte[] text, int start, int end) {
+    return createMatcher(call, text, start, end, exactFallback);
+  }
+
+  /** {@code exact} is null if SafeRE gives the JDK's result. */
+  private RegexMatcher createMatcher(
+      Invocation call, byte[] text, int start, int end, @Nullable BacktrackingRegex exact) {
     Utf8Input input = Utf8Input.trusted(text, start, end - start);
-    Supplier<RegexMatcher> linearFactory =
+    Supplier<RegexMatcher> fallbackFactory =
         () -> {
+          // A text without a match is still rejected in linear time.
+          if (exact != null && occursInLinearTime(call, input)) {
+            return exact.createMatcher(call, text, start, end);
+          }
           BoundedPattern pattern = linear.get(call);
           return new LinearMatcher(pattern, pattern.startSearch(input, call::reserveHeap));
         };
@@ -153,13 +143,14 @@ final class HybridRegex implements Regex {
             || prefersBacktracking()
             || input.length() <= BacktrackingRegex.MAX_SHORT_TEXT_LENGTH
             || occursInLinearTime(call, input))) {
-      return linearFactory.get();
+      return fallbackFactory.get();
     }
     remainingBacktrackedTextCount = Math.max(0, remainingBacktrackedTextCount - 1);
     int readsPerByte =
         patternLength + (hasDisputedBoundary ? MIN_READS_PER_BYTE_AT_BOUNDARY : MIN_READS_PER_BYTE);
     return new FallbackMatcher(
-        regex.createMatcher(call, start, end, readsPerByte * (input.length() + 1L)), linearFactory);
+        regex.createMatcher(call, start, end, readsPerByte * (input.length() + 1L)),
+        fallbackFactory);
   }
 
   @Override
@@ -168,8 +159,9 @@ final class HybridRegex implements Regex {
     boolean backtracks =
         (hasDisputedBoundary || prefersBacktracking())
             && getBacktrackingRegex(text.length, hasDisputedBoundary) != null;
-    return backtracks
-        ? createMatcher(call, text).find()
+    BacktrackingRegex exact = countedGroups.affectsMatching() ? exactFallback : null;
+    return backtracks || exact != null
+        ? createMatcher(call, text, 0, text.length, exact).find()
         : occursInLinearTime(call, Utf8Input.trusted(text));
   }
 
@@ -187,7 +179,7 @@ final class HybridRegex implements Regex {
       int textBytes, boolean allowsDepthChecks) {
     return backtracking != null
             && backtracking.computeHeapBytes(textBytes) <= MAX_BACKTRACKING_HEAP_BYTES
-            && (allowsDepthChecks || hasEmptyCountedGroup || !backtracking.checksDepth(textBytes))
+            && (allowsDepthChecks || !backtracking.checksDepth(textBytes))
         ? backtracking
         : null;
   }

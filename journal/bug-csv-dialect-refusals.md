@@ -11,10 +11,13 @@ Found by a model that did not write the code (csql-3, csql-8). A regression of [
 - **Status:** open for an old table without any such evidence. `1,"a\\b, c"` is what pandas writes for two backslashes and Spark for one, so no reader
   can serve one without misreading the other. `HiveConnectorTest.readsDoubledBackslashesWithoutEvidenceAsAnEarlierReleaseDid` is expected to fail.
 - **Measured:** Of 700 generated tables with awkward values, 1bff178b read 656 correctly. After the upgrade 25 of those are refused and none is misread.
-  Ten in the style of R's `write.table`, which 1bff178b misread, still are; that case has no test.
+  Ten in the style of R's `write.table` were misread by both; [that has its own fix](bug-csv-unescaped-backslashes.md).
 - **Rejected:** Reading every old table as its release did restores the misreads. The stored column count alone proves nothing, because the guess produced it.
-- **Limits:** The evidence is not a proof. An old table with only rows like `eve,1;2;3` is still split at the semicolons, and an ambiguous file follows the delimiter or quoting of another writer's files.
-  The bytes are the same under both readings. Expected to fail: `HiveConnectorTest.readsAListOfNumbersInATableOfAnEarlierReleaseAsOneValue` and in `TextFilesTest`, `ambiguousFileKeepsItsDelimiterBesideAFileOfAnotherWriter`, `ambiguousFileKeepsItsEscapesBesideAFileWithDoubledQuotes` and `ambiguousFileKeepsItsBackslashesBesideAFileWithEscapes`.
+- **Second fix:** An ambiguous file followed the first file with a proof, even if another proved the other dialect. Inference now records every proven delimiter, and `mixed` for two quotings,
+  so such a file is refused in any order of the files. See `TextFilesTest.ambiguousFileFollowsOtherFilesOnlyIfTheyAgree`.
+- **No fix is possible** for the rest, which are [documented limits](../docs/files.md#attached-csv-and-json). `cid,Roe` beside `ann;Smith, J` is byte for byte the output of one comma-separating writer, and also of two
+  writers. Any rule gives one answer for both, and refusing both is this page's regression. The same holds for an old table with only rows like `eve,1;2;3`: its stored columns came from the guess,
+  and a table that is separated by semicolons has the same bytes and definition. See `DirectoryConnectorTest.tableOfAnEarlierReleaseKeepsTheDelimiterThatFitsBetter`.
 - **Test:** `TextFilesTest.fileWithTwoPossibleDelimitersHasThatOfALaterFile` and `fileWithDoubledBackslashesHasTheQuotingOnWhichOtherFilesAgree`;
   `HiveConnectorTest.readsAmbiguousCsvThatAnEarlierReleaseAttached` and `refusesADelimiterThatAnEarlierReleaseMayHaveMisread`.
 - **Cost:** A coordinator reads the start of up to 32 files of an old CSV table, and caches the result.

@@ -79,7 +79,7 @@ public record FileOptions(SortedMap<String, String> values) {
       Map.ofEntries(
           entry(FORMAT, joinFormatNames(Format::getAttachableNames)),
           entry("delimiter", "tab|[^\"\\r\\n]"),
-          entry("quoting", "doubled|backslash|none"),
+          entry("quoting", "doubled|backslash|backslash-quotes|none"),
           entry("repeated-header", "skip|keep"),
           entry("skip-lines", "\\d{1,6}"),
           entry("null", ".*"),

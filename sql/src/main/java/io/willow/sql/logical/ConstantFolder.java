@@ -1,6 +1,5 @@
 package io.willow.sql.logical;
 
-import java.time.temporal.Temporal;
 import static java.util.stream.Collectors.joining;
 
 import io.willow.columnar.DataType;
@@ -20,6 +19,7 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.ResolverStyle;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

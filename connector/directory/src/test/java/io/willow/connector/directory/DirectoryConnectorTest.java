@@ -305,10 +305,9 @@ class DirectoryConnectorTest {
   }
 
   @Test
-  @ExpectedToFail("A file that is separated by semicolons can have the same bytes")
-  void readsAListOfNumbersInATableOfAnEarlierReleaseAsOneValue() throws IOException {
-    assertThat(readRows(attachAsEarlierRelease(";", List.of("eve,1;2;3\n"))).getFirst())
-        .startsWith("eve", "1;2;3");
+  void tableOfAnEarlierReleaseKeepsTheDelimiterThatFitsBetter() throws IOException {
+    assertThat(readRows(attachAsEarlierRelease(";", List.of("eve,1;2;3\n"))))
+        .hasToString("[[eve,1, 2, 3]]");
   }
 
   @Test

@@ -22,6 +22,7 @@ import io.willow.plan.file.ScanSplit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +41,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextFilesTest {
   private static final String CSV =
@@ -112,6 +112,25 @@ class TextFilesTest {
         arguments("concatenated sheets", "id,q1\n1,9\n\uFEFFid,q1\n2,10\n", "[[1, 9], [2, 10]]"),
         arguments("codes", "code,n\n00E45,1\n00E46,2\n", "[[00E45, 1], [00E46, 2]]"),
         arguments("padded amounts", "amount,n\n05.25,1\n100.00,2\n", "[[5.25, 1], [100.0, 2]]"),
+        arguments(
+            "long integer beside a fraction",
+            "id,v\n1,9007199254740993\n2,0.5\n",
+            "[[1, 9007199254740993.0], [2, 0.5]]"),
+        arguments(
+            "long integer beside a decimal comma",
+            "id;v\n1;9007199254740993\n2;0,25\n",
+            "[[1, 9007199254740993.00], [2, 0.25]]"),
+        arguments("pandas", ",name\n0,ann\n1,bob\n2,cat\n", "[[0, ann], [1, bob], [2, cat]]"),
+        arguments(
+            "write.csv", "\"\",\"name\"\n\"1\",\"ann\"\n\"2\",\"bob\"\n", "[[1, ann], [2, bob]]"),
+        arguments(
+            "write.table",
+            "\"id\",\"s\"\n1,\"5\\\" x\"\n2,\"\\\\srv\\share\"\n3,\"a\\\\\"b\"\n",
+            "[[1, 5\" x], [2, \\\\srv\\share], [3, a\\\"b]]"),
+        arguments(
+            "quoteAll",
+            "\"id\",\"s\"\n\"1\",\"5\\\" x,6,7\"\n\"2\",\"a\\\\b\"\n",
+            "[[1, 5\" x,6,7], [2, a\\b]]"),
         arguments("addresses", "ip,x\n10.100.200.123,1.5\n", "[[10.100.200.123, 1.5]]"));
   }
 
@@ -214,29 +233,42 @@ class TextFilesTest {
   }
 
   @Test
-  @ExpectedToFail("A writer that separates with commas produces the same bytes")
-  void ambiguousFileKeepsItsDelimiterBesideAFileOfAnotherWriter() throws IOException {
-    assertLastValue("cid,Roe\n", "ann;Smith, J\n", "Smith, J");
+  void doubledBackslashThatRMayHaveWrittenNeedsAQuoting() throws IOException {
+    Path file = writeFile("b.csv", "\"id\",\"s\"\n1,\"5\\\" x\"\n2,\"a\\\\b\"\n");
+    assertThatThrownBy(() -> openTable(file)).hasMessageContaining("quoting=backslash-quotes");
+    assertThat(openTable(file, Map.of("quoting", "backslash")).readRows().getLast())
+        .endsWith("a\\b");
+    assertThat(openTable(file, Map.of("quoting", "backslash-quotes")).readRows().getLast())
+        .endsWith("a\\\\b");
+    writeFile("a.csv", "\"id\",\"s\"\n0,\"C:\\data \\\" x\"\n");
+    assertThat(openTable(directory).readRows().getLast()).endsWith("a\\\\b");
   }
 
-  @Test
-  @ExpectedToFail("A writer that doubles quotes produces the same bytes for two backslashes")
-  void ambiguousFileKeepsItsEscapesBesideAFileWithDoubledQuotes() throws IOException {
-    assertLastValue("1,\"5\"\" x\"\n", "2,\"a\\\\b, c\"\n", "a\\b, c");
+  static Stream<Arguments> listFilesThatFitTwoDialects() {
+    String doubled = "1,\"5\"\" x\"\n";
+    String escaped = "1,\"5\\\" x\"\n";
+    String backslashes = "2,\"a\\\\b, c\"\n";
+    return Stream.of(
+        arguments("cid,Roe\n", "bob;Doe\n", "ann;Smith, J\n", "J", "option delimiter"),
+        arguments(doubled, escaped, backslashes, "a\\\\b, c", "quoting="),
+        arguments(escaped, doubled, backslashes, "a\\b, c", "quoting="));
   }
 
-  @Test
-  @ExpectedToFail("Spark writes the same bytes for a value with one backslash")
-  void ambiguousFileKeepsItsBackslashesBesideAFileWithEscapes() throws IOException {
-    assertLastValue("1,\"5\\\" x\"\n", "2,\"a\\\\b, c\"\n", "a\\\\b, c");
-  }
-
-  private void assertLastValue(String provenText, String ambiguousText, String expectedValue)
+  @ParameterizedTest
+  @MethodSource("listFilesThatFitTwoDialects")
+  void ambiguousFileFollowsOtherFilesOnlyIfTheyAgree(
+      String firstText, String secondText, String ambiguousText, String expected, String remedy)
       throws IOException {
-    writeFile("a.csv", provenText);
-    writeFile("b.csv", ambiguousText);
-    assertThat(openTable(directory, Map.of("header", "false")).readRows().getLast())
-        .endsWith(expectedValue);
+    Map<String, String> options = Map.of("header", "false");
+    writeFile("a.csv", firstText);
+    writeFile("c.csv", ambiguousText);
+    assertThat(openTable(directory, options).readRows().getLast()).endsWith(expected);
+    for (String name : List.of("b.csv", "d.csv")) {
+      Path second = writeFile(name, secondText);
+      assertThatThrownBy(() -> openTable(directory, options).readRows())
+          .hasMessageContainingAll("c.csv", remedy);
+      Files.delete(second);
+    }
   }
 
   @Test
@@ -276,6 +308,7 @@ class TextFilesTest {
         arguments("a.csv", "a,b\n01/02/2026,x\n", "date-order=dmy"),
         arguments(
             "a.csv", "id,path\n1,\"C:\\\\Smith, J\"\n", "quoting=backslash or quoting=doubled"),
+        arguments("a.csv", ",ann\n7,bob\n3,cat\n", "header=false"),
         arguments("a.csv", "a;b\n1.234;x\n", "decimal=comma"),
         arguments("a.csv", "1,x\n2,y\n", "header=false"),
         arguments("a.csv", "a,b\n1,2\n3,4\nTotal,6\n", "line 4 has 'Total' in column a"),
@@ -502,11 +535,29 @@ class TextFilesTest {
   }
 
   @Test
-  void integersAboveBigintNeedAType() throws IOException {
-    Path file = writeFile("a.csv", "id,n\n7,1\n19014103211118510721,2\n");
-    assertThatThrownBy(() -> openTable(file)).hasMessageContaining("types=id:decimal(38,0)");
-    assertThat(openTable(file, Map.of("types", "id:decimal(38,0)")).readRows())
-        .hasToString("[[7, 1], [19014103211118510721, 2]]");
+  void integersAboveBigintAreTextOnlyIfTheyHaveOneLength() throws IOException {
+    Path ids = writeFile("a.csv", "id,n\n89014103211118510720,1\n89014103211118510721,2\n");
+    assertThat(openTable(ids).readRows())
+        .containsExactly(List.of("89014103211118510720", 1L), List.of("89014103211118510721", 2L));
+    assertThat(openTable(ids).listing().inferred().warnings())
+        .singleElement()
+        .asString()
+        .contains("column id", "only with strings");
+    Path numbers = writeFile("b.csv", "id,n\n7,1\n19014103211118510721,2\n");
+    assertThat(openTable(numbers).readRows())
+        .containsExactly(
+            List.of(new BigDecimal(7), 1L), List.of(new BigDecimal("19014103211118510721"), 2L));
+    assertThat(openTable(ids, Map.of("types", "id:decimal(38,0)")).readRows().getFirst())
+        .startsWith(new BigDecimal("89014103211118510720"));
+  }
+
+  @Test
+  void exactDecimalColumnFailsOnALongerFractionAfterTheSample() throws IOException {
+    Path file =
+        writeFile("a.csv", "v\n9007199254740993\n" + "1234567890.5\n".repeat(400_000) + "0.25\n");
+    assertThatThrownBy(() -> openTable(file).readRows()).hasMessageContaining("0.25");
+    assertThatThrownBy(() -> openTable(file, Map.of("mode", "PERMISSIVE")).readRows())
+        .hasMessageContaining("0.25");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.willow.format.text;
 
+import io.willow.format.text.CsvDialect.Quoting;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
@@ -7,9 +8,11 @@ import java.io.Reader;
 /** Rewrites the backslash escapes inside quoted CSV fields as RFC 4180, which the parser reads. */
 final class BackslashEscapeReader extends Reader {
   private final BufferedReader input;
+  private final Quoting quoting;
   private boolean isInQuotes;
 
-  BackslashEscapeReader(Reader input) {
+  BackslashEscapeReader(Reader input, Quoting quoting) {
+    this.quoting = quoting;
     this.input = new BufferedReader(input);
   }
 
@@ -33,7 +36,11 @@ final class BackslashEscapeReader extends Reader {
   private char readEscape() throws IOException {
     input.mark(1);
     int escaped = input.read();
-    if (escaped != '\\') {
+    if (escaped == '\\' && quoting == Quoting.UNKNOWN_BACKSLASH) {
+      throw new AmbiguousDialectException(
+          "a doubled backslash may be an escape, or two characters as R's write.table writes them; set option quoting=backslash or quoting=backslash-quotes");
+    }
+    if (escaped != '\\' || quoting == Quoting.BACKSLASH_QUOTES) {
       input.reset();
     }
     return escaped == '"' ? '"' : '\\';

@@ -80,9 +80,10 @@ final class BadRecords {
   }
 
   private static boolean fitsWiderType(DataType type, String text) {
-    return (type.isInteger() || type.equals(DataType.DATE))
+    boolean isExactNumber = type.isInteger() || type.isDecimal();
+    return (isExactNumber || type.equals(DataType.DATE))
         && TextValues.tryParse(
-                type.isInteger() ? DataType.DOUBLE : DataType.TIMESTAMP, text, Notation.PLAIN)
+                isExactNumber ? DataType.DOUBLE : DataType.TIMESTAMP, text, Notation.PLAIN)
             != null;
   }
 

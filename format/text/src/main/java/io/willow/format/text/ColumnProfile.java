@@ -1,7 +1,5 @@
 package io.willow.format.text;
 
-import static java.util.Objects.requireNonNull;
-
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
@@ -10,6 +8,7 @@ import io.willow.format.MalformedDataException;
 import io.willow.format.TypeMerger;
 import io.willow.plan.file.DataFile;
 import java.time.ZoneOffset;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,7 +81,10 @@ final class ColumnProfile {
   private final DecimalPadding padding = new DecimalPadding();
   private long valueCount;
   private boolean hasCodes;
-  private @Nullable Example lastValue;
+  private final ExactScale americanScale;
+  private final ExactScale europeanScale;
+  private final IntSummaryStatistics lengths = new IntSummaryStatistics();
+  private boolean hasSign;
   private boolean hasOnlyIntegers = true;
   private boolean hasOnlyAddresses = true;
   private boolean hasValueWithBothSeparators;
@@ -96,6 +98,8 @@ final class ColumnProfile {
     this.options = options;
     american = createNotation("point", "mdy");
     european = createNotation("comma", "dmy");
+    americanScale = new ExactScale(american);
+    europeanScale = new ExactScale(european);
     ambiguity = new ColumnAmbiguity(name);
     hypotheses =
         (declaredType == null ? TYPES : List.of(declaredType))
@@ -133,11 +137,12 @@ final class ColumnProfile {
     }
     ambiguity.addValue(value.text);
     hasOnlyIntegers = hasOnlyIntegers && DECIMAL_INTEGER.matcher(value.text).matches();
+    lengths.accept(value.text.length());
+    hasSign |= value.text.startsWith("-");
     if (hasCodes) {
       return;
     }
     valueCount++;
-    lastValue = value;
     hasOnlyAddresses =
         hasOnlyAddresses && declaredType == null && IP_ADDRESS.matcher(value.text).matches();
     boolean isParsed = false;
@@ -167,6 +172,12 @@ final class ColumnProfile {
     if (first instanceof Long integer && (long) integer.doubleValue() != integer) {
       roundedInteger = value;
     }
+    if (first instanceof Double) {
+      americanScale.addNumber(value.text);
+    }
+    if (second instanceof Double) {
+      europeanScale.addNumber(value.text);
+    }
     hypothesis.americanFailures += first == null ? 1 : 0;
     hypothesis.europeanFailures += second == null ? 1 : 0;
     if (hypothesis.counterexample == null && hypothesis.countFailures() > 0) {
@@ -188,8 +199,7 @@ final class ColumnProfile {
       return createInference(TypeMerger.UNKNOWN, Map.of());
     }
     if (hasCodes && hasOnlyIntegers) {
-      // As text they sort wrongly, and as decimals they compare with strings as DOUBLE.
-      throw newAmbiguityError(requireNonNull(lastValue), "types=" + name + ":decimal(38,0)");
+      return inferLongIntegerType();
     }
     if (hypothesis == null || hypothesis.type.equals(DataType.VARCHAR)) {
       return createInference(DataType.VARCHAR, Map.of());
@@ -208,6 +218,19 @@ final class ColumnProfile {
       throw newAmbiguityError(hypothesis.ambiguity, "date-order=mdy or date-order=dmy");
     }
     return createInference(hypothesis.type, Map.of());
+  }
+
+  /**
+   * Integers above BIGINT that have one length are ids, which as text both sort as numbers and
+   * equal only their own text. A DECIMAL would compare with a string as DOUBLE.
+   */
+  private Inference inferLongIntegerType() {
+    boolean isId = lengths.getMin() == lengths.getMax() && !hasSign;
+    DataType type = isId ? DataType.VARCHAR : DataType.decimal(ExactScale.PRECISION, 0);
+    String warning =
+        "column %s has integers above BIGINT and is read as %s; compare it only with %s, since other comparisons round to DOUBLE, or confirm the type with option types"
+            .formatted(name, type, isId ? "strings" : "numbers");
+    return new Inference(new Field(name, type), Map.of(), Optional.of(warning));
   }
 
   /** Refuses a column of numbers or dates with a few other values, which is likely a mistake. */
@@ -268,13 +291,15 @@ final class ColumnProfile {
             .anyMatch(
                 other ->
                     other.type.isInteger() && other.countFailures() == hypothesis.countFailures());
-    if (roundedInteger != null && declaredType == null && (hasFraction || !isInteger)) {
-      throw newAmbiguityError(
-          roundedInteger, "null=TEXT, or types=" + name + ":double to round it");
+    DataType type = isInteger && !hasFraction ? DataType.BIGINT : DataType.DOUBLE;
+    if (roundedInteger != null && declaredType == null && type.equals(DataType.DOUBLE)) {
+      type = ("comma".equals(decimal) ? europeanScale : americanScale).findType();
+      if (type == null) {
+        throw newAmbiguityError(
+            roundedInteger, "null=TEXT, or types=" + name + ":double to round it");
+      }
     }
-    return createInference(
-        isInteger && !hasFraction ? DataType.BIGINT : DataType.DOUBLE,
-        decimal == null ? Map.of() : Map.of("decimal", decimal));
+    return createInference(type, decimal == null ? Map.of() : Map.of("decimal", decimal));
   }
 
   private Inference createInference(DataType type, Map<String, String> neededOptions) {

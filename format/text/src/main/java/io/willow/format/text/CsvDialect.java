@@ -1,6 +1,7 @@
 package io.willow.format.text;
 
 import java.io.Reader;
+import java.util.Locale;
 
 /**
  * The syntax of one attached CSV file.
@@ -20,8 +21,24 @@ record CsvDialect(
     UNKNOWN,
     /** After a backslash, inside quotes, as Spark writes it. */
     BACKSLASH,
+    /** Like BACKSLASH, but other backslashes are not doubled, as R's write.table writes it. */
+    BACKSLASH_QUOTES,
+    /** Either BACKSLASH or BACKSLASH_QUOTES. */
+    UNKNOWN_BACKSLASH,
     /** As an ordinary character, as in the tab-separated output of databases. */
-    NONE
+    NONE;
+
+    static Quoting parseOption(String value) {
+      return valueOf(value.toUpperCase(Locale.ROOT).replace('-', '_'));
+    }
+
+    String formatOption() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    boolean escapesQuotes() {
+      return this == BACKSLASH || this == BACKSLASH_QUOTES || this == UNKNOWN_BACKSLASH;
+    }
   }
 
   CsvRecords openRecords(Reader input, boolean isFileStart) {

@@ -59,7 +59,9 @@ final class CsvRecords {
             .allowUnclosedQuote(false)
             .trimWhitespacesAroundQuotes(true)
             .maxBufferSize(TextInput.MAX_RECORD_CHARS)
-            .build(handler, quoting == Quoting.BACKSLASH ? new BackslashEscapeReader(input) : input)
+            .build(
+                handler,
+                quoting.escapesQuotes() ? new BackslashEscapeReader(input, quoting) : input)
             .iterator();
   }
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Infers the columns of attached CSV files. Each has its own dialect; all share one notation. */
 final class CsvSchemaBuilder implements TextSchemaBuilder {
@@ -35,6 +36,8 @@ final class CsvSchemaBuilder implements TextSchemaBuilder {
   private boolean hasSemicolons;
   private boolean hasOtherDelimiters;
   private boolean hasDoubledQuoting;
+  private boolean hasDoubledQuote;
+  private @Nullable String escapes;
   private List<String> warnings = List.of();
 
   CsvSchemaBuilder(FileOptions options) {
@@ -52,6 +55,7 @@ final class CsvSchemaBuilder implements TextSchemaBuilder {
       dialect = sniffer.detectDialect();
       header = sniffer.getHeader();
       hasDoubledQuoting |= sniffer.provesDoubledQuoting();
+      recordQuoting(sniffer);
     }
     recordDialect(dialect, header);
     List<ColumnProfile> profiles = header.names().stream().map(this::getOrAddColumn).toList();
@@ -73,19 +77,32 @@ final class CsvSchemaBuilder implements TextSchemaBuilder {
     }
   }
 
+  /** The start of the writer's other files may have no quote. */
+  private void recordQuoting(CsvSniffer sniffer) {
+    hasDoubledQuote |= sniffer.hasDoubledQuote();
+    if (sniffer.getProvenOptions().get(CsvSniffer.DEFAULT_QUOTING) instanceof String quoting
+        && Quoting.parseOption(quoting).escapesQuotes()
+        // A file of the same writer may lack the backslash that tells the two kinds apart.
+        && !Quoting.BACKSLASH_QUOTES.formatOption().equals(escapes)) {
+      escapes = quoting;
+    }
+    if (escapes != null) {
+      detectedOptions.put(
+          CsvSniffer.DEFAULT_QUOTING, hasDoubledQuote ? CsvSniffer.MIXED_QUOTING : escapes);
+    }
+  }
+
   private void recordDialect(CsvDialect dialect, CsvHeader header) {
     hasOtherDelimiters |= dialect.delimiter() != ';' && header.names().size() > 1;
     hasSemicolons |= dialect.delimiter() == ';';
     header.names().stream()
         .limit(header.requiredCount())
         .forEach(name -> namedColumns.add(HivePartitions.toKey(name)));
-    if (dialect.quoting() == Quoting.BACKSLASH) {
-      // The start of the writer's other files may have no quote.
-      detectedOptions.put(CsvSniffer.DEFAULT_QUOTING, "backslash");
-    }
     if (!dialect.hasHeader() && header.names().size() > 1) {
-      detectedOptions.putIfAbsent(
-          CsvSniffer.DEFAULT_DELIMITER, String.valueOf(dialect.delimiter()));
+      detectedOptions.merge(
+          CsvSniffer.DEFAULT_DELIMITER,
+          String.valueOf(dialect.delimiter()),
+          (known, added) -> known.contains(added) ? known : known + added);
     }
     if (dialect.hasHeader() && !header.names().isEmpty()) {
       detectedOptions.putIfAbsent(

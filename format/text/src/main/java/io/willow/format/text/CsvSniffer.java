@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -30,6 +29,9 @@ import org.apache.commons.io.IOUtils;
 final class CsvSniffer {
   /** An option with the quoting of files whose start has no escaped quote. */
   static final String DEFAULT_QUOTING = "default-quoting";
+
+  /** The value of {@link #DEFAULT_QUOTING} for a table whose files prove different quotings. */
+  static final String MIXED_QUOTING = "mixed";
 
   /** An option with the delimiters for files without a header in which two are equally regular. */
   static final String DEFAULT_DELIMITER = "default-delimiter";
@@ -102,6 +104,11 @@ final class CsvSniffer {
   private final boolean hasQuotedLoneBackslash;
   private final boolean mayEscapeWithBackslashes;
   private final boolean followsDoubledQuoting;
+  private final boolean followsEscapes;
+
+  /** How this file has its backslashes, if it escapes its quotes. */
+  private final Quoting escapes;
+
   private final boolean hasHeader;
 
   /** The records from the header on. */
@@ -133,15 +140,43 @@ final class CsvSniffer {
     hasQuotedLoneBackslash = hasQuotedLoneBackslash(sample);
     mayEscapeWithBackslashes =
         !hasQuotedLoneBackslash || sample.contains("\\\"") || sample.length() == SAMPLE_CHARS;
+    boolean isSparkFile = SPARK_FILE_NAME.matcher(file.location()).find();
     // Spark escapes with backslashes, and ends its lines with LF rather than RFC 4180's CRLF.
     followsDoubledQuoting =
-        !SPARK_FILE_NAME.matcher(file.location()).find()
-            && (options.get(DEFAULT_QUOTING).orElse("").equals("doubled")
+        !isSparkFile
+            && (hasDefaultQuoting("doubled")
                 || (options.has(EARLIER_FIELD_COUNT) && endsFirstLineWithCrlf(sample)));
+    followsEscapes =
+        hasDefaultQuoting(Quoting.BACKSLASH.formatOption())
+            || hasDefaultQuoting(Quoting.BACKSLASH_QUOTES.formatOption())
+            || (isSparkFile && hasDefaultQuoting(MIXED_QUOTING));
     isHive = best.delimiter == HIVE_DELIMITER && !options.has("delimiter");
     hasHeader = options.getFlag("header", !isHive);
+    escapes = detectEscapes(sample, isSparkFile);
     int titleCount = hasHeader && !options.has("skip-lines") ? best.findTableStart() : 0;
     table = best.records.subList(titleCount, best.records.size());
+  }
+
+  private Quoting detectEscapes(String sample, boolean isSparkFile) {
+    if (best.quoting == Quoting.BACKSLASH_QUOTES
+        || BackslashEvidence.hasUnescapedBackslash(sample)) {
+      return Quoting.BACKSLASH_QUOTES;
+    }
+    if (isSparkFile) {
+      return Quoting.BACKSLASH;
+    }
+    if (hasDefaultQuoting(Quoting.BACKSLASH_QUOTES.formatOption())) {
+      return hasHeader == BackslashEvidence.isQuotedAsByR(sample, best.delimiter)
+          ? Quoting.BACKSLASH_QUOTES
+          : Quoting.UNKNOWN_BACKSLASH;
+    }
+    return hasHeader && BackslashEvidence.isQuotedAsByR(sample, best.delimiter)
+        ? Quoting.UNKNOWN_BACKSLASH
+        : Quoting.BACKSLASH;
+  }
+
+  private boolean hasDefaultQuoting(String value) {
+    return options.get(DEFAULT_QUOTING).orElse("").equals(value);
   }
 
   /**
@@ -221,12 +256,17 @@ final class CsvSniffer {
     if (!hasHeader && best.width > 1) {
       proven.put(DEFAULT_DELIMITER, String.valueOf(best.delimiter));
     }
-    if (best.quoting == Quoting.BACKSLASH) {
-      proven.put(DEFAULT_QUOTING, "backslash");
+    if (best.quoting.escapesQuotes()) {
+      proven.put(DEFAULT_QUOTING, best.quoting.formatOption());
     } else if (provesDoubledQuoting()) {
       proven.put(DEFAULT_QUOTING, "doubled");
     }
     return proven;
+  }
+
+  /** Unlike a lone backslash, a doubled quote rules out that a later quote is escaped. */
+  boolean hasDoubledQuote() {
+    return provesDoubledQuoting() && best.countQuotes() > 0;
   }
 
   boolean provesDoubledQuoting() {
@@ -242,7 +282,7 @@ final class CsvSniffer {
   private Candidate parseCandidate(String sample, char delimiter) {
     return options
         .get("quoting")
-        .map(name -> Quoting.valueOf(name.toUpperCase(Locale.ROOT)))
+        .map(Quoting::parseOption)
         .map(quoting -> parseSample(sample, delimiter, quoting, getDeclaredSkippedLines()))
         .orElseGet(() -> detectQuoting(sample, delimiter, getDeclaredSkippedLines()));
   }
@@ -256,11 +296,13 @@ final class CsvSniffer {
     Quoting quoting = best.quoting;
     if (isHive && !options.has("quoting")) {
       quoting = Quoting.NONE;
+    } else if (quoting.escapesQuotes() && !options.has("quoting")) {
+      quoting = escapes;
     } else if (quoting == Quoting.ASSUMED_DOUBLED
         // A quote in a value shows that this file doubles its quotes.
         && best.countQuotes() == 0) {
-      if (mayEscapeWithBackslashes && options.get(DEFAULT_QUOTING).orElse("").equals("backslash")) {
-        quoting = Quoting.BACKSLASH;
+      if (mayEscapeWithBackslashes && followsEscapes) {
+        quoting = escapes;
       } else if (!hasQuotedLoneBackslash && !followsDoubledQuoting) {
         quoting = Quoting.UNKNOWN;
       }
@@ -349,7 +391,11 @@ final class CsvSniffer {
     if (standard.isMalformed) {
       // A sample that is cut inside quotes lacks one record.
       int minRecordCount = standard.records.size() + (sample.length() == SAMPLE_CHARS ? 2 : 1);
-      Candidate escaped = parseSample(sample, delimiter, Quoting.BACKSLASH, skippedLines);
+      Quoting quoting =
+          BackslashEvidence.hasUnescapedBackslash(sample)
+              ? Quoting.BACKSLASH_QUOTES
+              : Quoting.BACKSLASH;
+      Candidate escaped = parseSample(sample, delimiter, quoting, skippedLines);
       if (escaped.records.size() >= minRecordCount) {
         return escaped;
       }

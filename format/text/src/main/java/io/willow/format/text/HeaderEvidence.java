@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import io.willow.columnar.DataType;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What the first records of a CSV file show about whether the first one is a header. */
@@ -40,7 +41,8 @@ sealed interface HeaderEvidence {
       }
       if (field.isEmpty() || TextValues.isNullMarker(field)) {
         // pandas leaves the name of its index column empty, and some writers end lines so.
-        doubtfulField = values.isEmpty() ? doubtfulField : field;
+        boolean isIndex = index == 0 && field.isEmpty() && isRowNumbering(values);
+        doubtfulField = values.isEmpty() || isIndex ? doubtfulField : field;
       } else if (2 * values.stream().filter(HeaderEvidence::isTyped).count() > values.size()) {
         isProven = true;
       } else if (values.contains(field) || resemblesValues(field, values)) {
@@ -51,6 +53,13 @@ sealed interface HeaderEvidence {
       return new Proven();
     }
     return doubtfulField == null ? new Plausible() : new Doubtful(doubtfulField);
+  }
+
+  /** pandas numbers its rows from 0 and R from 1, so a row with an empty number is no data. */
+  private static boolean isRowNumbering(List<String> values) {
+    int firstNumber = !values.isEmpty() && values.getFirst().equals("1") ? 1 : 0;
+    return IntStream.range(0, values.size())
+        .allMatch(index -> values.get(index).equals(Integer.toString(firstNumber + index)));
   }
 
   private static boolean isTyped(String text) {

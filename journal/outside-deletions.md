@@ -20,7 +20,7 @@ The first two also spare the files if a REST catalog's table has the job's mark,
 |---|---|---|
 | `DirectoryLog.rollBackCommit` | The record names the file, the log has decided against it, and the record still ended the log after the file was seen | `DirectoryWriteTest#resumedRollbackSparesTheFilesOfALaterExport` |
 | `DirectoryLog.deleteFiles` | The record lists this version of the file, and its writer listed it after the preceding record | `DirectoryWriteTest#commitsOnceAndAResumedDriverChangesNothing`, `S3CommitTest` |
-| The files that `INSERT OVERWRITE` lists | They are visible, in a selected and valid partition, and not behind a link | `DirectoryTableTest#overwriteDeletesNothingThroughADirectoryLink`, `#overwriteOfOnePartitionIgnoresADirectoryOfAnotherType` |
+| The files that `INSERT OVERWRITE` lists | They are visible, in a selected and valid partition or its `HIVE_UNION_SUBDIR_n`, and not behind a link | `DirectoryTableTest#overwriteDeletesNothingThroughADirectoryLink`, `#overwriteOfOnePartitionIgnoresADirectoryOfAnotherType` |
 | Those of `INSERT OVERWRITE DIRECTORY` | They are visible or Parquet summaries, beneath the named directory, and not of a stream or a table format | `DirectoryTableTest#overwriteOfStreamingOutputIsRefused`, `DirectoryWriteTest#overwriteDeletesTheParquetSummariesOfTheReplacedFiles` |
 | Those of `CREATE OR REPLACE` and of an export | The replaced table reads them; any other visible file is a refusal | `DirectoryTableTest#replacementDeletesOnlyTheFilesOfTheReplacedTable`, `DirectoryWriteTest#exportKeepsTheFilesOfOtherWriters` |
 | `DirectoryLog`, `moveFile` | The target has the job's id, or the record found the export's directory empty. The source exists once | `DirectoryWriteTest#exactlyOneOfTwoSimultaneousExportsSucceeds`, `S3Test#stagedUploadAppearsOnceAndOnlyWhenItIsMoved` |

@@ -26,6 +26,23 @@ public record TableSpec(
   /** The rule with a column's value in files that lack it, if that differs from its default. */
   public static final String INITIAL_DEFAULT = "initial-default";
 
+  /**
+   * The rule with that value as the text of a partition value, which a connector can read. It is
+   * absent if the value is NULL, nested or no constant.
+   */
+  public static final String INITIAL_VALUE = "initial-value";
+
+  /** Returns the SQL text of the value that Spark reads where a record lacks {@code column}. */
+  public static String getInitialDefault(Map<String, String> properties, String column) {
+    return properties.getOrDefault(
+        formatColumnProperty(column, INITIAL_DEFAULT),
+        properties.getOrDefault(formatColumnProperty(column, "default"), "NULL"));
+  }
+
+  public static boolean hasInitialDefault(Map<String, String> properties, String column) {
+    return !getInitialDefault(properties, column).strip().equalsIgnoreCase("NULL");
+  }
+
   /** The property of an Iceberg table with the column of a CLUSTERED BY, which adds no field. */
   public static final String CLUSTERED_BY = "willow.clustered-by";
 

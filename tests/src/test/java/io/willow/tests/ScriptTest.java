@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files of several statements, as they are given to {@code spark-sql -f}. */
 class ScriptTest {
@@ -249,18 +248,31 @@ class ScriptTest {
         .isEqualTo("[[1, " + expected + "]]");
   }
 
-  @Test
-  @ExpectedToFail("Only an item that is a column or an alias of one inherits a default")
-  void fieldOfAConstructedStructInheritsItsColumnsDefault() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          named_struct('a', q) AS r, r.a AS s FROM field_source                      | 5
+          struct(q).q AS s FROM field_source                                         | 5
+          named_struct('b', named_struct('a', q)).b.a AS s FROM field_source         | 5
+          array(named_struct('a', q))[0].a AS s FROM field_source                    | 5
+          if(id = 1, named_struct('a', q), NULL).a AS s FROM field_source            | 5
+          r.* FROM (SELECT id, named_struct('a', id, 's', q) AS r FROM field_source) | 5
+          named_struct('a', q + 1).a AS s FROM field_source                          | null
+          named_struct('a', id, 'b', q).a AS s FROM field_source                     | null
+          """)
+  void fieldOfAConstructedStructInheritsItsColumnsDefault(String items, String expected) {
     assertThat(
             queryText(
                 """
         CREATE OR REPLACE TABLE field_source (id INT, q INT DEFAULT 5);
-        CREATE OR REPLACE TABLE field_copy AS
-          SELECT id, named_struct('a', q) AS r, r.a AS s FROM field_source;
+        CREATE OR REPLACE TABLE field_copy AS SELECT id, %s;
         INSERT INTO field_copy (id) VALUES (1); SELECT s FROM field_copy
-        """))
-        .isEqualTo("[[5]]");
+        """
+                    .formatted(items)))
+        .isEqualTo("[[" + expected + "]]");
   }
 
   @Test

@@ -39,6 +39,9 @@ public record FileOptions(SortedMap<String, String> values) {
   /** An option of a scan, with a line for each column that has a DEFAULT. */
   public static final String COLUMNS_WITH_DEFAULT = "columns-with-default";
 
+  /** The start of a scan's options with the values of those defaults, as partition values. */
+  public static final String DEFAULT_VALUE_PREFIX = "default-value.";
+
   /** Present in the options of a table that SQL has defined. */
   public static final String SPARK_DIALECT = "spark-dialect";
 

@@ -13,6 +13,7 @@ import io.willow.plan.expression.Expression.Literal;
 import io.willow.plan.function.ScalarFunction;
 import io.willow.plan.function.TypeCoercion;
 import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.ColumnDefault;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
@@ -119,7 +120,8 @@ public final class ColumnValues {
     List<NamedColumn> columns = new ArrayList<>();
     for (NamedColumn column : table.columns()) {
       ColumnRules rules = ColumnRules.readProperties(properties, column.name());
-      allocator.setDefaultValue((ColumnReference) column.value(), rules.defaultValue());
+      ColumnDefault defaultValue = ColumnDefault.readProperties(properties, column.name());
+      allocator.setDefaultValue((ColumnReference) column.value(), defaultValue);
       if (!(rules.length() instanceof StringLength length)) {
         columns.add(column);
         continue;
@@ -136,7 +138,7 @@ public final class ColumnValues {
           allocator.assignColumn(
               length.isPadded() ? padValue(stored, length.characterCount()) : stored, paddings);
       allocator.setStringLength(value, length);
-      allocator.setDefaultValue(value, rules.defaultValue());
+      allocator.setDefaultValue(value, defaultValue);
       columns.add(new NamedColumn(column.qualifier(), column.name(), value));
     }
     return new BoundQuery(Relation.Project.appendColumns(table.relation(), paddings), columns);

@@ -83,6 +83,15 @@ final class JsonCalls {
   }
 
   static Expression createToJson(List<Expression> arguments, SessionSettings settings) {
+    return createToJson(arguments, settings, List.of());
+  }
+
+  /**
+   * {@code explicitNulls} is empty, or a string with a digit per field of the struct: 1 if its NULL
+   * is always written.
+   */
+  static Expression createToJson(
+      List<Expression> arguments, SessionSettings settings, List<Expression> explicitNulls) {
     Errors.checkArgumentCount("to_json", arguments, 1, 2);
     Map<String, String> options =
         readOptions(arguments.subList(1, arguments.size()), OPTIONS, DEFAULT_OPTION);
@@ -97,7 +106,7 @@ final class JsonCalls {
         ScalarFunction.TO_JSON,
         Lists.concat(
             Lists.concat(List.of(requireValue(arguments.getFirst())), listPatterns(options)),
-            List.of(omitsNullFields)),
+            Lists.concat(List.of(omitsNullFields), explicitNulls)),
         DataType.VARCHAR);
   }
 

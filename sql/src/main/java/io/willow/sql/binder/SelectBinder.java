@@ -2,6 +2,7 @@ package io.willow.sql.binder;
 
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.sql.logical.ColumnDefault;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
@@ -67,7 +68,8 @@ final class SelectBinder {
       binder
           .environment
           .allocator()
-          .setDefaultValue((ColumnReference) outputs.get(items.indexOf(item)).value(), null);
+          .setDefaultValue(
+              (ColumnReference) outputs.get(items.indexOf(item)).value(), ColumnDefault.NONE);
     }
     if (outputs.isEmpty()) {
       throw Errors.createInvalid("The select list matches no column");

@@ -7,6 +7,7 @@ import io.willow.columnar.Field;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.Call;
 import io.willow.plan.function.ScalarFunction;
+import io.willow.spi.TableSpec;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.session.SessionSettings;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Converts the columns of a table of text files to the strings that the files hold. */
@@ -55,6 +57,11 @@ public final class TextFields {
       Stream.ofNullable(options.get(name))
           .forEach(value -> entries.addAll(List.of(createString(name), createString(value))));
     }
+    // As in Spark, a NULL is written if a reader would take its absence for the column's default.
+    String explicitNulls =
+        fields.stream()
+            .map(field -> TableSpec.hasInitialDefault(options, field.name()) ? "1" : "0")
+            .collect(Collectors.joining());
     return JsonCalls.createToJson(
         List.of(
             new Call(ScalarFunction.MAKE_STRUCT, values, DataType.struct(fields)),
@@ -62,7 +69,8 @@ public final class TextFields {
                 ScalarFunction.MAKE_MAP,
                 entries,
                 DataType.map(DataType.VARCHAR, DataType.VARCHAR))),
-        settings);
+        settings,
+        explicitNulls.contains("1") ? List.of(createString(explicitNulls)) : List.of());
   }
 
   private static List<Expression> requireOneString(List<Field> fields, List<Expression> values) {

@@ -2,13 +2,18 @@ package io.willow.sql.logical;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
+import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression;
+import io.willow.plan.expression.Expression.Call;
 import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.Expression.Literal;
 import io.willow.plan.expression.ExpressionSizes;
+import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.syntax.ColumnRules;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -28,7 +33,7 @@ public final class ColumnAllocator {
   private final Map<ColumnReference, ColumnRules.StringLength> stringLengths = new HashMap<>();
   private final Map<Integer, Integer> extraCopiesByOriginalId = new HashMap<>();
   private final Map<ColumnReference, Integer> sharedQueryEndIds = new HashMap<>();
-  private final Map<ColumnReference, String> defaultValues = new HashMap<>();
+  private final Map<ColumnReference, ColumnDefault> defaultValues = new HashMap<>();
   private final InFlags inFlags;
   private final ExpressionSizes expressionSizes = new ExpressionSizes();
   private int definitionDepth;
@@ -74,6 +79,7 @@ public final class ColumnAllocator {
     }
     ColumnReference column = createColumn(expression.type());
     assignments.put(column, expression);
+    setDefaultValue(column, findDefaultValue(expression));
     return column;
   }
 
@@ -86,13 +92,39 @@ public final class ColumnAllocator {
     return value instanceof ColumnReference column ? stringLengths.get(column) : null;
   }
 
-  /** Records the DEFAULT that a table created from {@code column} inherits; null removes it. */
-  public void setDefaultValue(ColumnReference column, @Nullable String text) {
-    defaultValues.compute(column, (_, _) -> text);
+  /** Records the DEFAULT that a table created from {@code column} inherits. */
+  public void setDefaultValue(ColumnReference column, ColumnDefault value) {
+    defaultValues.compute(column, (_, _) -> value.equals(ColumnDefault.NONE) ? null : value);
   }
 
-  public @Nullable String findDefaultValue(Expression value) {
-    return value instanceof ColumnReference column ? defaultValues.get(column) : null;
+  /** In Spark, the default of a struct's field is part of the struct's type. */
+  public ColumnDefault findDefaultValue(Expression value) {
+    if (value instanceof ColumnReference column) {
+      return defaultValues.getOrDefault(column, ColumnDefault.NONE);
+    }
+    if (defaultValues.isEmpty() || !(value instanceof Call call)) {
+      return ColumnDefault.NONE;
+    }
+    if (call.function() == ScalarFunction.MAKE_STRUCT) {
+      return ColumnDefault.ofFields(Lists.map(call.arguments(), this::findDefaultValue));
+    }
+    if (call.function() == ScalarFunction.GET_FIELD
+        && call.arguments().getLast() instanceof Literal(Integer index, _)) {
+      List<ColumnDefault> fields = findDefaultValue(call.arguments().getFirst()).fields();
+      return index < fields.size() ? fields.get(index) : ColumnDefault.NONE;
+    }
+    DataType struct = removeArrays(call.type());
+    return struct.kind() != TypeKind.STRUCT
+        ? ColumnDefault.NONE
+        : call.arguments().stream()
+            .filter(argument -> removeArrays(argument.type()).equals(struct))
+            .findFirst()
+            .map(argument -> ColumnDefault.ofFields(findDefaultValue(argument).fields()))
+            .orElse(ColumnDefault.NONE);
+  }
+
+  private static DataType removeArrays(DataType type) {
+    return type.kind() == TypeKind.ARRAY ? removeArrays(type.elementType()) : type;
   }
 
   public InFlags getInFlags() {

@@ -15,6 +15,7 @@ import io.willow.spi.TableChange.AlterColumns;
 import io.willow.spi.TableChange.AlterProperties;
 import io.willow.spi.TableChange.ColumnChange;
 import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.binder.QueryBinder;
@@ -81,6 +82,18 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
       String column = key.substring(ColumnRules.PROPERTY_PREFIX.length(), key.lastIndexOf('.'));
       if (!hasPath(table.schema(), List.of(column.split("\\.")))) {
         JobPlanner.getColumnIndex(table.schema(), column);
+      }
+    }
+    // SET DEFAULT and DROP DEFAULT affect only inserts, also in a table that inherits the column.
+    for (String column :
+        table.hasCapability(TableCapability.NATIVE_COLUMN_RULES)
+            ? List.<String>of()
+            : table.schema().names()) {
+      String key = ColumnRules.Key.DEFAULT.formatProperty(column);
+      if (updates.containsKey(key) || removals.contains(key)) {
+        updates.put(
+            ColumnRules.Key.INITIAL_DEFAULT.formatProperty(column),
+            TableSpec.getInitialDefault(table.properties(), column));
       }
     }
     for (ColumnChange change : alter.changes()) {

@@ -9,6 +9,7 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.file.ScanSplit;
 import io.willow.plan.file.TableOptions;
 import io.willow.plan.function.TypeCoercion;
 import io.willow.spi.PartitionField;
@@ -66,16 +67,11 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             && !create.target().isEmpty()
             && !session.getSettings().hasEarlierReleaseRules();
     for (NamedColumn column : query.columns()) {
-      ColumnRules rules = planner.findInheritedRules(column, inheritsDefaults);
-      rules.writeProperties(properties, column.name());
-      if (rules.defaultValue() != null) {
-        properties.put(ColumnRules.Key.INHERITED.formatProperty(column.name()), "true");
-      }
+      planner.addInheritedRules(column, inheritsDefaults, properties);
     }
     InsertPlanner.checkProperties(schema, properties, context, session);
     if (isDirectory) {
-      boolean isParquet = declared.format().isEmpty() || declared.format().equals("parquet");
-      markNullDefaults(schema, properties, isParquet);
+      schema.fields().forEach(column -> evaluateInitialDefault(column, properties));
     }
     List<PartitionField> partitionFields =
         schema.size() == 0
@@ -130,24 +126,27 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
         create.ifExists());
   }
 
-  /**
-   * A connector cannot evaluate a default such as {@code CAST(NULL AS INT)}. The inherited default
-   * of a text format serves only inserts, since the table's own records may omit a NULL. LIKE
-   * passes on that a default is inherited.
-   */
-  private void markNullDefaults(Schema schema, Map<String, String> properties, boolean isParquet) {
-    for (Field column : schema.fields()) {
-      boolean servesOnlyInserts =
-          !isParquet
-              && properties.containsKey(ColumnRules.Key.INHERITED.formatProperty(column.name()));
-      if (servesOnlyInserts
-          || (ColumnRules.readProperties(properties, column.name()).defaultValue() != null
-              && InsertPlanner.bindDefault(column, properties, context, session)
-                  instanceof Literal literal
-              && literal.value() == null)) {
-        properties.put(
-            TableSpec.formatColumnProperty(column.name(), TableSpec.INITIAL_DEFAULT), "NULL");
-      }
+  /** A connector cannot evaluate SQL such as {@code CAST(NULL AS INT)} or {@code DATE '...'}. */
+  private void evaluateInitialDefault(Field column, Map<String, String> properties) {
+    if (!TableSpec.hasInitialDefault(properties, column.name())) {
+      return;
+    }
+    Map<String, String> initialRule =
+        Map.of(
+            ColumnRules.Key.DEFAULT.formatProperty(column.name()),
+            TableSpec.getInitialDefault(properties, column.name()));
+    if (!(InsertPlanner.bindDefault(column, initialRule, context, session)
+        instanceof Literal(Object value, _))) {
+      return;
+    }
+    if (value == null) {
+      properties.put(ColumnRules.Key.INITIAL_DEFAULT.formatProperty(column.name()), "NULL");
+    } else if (!column.type().isNested()
+        && !column.type().isInterval()
+        && !column.type().equals(DataType.BINARY)
+        && !value.equals(ScanSplit.NULL_PARTITION_VALUE)) {
+      properties.putIfAbsent(
+          ColumnRules.Key.INITIAL_VALUE.formatProperty(column.name()), value.toString());
     }
   }
 

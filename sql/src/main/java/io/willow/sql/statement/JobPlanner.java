@@ -88,15 +88,16 @@ final class JobPlanner {
   }
 
   /**
-   * Returns the rules that a table inherits for a column that its query takes from a table
-   * unchanged.
+   * Adds to {@code properties} the rules that a table inherits for a column that its query takes
+   * from a table unchanged.
    */
-  ColumnRules findInheritedRules(NamedColumn column, boolean inheritsDefault) {
-    return new ColumnRules(
-        allocator.findStringLength(column.value()),
-        false,
-        inheritsDefault ? allocator.findDefaultValue(column.value()) : null,
-        null);
+  void addInheritedRules(
+      NamedColumn column, boolean inheritsDefault, Map<String, String> properties) {
+    new ColumnRules(allocator.findStringLength(column.value()), false, null, null)
+        .writeProperties(properties, column.name());
+    if (inheritsDefault) {
+      allocator.findDefaultValue(column.value()).writeProperties(properties, column.name());
+    }
   }
 
   static BoundQuery createEmptyQuery(Schema schema) {

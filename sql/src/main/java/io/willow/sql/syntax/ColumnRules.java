@@ -40,11 +40,14 @@ public record ColumnRules(
     DEFAULT,
     COMMENT,
 
-    /** Marks a column whose default came from the query of CREATE TABLE AS. */
-    INHERITED;
+    /** See {@link TableSpec#INITIAL_DEFAULT}. */
+    INITIAL_DEFAULT,
+
+    /** See {@link TableSpec#INITIAL_VALUE}. */
+    INITIAL_VALUE;
 
     public String formatProperty(String column) {
-      return TableSpec.formatColumnProperty(column, name());
+      return TableSpec.formatColumnProperty(column, name().replace('_', '-'));
     }
   }
 

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which files the statements on a directory table read, write and delete. */
 class DirectoryTableTest {
@@ -232,11 +231,11 @@ class DirectoryTableTest {
   }
 
   @Test
-  void recordWithoutAColumnIsNotReadAsNullAfterDropDefault() throws IOException {
+  void recordWithoutAColumnKeepsItsDefaultAfterDropDefault() throws IOException {
     writeFile("a.csv", "1\n");
     queryText(
         "CREATE TABLE $table (id INT, s STRING DEFAULT 'x') USING csv LOCATION '$root'; ALTER TABLE $table ALTER COLUMN s DROP DEFAULT");
-    assertRefused("TABLE $table", "DEFAULT of column s");
+    assertThat(queryText("TABLE $table")).isEqualTo("[[1, x]]");
   }
 
   @Test
@@ -263,12 +262,13 @@ class DirectoryTableTest {
   }
 
   @Test
-  void jsonColumnWithADefaultIsRefusedOnlyIfARecordLacksIt() throws IOException {
+  void jsonColumnHasItsDefaultOnlyIfAValidRecordLacksIt() throws IOException {
     writeFile("a.json", "{\"id\": 1, \"s\": \"a\"}\n{\"id\": 2, \"s\": null}\n");
     queryText("CREATE TABLE $table (id INT, s STRING DEFAULT 'x') USING json LOCATION '$root'");
     assertThat(queryText("TABLE $table ORDER BY id")).isEqualTo("[[1, a], [2, null]]");
-    writeFile("b.json", "{\"id\": 3, \"s\": \"b\"}\n{\"id\": 4}\n");
-    assertRefused("TABLE $table", "DEFAULT of column s");
+    writeFile("b.json", "{\"id\": 3, \"s\": \"b\"}\n{\"id\": 4}\nbad\n");
+    assertThat(queryText("TABLE $table ORDER BY id"))
+        .isEqualTo("[[null, null], [1, a], [2, null], [3, b], [4, x]]");
     assertThat(queryText("SELECT sum(id) FROM $table")).isEqualTo("[[10]]");
   }
 
@@ -315,41 +315,67 @@ class DirectoryTableTest {
   }
 
   @Test
-  void missingCsvFieldWithADefaultIsRefused() throws IOException {
+  void missingOrMalformedCsvFieldHasItsDefault() throws IOException {
     writeFile("a.csv", "1,\n2,3\n");
     queryText("CREATE TABLE $table (a INT, b INT DEFAULT 7) USING csv LOCATION '$root'");
     assertThat(queryText("SELECT * FROM $table ORDER BY a")).isEqualTo("[[1, null], [2, 3]]");
-    writeFile("b.csv", "4\n");
-    assertRefused("SELECT * FROM $table", "DEFAULT of column b");
+    writeFile("b.csv", "4\n5,x\n");
+    assertThat(queryText("SELECT a FROM $table WHERE b = 7 ORDER BY a")).isEqualTo("[[4], [5]]");
   }
 
   @Test
-  void unsampledParquetFileWithoutAColumnThatHasADefaultIsRefused() {
+  void unsampledParquetFileWithoutAColumnHasItsDefault() {
     queryText(
         """
         CREATE TABLE $table (a INT, b INT DEFAULT 7, p INT) USING parquet PARTITIONED BY (p) LOCATION '$root';
         INSERT INTO $table SELECT 1, 2, int(id) FROM range(300);
         INSERT OVERWRITE DIRECTORY '$root/p=151' USING parquet SELECT 1 AS a
         """);
-    assertRefused("SELECT sum(b) FROM $table", "DEFAULT of column b");
+    assertThat(queryText("SELECT sum(b) FROM $table")).isEqualTo("[[605]]");
+    assertThat(queryText("SELECT p FROM $table WHERE b = 7")).isEqualTo("[[151]]");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"USING parquet", "STORED AS PARQUET", ""})
-  void parquetFileWithoutAColumnThatInheritedADefaultIsRefused(String formatClause) {
+  void parquetFileWithoutAColumnHasItsInheritedDefault(String formatClause) {
     createCopyWithDefault(formatClause);
     queryText("INSERT INTO $table (a) VALUES (2)");
     assertThat(queryText("TABLE $table ORDER BY a")).isEqualTo("[[1, null], [2, 7]]");
     appendFileWithoutDefaultColumn("parquet");
-    assertRefused("SELECT sum(b) FROM $table", "DEFAULT of column b");
+    assertThat(queryText("SELECT sum(b) FROM $table")).isEqualTo("[[14]]");
     assertThat(queryText("SELECT sum(a) FROM $table")).isEqualTo("[[6]]");
   }
 
-  @Test
-  @ExpectedToFail("An inherited default of a text format serves only inserts")
-  void jsonRecordWithoutAColumnHasItsInheritedDefault() {
-    createCopyWithDefault("USING json");
-    appendFileWithoutDefaultColumn("json");
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "json", "parquet"})
+  void missingColumnsHaveTheDefaultsWithWhichTheirSourceWasCreated(String format) {
+    queryText(
+        """
+        SET TIME ZONE 'Asia/Tokyo';
+        CREATE TABLE $table_source (a INT, dropped INT DEFAULT 7, added INT, s STRING DEFAULT '',
+          d DATE DEFAULT '2026-03-01', t TIMESTAMP DEFAULT '2026-03-01 10:00:00',
+          n DECIMAL(5, 2) DEFAULT 1.5, f DOUBLE DEFAULT -1, b BOOLEAN DEFAULT true);
+        ALTER TABLE $table_source ALTER COLUMN dropped DROP DEFAULT;
+        ALTER TABLE $table_source ALTER COLUMN added SET DEFAULT 8;
+        ALTER TABLE $table_source RENAME COLUMN added TO renamed;
+        CREATE TABLE $table USING %s LOCATION '$root' AS TABLE $table_source;
+        INSERT INTO $table (a) VALUES (2)
+        """
+            .formatted(format));
+    appendFileWithoutDefaultColumn(format);
+    // A CSV table reads an empty field as NULL.
+    String writtenText = format.equals("csv") ? "null" : "";
+    String constants = ", 2026-03-01, 2026-03-01 01:00:00, 1.50, -1.0, true]";
+    assertThat(queryText("TABLE $table ORDER BY a"))
+        .isEqualTo(
+            "[[2, null, 8, " + writtenText + constants + ", [3, 7, null, " + constants + "]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "json"})
+  void recordWithoutAColumnHasItsInheritedDefault(String format) {
+    createCopyWithDefault("USING " + format);
+    appendFileWithoutDefaultColumn(format);
     assertThat(queryText("TABLE $table ORDER BY a")).isEqualTo("[[1, null], [3, 7]]");
   }
 
@@ -687,7 +713,7 @@ class DirectoryTableTest {
         CREATE TABLE $table (id INT, s STRING DEFAULT 'x', n STRING DEFAULT CAST(NULL AS STRING)) USING csv LOCATION '$root';
         ALTER TABLE $table ALTER COLUMN s SET DEFAULT NULL
         """);
-    assertRefused("TABLE $table", "DEFAULT of column s");
+    assertThat(queryText("TABLE $table")).isEqualTo("[[1, x, null]]");
     assertThat(
             queryText(
                 "DROP TABLE $table; CREATE TABLE $table (id INT, s STRING, n STRING DEFAULT CAST(NULL AS STRING)) USING csv LOCATION '$root'; TABLE $table"))
@@ -947,8 +973,20 @@ class DirectoryTableTest {
   }
 
   @Test
-  @ExpectedToFail("An overwrite deletes only the files that its table reads")
-  void overwriteDeletesTheSubdirectoryOfAPartition() {
+  void partitionWithUnionOutputIsNotRewrittenFromItself() throws IOException {
+    createDays("csv");
+    String path = "days/day=monday/HIVE_UNION_SUBDIR_1/a.csv";
+    writeFile(path, "7\n");
+    assertRefused(
+        "INSERT OVERWRITE $table PARTITION (day = 'monday') SELECT id FROM $table WHERE day = 'monday'",
+        "Move such files up");
+    queryText(
+        "INSERT OVERWRITE $table PARTITION (day = 'friday') SELECT id FROM $table WHERE day = 'monday'");
+    assertThat(root.resolve(path)).exists();
+  }
+
+  @Test
+  void overwriteDeletesTheUnionOutputOfAPartition() {
     createDays("parquet");
     assertThat(
             queryText(

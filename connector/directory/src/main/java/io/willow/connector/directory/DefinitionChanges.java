@@ -72,7 +72,7 @@ final class DefinitionChanges {
       String key = TableSpec.formatColumnProperty(column, "default");
       String initialKey = TableSpec.formatColumnProperty(column, TableSpec.INITIAL_DEFAULT);
       if (change.updates().containsKey(key) || change.removals().contains(key)) {
-        properties.put(initialKey, table.getInitialDefault(column));
+        properties.put(initialKey, TableSpec.getInitialDefault(table.properties(), column));
       }
     }
     FileOptions options = table.options();

@@ -10,7 +10,6 @@ import io.willow.format.FileOptions;
 import io.willow.format.SparkValues;
 import io.willow.spi.JobContext;
 import io.willow.spi.TableRecord;
-import io.willow.spi.TableSpec;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -120,15 +119,6 @@ record DirectoryDefinition(
 
   String getId() {
     return options.get(ID).orElseThrow();
-  }
-
-  /**
-   * Returns the SQL text of the value that Spark reads where a file or record lacks {@code column}.
-   */
-  String getInitialDefault(String column) {
-    return properties.getOrDefault(
-        TableSpec.formatColumnProperty(column, TableSpec.INITIAL_DEFAULT),
-        properties.getOrDefault(TableSpec.formatColumnProperty(column, "default"), "NULL"));
   }
 
   List<Field> getPartitionFields() {

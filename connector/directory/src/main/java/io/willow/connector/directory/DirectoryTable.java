@@ -8,6 +8,7 @@ import io.willow.connector.directory.DirectoryWalker.Node;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
+import io.willow.format.HivePartitions;
 import io.willow.format.InferredSchema;
 import io.willow.format.SampledFormat;
 import io.willow.format.SelfDescribingFormat;
@@ -40,6 +41,7 @@ import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One job's view of a directory table. Only a scan lists all of its partitions' files. */
 final class DirectoryTable implements TableSnapshot {
@@ -66,6 +68,9 @@ final class DirectoryTable implements TableSnapshot {
   private final long sizeBytes;
   private final long fileCount;
   private final double rowsPerByte;
+
+  /** Whether a scan of this job has passed over a subdirectory of a partition. */
+  private volatile boolean hasSkippedSubdirectory;
 
   /** The sampled files that are readable. */
   private final Map<Node, InferredSchema> inspectedFiles = new LinkedHashMap<>();
@@ -209,24 +214,35 @@ final class DirectoryTable implements TableSnapshot {
   private List<String> listColumnsWithDefault(Schema columns) {
     return columns.names().stream()
         .map(path -> path.split(FieldMapping.PATH_SEPARATOR, -1)[0])
-        .filter(name -> !definition.getInitialDefault(name).strip().equalsIgnoreCase("NULL"))
+        .filter(name -> TableSpec.hasInitialDefault(definition.properties(), name))
         .filter(name -> !definition.partitionColumns().contains(name))
         .toList();
   }
 
-  private Stream<TableFile> rejectMissingColumns(Stream<TableFile> files, List<String> names) {
+  private @Nullable String findInitialValue(String column) {
+    return definition
+        .properties()
+        .get(TableSpec.formatColumnProperty(column, TableSpec.INITIAL_VALUE));
+  }
+
+  /** A column that a file lacks is constant in it, like a partition column. */
+  private Stream<TableFile> addMissingColumns(Stream<TableFile> files, List<String> names) {
     return names.isEmpty()
         ? files
         : ConcurrentIo.map(
             files,
             file -> {
               Schema schema = catalog.inspectFile(file.file(), definition.options()).schema();
+              Map<String, String> constants = new LinkedHashMap<>(file.partitionValues());
               for (String name : names) {
                 if (schema.indexOf(name) < 0) {
-                  throw FileOptions.newMissingDefaultError(name);
+                  if (!(findInitialValue(name) instanceof String value)) {
+                    throw FileOptions.newMissingDefaultError(name);
+                  }
+                  constants.putIfAbsent(HivePartitions.toKey(name), value);
                 }
               }
-              return file;
+              return new TableFile(file.file(), file.format(), constants, file.rowCount());
             });
   }
 
@@ -252,6 +268,9 @@ final class DirectoryTable implements TableSnapshot {
   }
 
   private void rejectSkippedSubdirectory(PartitionSelector selector) {
+    if (selector.findSkippedSubdirectory() != null) {
+      hasSkippedSubdirectory = true;
+    }
     if (selector.findSkippedSubdirectory() instanceof String path
         && job.readsHiveSubdirectories().getAsBoolean()) {
       throw new WillowException(
@@ -266,10 +285,7 @@ final class DirectoryTable implements TableSnapshot {
     if (!(definition.options().getFileFormat() instanceof SampledFormat format)) {
       return splitPlanner.planSplits(
           UnsampledColumns.checkFiles(
-              rejectMissingColumns(files, columnsWithDefault),
-              definition,
-              request.columns(),
-              catalog),
+              addMissingColumns(files, columnsWithDefault), definition, request.columns(), catalog),
           request.columns(),
           request.filters(),
           request.targetSplitBytes());
@@ -284,6 +300,13 @@ final class DirectoryTable implements TableSnapshot {
       options =
           options.withDefaults(
               Map.of(FileOptions.COLUMNS_WITH_DEFAULT, String.join("\n", columnsWithDefault)));
+    }
+    for (String name : columnsWithDefault) {
+      if (findInitialValue(name) instanceof String value) {
+        options =
+            options.withDefaults(
+                Map.of(FileOptions.DEFAULT_VALUE_PREFIX + HivePartitions.toKey(name), value));
+      }
     }
     SampledFormat.Splitter splitter =
         format.createSplitter(
@@ -332,7 +355,7 @@ final class DirectoryTable implements TableSnapshot {
     if (directory.hasStreamingLog()) {
       throw ForeignLogs.newStreamingOutputError(definition.location());
     }
-    return DirectoryWrite.beginInsert(store, definition, mode, job);
+    return DirectoryWrite.beginInsert(store, definition, mode, job, () -> hasSkippedSubdirectory);
   }
 
   @Override

@@ -33,6 +33,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -125,8 +126,13 @@ final class DirectoryWrite implements ExternalTransaction {
     return table.getDataColumns().size() == 0 ? "all columns are partition columns" : null;
   }
 
+  /** {@code hasSkippedFiles} tells at the commit whether the job's scans skipped a subdirectory. */
   static DirectoryWrite beginInsert(
-      FileStore store, DirectoryDefinition table, WriteMode mode, JobContext job) {
+      FileStore store,
+      DirectoryDefinition table,
+      WriteMode mode,
+      JobContext job,
+      BooleanSupplier hasSkippedFiles) {
     if (mode instanceof WriteMode.ReplaceFiles) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
@@ -137,11 +143,23 @@ final class DirectoryWrite implements ExternalTransaction {
         table,
         job,
         Kind.INSERT,
-        written -> listReplacedFiles(store, table, mode, written, table.getPartitionZone(job)));
+        written ->
+            listReplacedFiles(
+                store,
+                table,
+                mode,
+                written,
+                table.getPartitionZone(job),
+                hasSkippedFiles.getAsBoolean()));
   }
 
   private static Stream<FileEntry> listReplacedFiles(
-      FileStore store, DirectoryDefinition table, WriteMode mode, Set<String> written, ZoneId zone)
+      FileStore store,
+      DirectoryDefinition table,
+      WriteMode mode,
+      Set<String> written,
+      ZoneId zone,
+      boolean hasSkippedFiles)
       throws IOException {
     PartitionSelector selector = new PartitionSelector(table, zone);
     List<Field> columns = table.getPartitionFields();
@@ -189,9 +207,15 @@ final class DirectoryWrite implements ExternalTransaction {
     }
     // A file in a directory that is no valid partition fails the commit instead of being deleted.
     return selector
-        .listFiles(new TableDirectory(store, table.location(), table.options()), isReplaced)
+        .listReplacedFiles(new TableDirectory(store, table.location(), table.options()), isReplaced)
         .map(
             file -> {
+              if (hasSkippedFiles && selector.isUnionOutput(file) && !selector.isTableData(file)) {
+                throw new WillowException(
+                    ErrorCode.UNSUPPORTED,
+                    "The statement reads the table without the subdirectories of its partitions, and would delete %s. Move such files up into their partition's directory"
+                        .formatted(file.entry().location()));
+              }
               var _ = selector.getFileValues(file);
               return file.entry();
             });

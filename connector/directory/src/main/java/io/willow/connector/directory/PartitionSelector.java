@@ -17,11 +17,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which files and directories belong to a table, and to which of its partitions. */
 final class PartitionSelector {
+  private static final Pattern UNION_OUTPUT = Pattern.compile("/HIVE_UNION_SUBDIR_\\d+/[^/]*$");
+
   private final List<Field> columns;
   private final ZoneId zone;
   private final boolean isDeclared;
@@ -100,13 +103,34 @@ final class PartitionSelector {
 
   /** Returns the table's files, without listing a directory that {@code mayMatch} rejects. */
   Stream<Node> listFiles(TableDirectory directory, Predicate<List<Segment>> mayMatch) {
+    return listFiles(directory, mayMatch, this::isTableData);
+  }
+
+  /** Also returns the files that Hive has written for the partitions, but scans do not read. */
+  Stream<Node> listReplacedFiles(TableDirectory directory, Predicate<List<Segment>> isReplaced) {
+    return listFiles(directory, isReplaced, node -> isUnionOutput(node) || isTableData(node));
+  }
+
+  /**
+   * Hive writes each branch of a UNION ALL to a subdirectory of the partition. No other name proves
+   * that a subdirectory belongs to the table.
+   */
+  boolean isUnionOutput(Node node) {
+    return node.plainDepth() == 1
+        && node.segments().size() == columns.size()
+        && countMatchingSegments(node.segments()) == columns.size()
+        && UNION_OUTPUT.matcher(node.entry().location() + (node.isDirectory() ? "/" : "")).find();
+  }
+
+  private Stream<Node> listFiles(
+      TableDirectory directory, Predicate<List<Segment>> mayMatch, Predicate<Node> isIncluded) {
     Stream<Node> roots = Stream.concat(directory.getRoots().stream(), streamAddedPartitions());
     return directory
         .getWalker()
         .listFiles(
             roots.filter(root -> mayMatch.test(root.segments())),
             node -> {
-              boolean isData = isTableData(node);
+              boolean isData = isIncluded.test(node);
               if (!isData && node.isDirectory() && node.segments().size() == columns.size()) {
                 skippedSubdirectory = node.entry().location();
               }

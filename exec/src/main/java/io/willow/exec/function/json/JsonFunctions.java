@@ -119,8 +119,17 @@ public final class JsonFunctions {
     ValueText valueText = new ValueText(bound.createZone(), false);
     return call -> {
       patterns.loadPatterns(call);
-      new JsonWriter(valueText, call.getBoolean(4, true), patterns)
-          .write(call.getType(0), call.getAddress(0), call.getWriter(), call.getBuffer().next());
+      JsonWriter json = new JsonWriter(valueText, call.getBoolean(4, true), patterns);
+      if (call.getArgumentCount() > 5) {
+        json.writeNested(
+            call.getType(0),
+            call.getAddress(0),
+            call.getWriter(),
+            call.getBuffer().next(),
+            call.getString(5));
+      } else {
+        json.write(call.getType(0), call.getAddress(0), call.getWriter(), call.getBuffer().next());
+      }
       call.setWritten();
     };
   }

@@ -61,7 +61,7 @@ public record JsonWriter(
 
   void write(DataType type, long address, ByteWriter writer, ValueBuffer buffer) {
     if (type.isNested() && !type.equals(TypeCoercion.CALENDAR_INTERVAL)) {
-      writeNested(type, address, writer, buffer);
+      writeNested(type, address, writer, buffer, "");
       return;
     }
     boolean isLiteral =
@@ -104,12 +104,17 @@ public record JsonWriter(
     writer.writeByte('"');
   }
 
-  private void writeNested(DataType type, long view, ByteWriter writer, ValueBuffer buffer) {
+  /** {@code explicitNulls} has the digit 1 at the index of each field whose NULL is not omitted. */
+  void writeNested(
+      DataType type, long view, ByteWriter writer, ValueBuffer buffer, String explicitNulls) {
     writer.writeByte(type.kind() == TypeKind.ARRAY ? '[' : '{');
     int emptyLength = writer.length();
     boolean isStruct = type.kind() == TypeKind.STRUCT;
     for (ElementCursor cursor = new ElementCursor(type, view, buffer); cursor.advance(); ) {
-      if (isStruct && omitsNullFields && cursor.isNull()) {
+      if (isStruct
+          && omitsNullFields
+          && cursor.isNull()
+          && !explicitNulls.startsWith("1", cursor.index())) {
         continue;
       }
       if (writer.length() > emptyLength) {

@@ -74,6 +74,10 @@ final class BadRecords {
     reportProblem(() -> RecordReader.describeBadValue(line, column, text));
   }
 
+  boolean isBad() {
+    return isBad;
+  }
+
   /** Returns whether option {@code types} names {@code column}. */
   boolean isTyped(Field column) {
     return typedColumns.contains(HivePartitions.toKey(column.name()));

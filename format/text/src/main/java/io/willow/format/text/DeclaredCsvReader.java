@@ -1,10 +1,9 @@
 package io.willow.format.text;
 
 import io.willow.columnar.Schema;
-import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import java.util.Arrays;
-import java.util.List;
+import java.util.BitSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,8 @@ final class DeclaredCsvReader implements RecordReader {
   private final Schema columns;
   private final int[] fieldIndexes;
   private final String nullText;
-  private final List<String> columnsWithDefault;
+  private final MissingValues missingValues;
+  private final BitSet presentColumns = new BitSet();
 
   /** Spark checks the number of fields only if it reads all of them; otherwise this is -1. */
   private final long expectedFieldCount;
@@ -34,8 +34,7 @@ final class DeclaredCsvReader implements RecordReader {
       }
     }
     nullText = scan.options().get("nullvalue").orElse("");
-    columnsWithDefault =
-        scan.options().get(FileOptions.COLUMNS_WITH_DEFAULT).orElse("").lines().toList();
+    missingValues = new MissingValues(scan.options(), columns);
     expectedFieldCount =
         scan.format().readsAllFields()
             ? Arrays.stream(fieldIndexes).filter(index -> index >= 0).count()
@@ -57,23 +56,22 @@ final class DeclaredCsvReader implements RecordReader {
               "line %d has %d fields, but the table has %d columns"
                   .formatted(records.getLineNumber(), fields.length, expectedFieldCount));
     }
-    String missingColumn = null;
     for (int column = 0; column < fieldIndexes.length; column++) {
       int index = fieldIndexes[column];
-      if (index >= fields.length && columnsWithDefault.contains(columns.field(column).name())) {
-        missingColumn = columns.field(column).name();
-      }
+      presentColumns.set(column, index < fields.length);
       String text = index < 0 || index >= fields.length ? null : fields[index];
       if (text != null && !text.equals(nullText)) {
         row[column] = values.tryParse(columns.field(column).type(), text);
         if (row[column] == null) {
+          // As in Spark, a malformed field has the default too.
+          presentColumns.clear(column);
           badRecords.reportValue(records.getLineNumber(), columns.field(column), text);
         }
       }
     }
     boolean isKept = badRecords.finishRecord(row, records::getRecordText);
-    if (isKept && missingColumn != null) {
-      throw FileOptions.newMissingDefaultError(missingColumn);
+    if (isKept) {
+      missingValues.fillRow(row, presentColumns);
     }
     return RecordReader.toOutcome(isKept);
   }

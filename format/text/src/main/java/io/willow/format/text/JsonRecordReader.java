@@ -58,7 +58,7 @@ final class JsonRecordReader implements RecordReader {
   private final boolean rejectsUnknownKeys;
   private final Set<String> partitionKeys;
   private final DataType rowType;
-  private final int[] columnsWithDefault;
+  private final MissingValues missingValues;
 
   /** The columns for which the current record has a valid value or null. */
   private final BitSet presentColumns = new BitSet();
@@ -88,14 +88,7 @@ final class JsonRecordReader implements RecordReader {
             && !options.has("unknown-keys")
             && scan.format().readsAllFields();
     rowType = DataType.struct(scan.columns().fields());
-    columnsWithDefault =
-        options
-            .get(FileOptions.COLUMNS_WITH_DEFAULT)
-            .orElse("")
-            .lines()
-            .mapToInt(scan.columns()::indexOf)
-            .filter(index -> index >= 0)
-            .toArray();
+    missingValues = new MissingValues(options, scan.columns());
   }
 
   static boolean ignoresKeyCase(FileOptions options) {
@@ -113,13 +106,11 @@ final class JsonRecordReader implements RecordReader {
     if (result == JsonRecords.Result.MALFORMED) {
       Arrays.fill(row, null);
     }
-    boolean isKept = badRecords.finishRecord(row, parser::getRecordText);
-    for (int index : columnsWithDefault) {
-      if (isKept && !presentColumns.get(index)) {
-        throw FileOptions.newMissingDefaultError(rowType.children().get(index).name());
-      }
+    // As in Spark, a malformed record has no defaults.
+    if (!badRecords.isBad()) {
+      missingValues.fillRow(row, presentColumns);
     }
-    return RecordReader.toOutcome(isKept);
+    return RecordReader.toOutcome(badRecords.finishRecord(row, parser::getRecordText));
   }
 
   private void readFields(DataType struct, @Nullable Object[] fields, boolean isRow)

@@ -2,10 +2,12 @@ package io.willow.spi;
 
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 
 /** The connector of plain directories, which also reads and writes paths without a table. */
 public interface FileConnector extends Connector {
+  /** Starts the name of a subdirectory in which Hive has written a part of a partition. */
+  String UNION_DIRECTORY_PREFIX = "HIVE_UNION_SUBDIR_";
+
   /** The connector's name in stored records. */
   String NAME = "hive";
 
@@ -27,11 +29,14 @@ public interface FileConnector extends Connector {
   /** Returns the files, directories and globs of a table of this connector; none for another's. */
   List<String> listLocations(TableRecord record);
 
-  /** Returns true only if an overwrite keeps the plain subdirectories of the table's partitions. */
+  /**
+   * Returns true only if an overwrite keeps the plain subdirectories of the table's partitions,
+   * other than those of {@link #UNION_DIRECTORY_PREFIX}.
+   */
   boolean keepsSubdirectories(TableRecord record);
 
   /** Returns a caching search for the targets of the links through which a location has rows. */
-  BiFunction<String, RowScope, List<String>> createLinkFinder();
+  LinkFinder createLinkFinder();
 
   /** Describes the columns of a table that may be meant as another type. */
   List<String> listWarnings(TableRecord record);

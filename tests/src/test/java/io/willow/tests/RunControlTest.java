@@ -238,19 +238,16 @@ class RunControlTest {
     "year=1/day=1, '', true, SKIPPED",
     "day=1, '', day = 1, SKIPPED",
     "day=1, '', day = 2, COMMITTED",
-    "latest, /l*, true, SKIPPED"
+    "latest, /l*, true, SKIPPED",
+    "part.parquet, '', true, SKIPPED",
+    "day=1/part.parquet, '', day = 1, SKIPPED",
+    "day=1/part.parquet, '', day = 2, COMMITTED",
+    "day=1/plain, '', true, SKIPPED"
   })
   void readerOfALinkedPartitionDependsOnTheWriterOfItsTarget(
       String link, String pattern, String condition, JobState expected) throws IOException {
     assertThat(readLinkAfterFailedWriter(link, "parquet.`%s" + pattern + "` WHERE " + condition))
         .isEqualTo(expected);
-  }
-
-  @Test
-  @ExpectedToFail("A submission does not examine the files of a location")
-  void readerOfALinkedFileDependsOnTheWriterOfItsTarget() throws IOException {
-    assertThat(readLinkAfterFailedWriter("part.parquet", "parquet.`%s`"))
-        .isEqualTo(JobState.SKIPPED);
   }
 
   @Test

@@ -13,10 +13,10 @@ import io.willow.format.text.CsvTableDialect;
 import io.willow.spi.CommitLog;
 import io.willow.spi.FileConnector;
 import io.willow.spi.JobContext;
+import io.willow.spi.LinkFinder;
 import io.willow.spi.PartitionField;
 import io.willow.spi.PinnedListings;
 import io.willow.spi.RecordSwap;
-import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
@@ -25,7 +25,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Directories of Parquet, CSV and JSON files. */
@@ -53,7 +52,7 @@ public final class DirectoryConnector implements FileConnector {
   }
 
   @Override
-  public BiFunction<String, RowScope, List<String>> createLinkFinder() {
+  public LinkFinder createLinkFinder() {
     return new PartitionLinks(store)::listTargets;
   }
 

@@ -4,33 +4,28 @@ import io.willow.columnar.WillowException;
 import io.willow.filesystem.FileStore;
 import io.willow.filesystem.FileStores;
 import io.willow.spi.Globs;
+import io.willow.spi.LinkFinder;
 import io.willow.spi.RowScope;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
-/**
- * Finds where the symbolic links among a location's partition directories, and among the matches of
- * its wildcards, lead. It does not examine each file, because a submission waits for it.
- */
-final class PartitionLinks {
+/** Finds where the symbolic links beneath a location, and among its wildcards' matches, lead. */
+final class PartitionLinks implements LinkFinder {
   /** Each target becomes a lock in the log record of a job. */
   private static final int MAX_TARGET_COUNT = 256;
 
-  private static final int MAX_PARTITION_DEPTH = 16;
-
-  /** Bounds the time and heap of one search. */
-  private static final int MAX_ENTRIES_PER_LEVEL = 100_000;
-
-  private record Request(String location, RowScope rows) {}
+  private record Request(String location, RowScope rows, boolean isWrite) {}
 
   private final FileStore storage;
   private final Map<Request, List<String>> cachedTargets = new HashMap<>();
@@ -39,42 +34,57 @@ final class PartitionLinks {
     this.storage = storage;
   }
 
-  /** Omits the partitions outside {@code rows}. */
-  List<String> listTargets(String location, RowScope rows) {
-    return cachedTargets.computeIfAbsent(new Request(location, rows), this::findTargets);
+  @Override
+  public List<String> listTargets(String location, RowScope rows, boolean isWrite) {
+    return cachedTargets.computeIfAbsent(new Request(location, rows, isWrite), this::findTargets);
   }
 
   private List<String> findTargets(Request request) {
-    List<String> targets = new ArrayList<>();
+    if (FileStores.isRemote(request.location)) {
+      return List.of();
+    }
+    Set<String> targets = new LinkedHashSet<>();
+    Predicate<String> mayBeUsed =
+        name ->
+            name.contains("=")
+                ? RowScope.parseDirectoryNames(List.of(name)).mayOverlap(request.rows)
+                : !request.isWrite;
     try {
-      if (FileStores.getCapabilities(request.location).hasSymbolicLinks()) {
-        List<Path> level = expandWildcards(Path.of(request.location), targets);
-        // A table's partitions have one depth, so one directory with files ends the search.
-        for (int depth = 0;
-            depth < MAX_PARTITION_DEPTH && (depth == 0 || hasPartitions(level));
-            depth++) {
-          level =
-              listChildren(
-                  level,
-                  name ->
-                      name.contains("=")
-                          && RowScope.parseDirectoryNames(List.of(name)).mayOverlap(request.rows),
-                  targets);
-        }
+      List<Path> level = expandWildcards(Path.of(request.location), targets);
+      // Links may form a cycle.
+      Set<Path> visited = new HashSet<>(level);
+      while (!level.isEmpty()) {
+        level = listChildren(level, mayBeUsed, targets).stream().filter(visited::add).toList();
       }
     } catch (WillowException | InvalidPathException reportedByItsJob) {
       return List.of();
     }
-    return targets.size() <= MAX_TARGET_COUNT
-        ? targets
-        : targets.reversed().stream()
-            .map(target -> target.replaceFirst("(/[^/=]+=[^/]*)+$", ""))
-            .distinct()
-            .limit(MAX_TARGET_COUNT)
-            .toList();
+    return mergeTargets(List.copyOf(targets));
   }
 
-  private List<Path> expandWildcards(Path location, List<String> targets) {
+  /** Replaces the deepest targets by their parents, whose locks cover them. */
+  private static List<String> mergeTargets(List<String> targets) {
+    List<String> merged = targets;
+    while (merged.size() > MAX_TARGET_COUNT) {
+      int maxDepth = merged.stream().mapToInt(PartitionLinks::getDepth).max().orElseThrow();
+      merged =
+          merged.stream()
+              .map(target -> getDepth(target) < maxDepth ? target : getParent(target))
+              .distinct()
+              .toList();
+    }
+    return merged;
+  }
+
+  private static int getDepth(String location) {
+    return Path.of(location).getNameCount();
+  }
+
+  private static String getParent(String location) {
+    return location.substring(0, Math.max(1, location.lastIndexOf('/')));
+  }
+
+  private List<Path> expandWildcards(Path location, Set<String> targets) {
     return location.getParent() instanceof Path parent
             && PathGlobs.isPattern(location.toString())
             && !Files.exists(location)
@@ -85,49 +95,32 @@ final class PartitionLinks {
         : List.of(location);
   }
 
-  private boolean hasPartitions(List<Path> directories) {
-    return directories.stream()
-        .map(directory -> listNames(directory, _ -> true, MAX_ENTRIES_PER_LEVEL))
-        .filter(names -> !names.isEmpty())
-        .limit(1)
-        .flatMap(List::stream)
-        .anyMatch(name -> name.contains("="));
-  }
-
   /**
-   * Returns the children with their links resolved, and adds the links' targets to {@code targets}.
+   * Returns the subdirectories and resolved links, and adds the links' targets to {@code targets}.
    */
   private List<Path> listChildren(
-      List<Path> parents, Predicate<String> nameFilter, List<String> targets) {
+      List<Path> parents, Predicate<String> nameFilter, Set<String> targets) {
     List<Path> children = new ArrayList<>();
     for (Path parent : parents) {
-      for (String name : listNames(parent, nameFilter, MAX_ENTRIES_PER_LEVEL - children.size())) {
-        Path child = parent.resolve(name);
-        if (Files.isSymbolicLink(child)) {
-          targets.add(storage.resolveLocation(child.toString()));
-          child = Path.of(targets.getLast());
+      for (LinkListings.Entry entry : listEntries(parent)) {
+        if (nameFilter.test(entry.name())) {
+          Path child = parent.resolve(entry.name());
+          if (entry.isLink()) {
+            child = Path.of(storage.resolveLocation(child.toString()));
+            targets.add(child.toString());
+          }
+          children.add(child);
         }
-        children.add(child);
       }
     }
     return children.stream().distinct().toList();
   }
 
-  private List<String> listNames(Path directory, Predicate<String> nameFilter, int maxCount) {
-    if (maxCount == 0 || !Files.isDirectory(directory)) {
-      return List.of();
-    }
+  private List<LinkListings.Entry> listEntries(Path directory) {
     try {
       storage.checkAllowed(directory.toString());
-      try (Stream<Path> children = Files.list(directory)) {
-        return children
-            .map(child -> String.valueOf(child.getFileName()))
-            .filter(name -> !DirectoryWalker.isHidden(name) && nameFilter.test(name))
-            .limit(maxCount)
-            .sorted()
-            .toList();
-      }
-    } catch (IOException | UncheckedIOException | WillowException reportedByItsJob) {
+      return LinkListings.listEntries(directory);
+    } catch (IOException | DirectoryIteratorException | WillowException reportedByItsJob) {
       return List.of();
     }
   }

@@ -12,6 +12,7 @@ import io.willow.filesystem.FileEntry;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.plan.file.ScanSplit;
+import io.willow.spi.FileConnector;
 import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which files and directories belong to a table, and to which of its partitions. */
 final class PartitionSelector {
-  private static final Pattern UNION_OUTPUT = Pattern.compile("/HIVE_UNION_SUBDIR_\\d+/[^/]*$");
+  private static final Pattern UNION_OUTPUT =
+      Pattern.compile("/" + FileConnector.UNION_DIRECTORY_PREFIX + "\\d+/[^/]*$");
 
   private final List<Field> columns;
   private final ZoneId zone;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.willow.coordinator.planning.JobOrdering.Node;
 import io.willow.coordinator.state.LocationIndex;
 import io.willow.coordinator.state.LocationLock;
+import io.willow.spi.FileConnector;
 import io.willow.spi.RowScope;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -91,13 +92,15 @@ final class LocationOrdering {
 
     /** Returns the jobs that delete the files at {@code inner}, which is a plain subdirectory. */
     Stream<Node> selectDeleters(LocationLock inner) {
+      boolean isUnionOutput = inner.location().contains("/" + FileConnector.UNION_DIRECTORY_PREFIX);
       // No table name has a slash.
       return inner.findOverlap(lock) instanceof LocationLock.Overlap overlap
               && overlap.isInner()
               && !overlap.isOneTable()
               && (overlap.isInPartition() || lock.name().contains("/"))
           ? selectWriters(overlap, RowScope.ALL).values().stream()
-              .filter(node -> !node.summary.keepsRows() && !node.keepsSubdirectories)
+              .filter(
+                  node -> !node.summary.keepsRows() && (isUnionOutput || !node.keepsSubdirectories))
           : Stream.of();
     }
   }

@@ -4,6 +4,7 @@ import io.willow.columnar.DataType;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.TableDefinition;
+import io.willow.spi.LinkFinder;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
 import io.willow.sql.TargetFiles;
@@ -13,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -25,7 +25,7 @@ public final class NameDefinitions {
   private final Map<String, List<String>> locations;
   private final Map<String, TableDefinition> storedTables;
   private final UnaryOperator<String> locationResolver;
-  private final BiFunction<String, RowScope, List<String>> linkFinder;
+  private final LinkFinder linkFinder;
   private final Predicate<TableRecord> keepsSubdirectories;
   private final Map<String, String> resolvedLocations = new HashMap<>();
 
@@ -38,7 +38,7 @@ public final class NameDefinitions {
       Map<String, List<String>> locations,
       Map<String, TableDefinition> storedTables,
       UnaryOperator<String> locationResolver,
-      BiFunction<String, RowScope, List<String>> linkFinder,
+      LinkFinder linkFinder,
       Predicate<TableRecord> keepsSubdirectories) {
     this.keepsSubdirectories = keepsSubdirectories;
     this.storedTables = storedTables;
@@ -139,7 +139,8 @@ public final class NameDefinitions {
   private List<LocationLock> createLocks(
       String name, String location, RowScope rows, boolean isWrite) {
     String resolved = resolveLocation(location);
-    return Stream.concat(Stream.of(resolved), linkFinder.apply(resolved, rows).stream())
+    return Stream.concat(
+            Stream.of(resolved), linkFinder.listTargets(resolved, rows, isWrite).stream())
         .map(reached -> new LocationLock(name, reached, isWrite))
         .toList();
   }

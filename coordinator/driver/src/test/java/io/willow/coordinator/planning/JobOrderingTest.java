@@ -369,7 +369,7 @@ class JobOrderingTest {
                         "instants",
                         defineTable(DataType.TIMESTAMP)),
                     location -> location,
-                    (location, _) -> location.equals("/linked") ? List.of("/d") : List.of(),
+                    (location, _, _) -> location.equals("/linked") ? List.of("/d") : List.of(),
                     record -> record.properties().containsKey("hive.option.declared-partitions")),
             _ -> new BitSet())
         .createSpecs(_ -> 1_000);

@@ -169,7 +169,7 @@ class LocationOrderingModelTest {
                             "audit", List.of("/lake/sales/_audit")),
                         Map.of(),
                         location -> location,
-                        (_, _) -> List.of(),
+                        (_, _, _) -> List.of(),
                         _ -> false),
                 _ -> new BitSet())
             .createSpecs(_ -> 1_000);

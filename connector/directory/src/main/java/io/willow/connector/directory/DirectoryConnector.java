@@ -53,7 +53,7 @@ public final class DirectoryConnector implements FileConnector {
 
   @Override
   public LinkFinder createLinkFinder() {
-    return new PartitionLinks(store)::listTargets;
+    return new PartitionLinks(store);
   }
 
   @Override

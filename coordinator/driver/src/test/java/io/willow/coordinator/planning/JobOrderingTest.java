@@ -295,12 +295,15 @@ class JobOrderingTest {
         .isSorted();
   }
 
-  @Test
-  void overwriteThatWouldDeleteALaterJobsOutputFailsAsACycle() {
+  @ParameterizedTest
+  @CsvSource({"attached, /d/p=1/rejects", "declared, /declared/p=1/HIVE_UNION_SUBDIR_1"})
+  void overwriteThatWouldDeleteALaterJobsOutputFailsAsACycle(String table, String directory) {
     assertThat(
             orderFiles(
-                "INSERT OVERWRITE attached PARTITION (p = 1) TABLE clean",
-                "INSERT OVERWRITE DIRECTORY '/d/p=1/rejects' USING csv SELECT 1; CREATE TABLE clean AS SELECT 1"))
+                "INSERT OVERWRITE " + table + " PARTITION (p = 1) TABLE clean",
+                "INSERT OVERWRITE DIRECTORY '"
+                    + directory
+                    + "' USING csv SELECT 1; CREATE TABLE clean AS SELECT 1"))
         .allMatch(job -> job.statement() instanceof JobSpec.Invalid);
   }
 

@@ -160,7 +160,7 @@ final class HybridRegex implements Regex {
         (hasDisputedBoundary || prefersBacktracking())
             && getBacktrackingRegex(text.length, hasDisputedBoundary) != null;
     BacktrackingRegex exact = countedGroups.affectsMatching() ? exactFallback : null;
-    return backtracks || exact != null
+    return (backtracks || exact != null)
         ? createMatcher(call, text, 0, text.length, exact).find()
         : occursInLinearTime(call, Utf8Input.trusted(text));
   }

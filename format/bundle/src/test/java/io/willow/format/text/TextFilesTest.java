@@ -120,6 +120,11 @@ class TextFilesTest {
             "long integer beside a decimal comma",
             "id;v\n1;9007199254740993\n2;0,25\n",
             "[[1, 9007199254740993.00], [2, 0.25]]"),
+        arguments(
+            "grouped long integer",
+            "id;v\n1;9.007.199.254.740.993\n2;0,5\n",
+            "[[1, 9007199254740993.0], [2, 0.5]]"),
+        arguments("sep line", "sep=,\n,name,\n0,ann,\n1,bob,\n", "[[0, ann], [1, bob]]"),
         arguments("pandas", ",name\n0,ann\n1,bob\n2,cat\n", "[[0, ann], [1, bob], [2, cat]]"),
         arguments(
             "write.csv", "\"\",\"name\"\n\"1\",\"ann\"\n\"2\",\"bob\"\n", "[[1, ann], [2, bob]]"),

@@ -169,7 +169,8 @@ final class ColumnProfile {
   private boolean testHypothesis(Hypothesis hypothesis, Example value) {
     Object first = TextValues.tryParse(hypothesis.type, value.text, american);
     Object second = TextValues.tryParse(hypothesis.type, value.text, european);
-    if (first instanceof Long integer && (long) integer.doubleValue() != integer) {
+    if ((first == null ? second : first) instanceof Long integer
+        && (long) integer.doubleValue() != integer) {
       roundedInteger = value;
     }
     if (first instanceof Double) {

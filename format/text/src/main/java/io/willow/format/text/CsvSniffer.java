@@ -70,7 +70,11 @@ final class CsvSniffer {
         List<String> fields = records.get(index).getFields();
         long usedCount = countFilledFields(records.get(index));
         // pandas leaves the name of its index column empty.
-        boolean isIndexHeader = width == 2 && fields.getFirst().isEmpty();
+        boolean isIndexHeader =
+            fields.getFirst().isEmpty()
+                && (width == 2
+                    || (width == 3
+                        && records.stream().allMatch(row -> CsvRecords.countUsedFields(row) <= 2)));
         if (2 * usedCount > width || isIndexHeader) {
           return index;
         }

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /** What the first records of a CSV file show about whether the first one is a header. */
 sealed interface HeaderEvidence {
-  /** A column of numbers, dates or booleans starts with a word. */
+  /** A column of numbers, dates or booleans starts with a word, or row numbers have no name. */
   record Proven() implements HeaderEvidence {}
 
   /** All columns are text, and the first record reads like names. */
@@ -42,6 +42,7 @@ sealed interface HeaderEvidence {
       if (field.isEmpty() || TextValues.isNullMarker(field)) {
         // pandas leaves the name of its index column empty, and some writers end lines so.
         boolean isIndex = index == 0 && field.isEmpty() && isRowNumbering(values);
+        isProven |= isIndex && values.size() > 1;
         doubtfulField = values.isEmpty() || isIndex ? doubtfulField : field;
       } else if (2 * values.stream().filter(HeaderEvidence::isTyped).count() > values.size()) {
         isProven = true;

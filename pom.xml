@@ -21,6 +21,9 @@
     <module>format/parquet</module>
     <module>format/text</module>
     <module>format/bundle</module>
+    <module>filesystem/hdfs</module>
+    <module>filesystem/hadoop</module>
+    <module>filesystem/minicluster</module>
     <module>exec</module>
     <module>rpc</module>
     <module>spi</module>
@@ -50,6 +53,7 @@
     <distribution.skip>true</distribution.skip>
     <test.heap>2g</test.heap>
     <aws.version>2.59.7</aws.version>
+    <hadoop.version>3.5.0</hadoop.version>
     <jackson.version>2.22.3</jackson.version>
   </properties>
 

@@ -85,6 +85,31 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- Both only need to be built: Hadoop runs in other class loaders and processes. -->
+    <dependency>
+      <groupId>io.willow</groupId>
+      <artifactId>willow-filesystem-hadoop</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.willow</groupId>
+      <artifactId>willow-filesystem-minicluster</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 
   <profiles>

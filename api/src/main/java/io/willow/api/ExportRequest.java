@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNullElse;
  *
  * @param id the idempotency key: a repetition has the outcome of the first request. Generated if it
  *     is omitted
- * @param directory an absolute path or an {@code s3://} URI that is new or empty
+ * @param directory an absolute path or an {@code s3://} or {@code hdfs://} URI that is new or empty
  * @param partitioned whether partition columns become {@code name=value} directories
  */
 public record ExportRequest(String id, String name, String directory, boolean partitioned) {

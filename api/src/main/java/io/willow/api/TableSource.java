@@ -6,7 +6,7 @@ import java.util.Map;
  * Files to attach or import.
  *
  * @param id the idempotency key, chosen by the client
- * @param path an absolute path or an {@code s3://} URI, of a file or a directory
+ * @param path an absolute path or an {@code s3://} or {@code hdfs://} URI, of a file or a directory
  * @param options format options; see docs/files.md
  * @param replace whether an existing table of this name is replaced
  */

@@ -49,7 +49,7 @@ final class ClusterUpCommand implements Callable<Integer> {
       names = "--allow-path",
       paramLabel = "PATH",
       description =
-          "A directory or s3:// prefix that jobs may read and write. Default: the working directory"
+          "A directory, or an s3:// or hdfs:// prefix, that jobs may read and write. Default: the working directory"
               + " of the first start.")
   List<String> allowedPaths = new ArrayList<>();
 
@@ -299,6 +299,13 @@ final class ClusterUpCommand implements Callable<Integer> {
         throw new IllegalArgumentException("an allowed path cannot contain a comma: " + locations);
       }
       properties.setProperty("allow-path", String.join(",", locations));
+    }
+    // A later start of a node may have another environment.
+    if (HostSettings.allowsHdfs(properties.getProperty("allow-path"))
+        && System.getenv("HADOOP_CONF_DIR") instanceof String configurationDirectory) {
+      properties.putIfAbsent(
+          HostSettings.NODE_PROPERTY_PREFIX + "hdfs.conf-dir",
+          Path.of(configurationDirectory).toAbsolutePath().toString());
     }
     if (!dataDirectories.isEmpty()) {
       List<String> paths =

@@ -26,7 +26,7 @@ final class TableCommand {
     @Parameters(
         index = "1",
         paramLabel = "PATH",
-        description = "A file, a directory or an s3:// URI.")
+        description = "A file, a directory or an s3:// or hdfs:// URI.")
     String path = "";
 
     @Option(

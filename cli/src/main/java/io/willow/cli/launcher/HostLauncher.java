@@ -413,7 +413,11 @@ public final class HostLauncher {
       throws IOException, InterruptedException {
     HostSettings fitted = readStartSettings();
     WorkerJvmOptions options =
-        new WorkerJvmOptions(fitted.workerMemoryBytes(), fitted.workerCores(), directory.usesTls());
+        new WorkerJvmOptions(
+            fitted.workerMemoryBytes(),
+            fitted.workerCores(),
+            directory.usesTls(),
+            fitted.usesHdfs());
     Properties configuration = createConfiguration(id, port);
     configuration.setProperty("worker.restored", Boolean.toString(isRestored));
     configuration.setProperty("worker.data-dirs", joinPaths(dataDirectories.listDirectories(id)));
@@ -476,6 +480,7 @@ public final class HostLauncher {
             .flatMap(List::stream)
             .map(Path::toString)
             .collect(Collectors.joining(",")));
+    configuration.setProperty("library.directory", NodeProgram.getLibraryDirectory().toString());
     configuration.setProperty("memory.policy", settings.memoryPolicy());
     if (directory.usesTls()) {
       configuration.setProperty("tls.keystore", directory.getKeyStoreFile().toString());

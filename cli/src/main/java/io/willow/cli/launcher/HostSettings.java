@@ -37,7 +37,8 @@ public record HostSettings(
   /** Keys with this prefix are passed to every node without it. */
   public static final String NODE_PROPERTY_PREFIX = "set.";
 
-  static final long MIN_WORKER_MEMORY_BYTES = 256L << 20;
+  private static final long MIN_WORKER_MEMORY_BYTES = 256L << 20;
+  private static final long MIN_HDFS_WORKER_MEMORY_BYTES = 384L << 20;
   private static final List<String> MEMORY_POLICIES =
       List.of("elastic", "shrink-all", "peak", "equal-share");
 
@@ -46,10 +47,31 @@ public record HostSettings(
       throw new IllegalArgumentException(
           "worker-memory must be at least 256m, got " + ByteSizes.formatSize(workerMemoryBytes));
     }
+    if (workerCount > 0
+        && allowsHdfs(allowedPaths)
+        && workerMemoryBytes < MIN_HDFS_WORKER_MEMORY_BYTES) {
+      throw new IllegalArgumentException(
+          "worker-memory must be at least %s with an hdfs:// allow-path, since Hadoop's client counts against it; got %s"
+              .formatted(
+                  ByteSizes.formatSize(MIN_HDFS_WORKER_MEMORY_BYTES),
+                  ByteSizes.formatSize(workerMemoryBytes)));
+    }
     if (!MEMORY_POLICIES.contains(memoryPolicy)) {
       throw new IllegalArgumentException(
           "memory-policy must be one of " + MEMORY_POLICIES + ", got '" + memoryPolicy + "'");
     }
+  }
+
+  public static boolean allowsHdfs(String allowedPaths) {
+    return ("," + allowedPaths).contains(",hdfs:");
+  }
+
+  boolean usesHdfs() {
+    return allowsHdfs(allowedPaths);
+  }
+
+  long getMinWorkerMemoryBytes() {
+    return usesHdfs() ? MIN_HDFS_WORKER_MEMORY_BYTES : MIN_WORKER_MEMORY_BYTES;
   }
 
   /** Returns the entries of the configuration file, or none if it does not exist. */

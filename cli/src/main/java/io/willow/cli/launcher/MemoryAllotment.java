@@ -24,7 +24,7 @@ public record MemoryAllotment(long workerMemoryBytes, long coordinatorHeapBytes)
         limitBytes - LAUNCHER_BYTES - coordinatorCount * COORDINATOR_OVERHEAD_BYTES;
     long minHeapBytes = Math.min(MIN_COORDINATOR_HEAP_BYTES, settings.coordinatorHeapBytes());
     long shortfallBytes =
-        workerCount * HostSettings.MIN_WORKER_MEMORY_BYTES
+        workerCount * settings.getMinWorkerMemoryBytes()
             + coordinatorCount * minHeapBytes
             - availableBytes;
     if (shortfallBytes > 0) {
@@ -41,7 +41,7 @@ public record MemoryAllotment(long workerMemoryBytes, long coordinatorHeapBytes)
             Math.max(
                 availableBytes - workerCount * settings.workerMemoryBytes(),
                 limitBytes / COORDINATOR_HEAP_DIVISOR),
-            availableBytes - workerCount * HostSettings.MIN_WORKER_MEMORY_BYTES);
+            availableBytes - workerCount * settings.getMinWorkerMemoryBytes());
     long heapBytes =
         Math.clamp(
             allHeapsBytes / Math.max(1, coordinatorCount) / MIB * MIB,

@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 
 /** Divides a worker's memory limit between the JVM and the pool, and caps each part of the JVM. */
-public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
+public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls, boolean usesHdfs) {
   private static final long MEGABYTE = 1L << 20;
 
   /** The classes and compiled code of TLS. See journal/resident-size.md. */
@@ -14,22 +14,32 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
   /** On starved CPUs, TLS workers exceeded their target by up to 20 MB, and others by 4. */
   private static final long TLS_SLACK_BYTES = 8 * MEGABYTE;
 
+  /**
+   * The classes, compiled code, threads and socket buffers of Hadoop's client. See journal/hdfs.md.
+   */
+  private static final long HDFS_OVERHEAD_BYTES = 48 * MEGABYTE;
+
+  /** Its configuration, connections and packets. */
+  private static final long HDFS_HEAP_BYTES = 24 * MEGABYTE;
+
   /** Committed only if several heap budgets are exhausted at once. The pool then shrinks. */
   private static final long EXTRA_HEAP_MEGABYTES = 12;
 
   public WorkerJvmOptions(long limitBytes, int cores) {
-    this(limitBytes, cores, false);
+    this(limitBytes, cores, /* usesTls= */ false, /* usesHdfs= */ false);
   }
 
   /** The heap holds plans, page handles and task stacks, so it grows slowly with the pool. */
   long getHeapBytes() {
-    return Math.min(20 * MEGABYTE + limitBytes / 16, 128 * MEGABYTE + limitBytes / 40);
+    return Math.min(20 * MEGABYTE + limitBytes / 16, 128 * MEGABYTE + limitBytes / 40)
+        + (usesHdfs ? HDFS_HEAP_BYTES : 0);
   }
 
   /** Covers metaspace, code cache, compiler arenas, thread stacks and mapped JDK files. */
   private long getNativeOverheadBytes() {
     return Math.min(94 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128)
-        + (usesTls ? TLS_OVERHEAD_BYTES : 0);
+        + (usesTls ? TLS_OVERHEAD_BYTES : 0)
+        + (usesHdfs ? HDFS_OVERHEAD_BYTES : 0);
   }
 
   /** A small worker commits only the heap that it uses, and lends the rest to the pool. */
@@ -108,7 +118,7 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
         // Compiled code grows with the variety of queries, and must stay within the slack. Its own
         // segment keeps a full cache from failing the creation of adapters.
         "-XX:ReservedCodeCacheSize="
-            + (limitBytes >= 512 * MEGABYTE ? "48m" : usesTls ? "36m" : "32m"),
+            + (limitBytes >= 512 * MEGABYTE || usesHdfs ? "48m" : usesTls ? "36m" : "32m"),
         "-XX:+SegmentedCodeCache",
         // Growth of the code cache by this percentage triggers a full GC: 120 ms on a 64 GB worker.
         "-XX:SweeperThreshold=" + (isSmall() ? 15 : 90),

@@ -102,7 +102,11 @@ public final class ExternalStorage implements FileStore {
 
   @Override
   public String resolveLocation(String location) {
-    return getStore(location).resolveLocation(location);
+    try {
+      return getStore(location).resolveLocation(location);
+    } catch (WillowException _) {
+      return location;
+    }
   }
 
   @Override

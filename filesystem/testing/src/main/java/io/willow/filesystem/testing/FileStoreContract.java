@@ -177,6 +177,7 @@ public abstract class FileStoreContract {
 
     assertThat(getStore().discardVersion(current, resolvePath("trash"))).isTrue();
     assertThat(getStore().findEntry(current.location())).isNull();
+    getStore().deleteDirectory(resolvePath("trash"));
     assertErrorCode(ErrorCode.FILE_CHANGED, () -> getStore().readFile(current));
   }
 

@@ -18,6 +18,7 @@ import io.willow.coordinator.raft.LogConsumer;
 import io.willow.coordinator.raft.RaftNode;
 import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.ReplicatedLog;
+import io.willow.coordinator.runtime.StateCodec;
 import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.service.BlockFile;
 import io.willow.coordinator.service.CheckService;
@@ -35,7 +36,7 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
-import io.willow.coordinator.state.StateCodec;
+import io.willow.coordinator.state.migration.FirstReleaseViewMarker;
 import io.willow.filesystem.CredentialRefresher;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.InputFile;
@@ -409,6 +410,8 @@ public final class CoordinatorNode implements AutoCloseable {
 
   /** Moves entries and snapshots between Ratis's threads and the event loop. */
   private final class RaftBridge implements ReplicatedLog, LogConsumer {
+    private final FirstReleaseViewMarker viewMarker = new FirstReleaseViewMarker();
+
     @Override
     public void append(LogEntry entry) {
       int featureLevel = controlPlane.getState().getMembers().getFeatureLevel();
@@ -434,15 +437,11 @@ public final class CoordinatorNode implements AutoCloseable {
     @Override
     public void applyEntry(byte[] bytes) {
       LogEntry entry = StateCodec.ENTRY.decode(bytes);
-      applyOnLoop(bytes, () -> controlPlane.applyEntry(entry));
-    }
-
-    private void applyOnLoop(byte[] bytes, Runnable change) {
-      int formatVersion = StateCodec.readVersion(bytes);
+      int version = StateCodec.readVersion(bytes);
       loop.execute(
           () -> {
-            change.run();
-            controlPlane.getState().observeFormatVersion(formatVersion);
+            controlPlane.applyEntry(entry);
+            viewMarker.onEntryApplied(controlPlane.getState().getCatalog(), version);
           });
     }
 
@@ -455,7 +454,12 @@ public final class CoordinatorNode implements AutoCloseable {
     @Override
     public void restoreSnapshot(byte[] bytes) {
       ClusterState.Snapshot snapshot = StateCodec.SNAPSHOT.decode(bytes);
-      applyOnLoop(bytes, () -> controlPlane.restoreSnapshot(snapshot));
+      int version = StateCodec.readVersion(bytes);
+      loop.execute(
+          () -> {
+            controlPlane.restoreSnapshot(snapshot);
+            viewMarker.onSnapshotRestored(controlPlane.getState().getCatalog(), version);
+          });
     }
 
     @Override

@@ -2,9 +2,9 @@ package io.willow.coordinator.catalog;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.Job;
-import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.format.table.SplitPlanner;

@@ -4,11 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.coordinator.state.LocationLock;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.plan.node.JobPlan;
 import io.willow.plan.node.PlanNode;
 import io.willow.spi.PartitionField;
-import io.willow.spi.RowScope;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.PlannedStatement;
@@ -106,7 +105,7 @@ record BranchCheck(SnapshotContext context, List<LocationLock> locks) {
                     .anyMatch(
                         write ->
                             write.name().equals(writer.summary.target())
-                                && mayListFiles(read, write, writer.summary.writeScope())
+                                && read.mayListFiles(write, writer.summary.writeScope())
                                 && scansSubdirectory(scan, listSegments(read, write), writer)
                                 && writesSubdirectory(writer, listSegments(write, read))));
   }
@@ -195,14 +194,5 @@ record BranchCheck(SnapshotContext context, List<LocationLock> locks) {
     } catch (WillowException otherType) {
       return Map.of();
     }
-  }
-
-  /**
-   * Returns whether {@code read} may list, under another name, the {@code rows} of {@code write}.
-   */
-  static boolean mayListFiles(LocationLock read, LocationLock write, RowScope rows) {
-    return !read.name().equals(write.name())
-        && read.findOverlap(write) instanceof LocationLock.Overlap overlap
-        && overlap.otherRows().mayOverlap(rows);
   }
 }

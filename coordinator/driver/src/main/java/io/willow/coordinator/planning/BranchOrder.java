@@ -1,7 +1,8 @@
 package io.willow.coordinator.planning;
 
+import io.willow.coordinator.dependency.AccessSet;
+import io.willow.coordinator.dependency.AccessSet.Conflict;
 import io.willow.coordinator.state.JobSpec;
-import io.willow.coordinator.state.LocationLock;
 import io.willow.sql.script.BranchMarkers;
 import io.willow.sql.script.MultiInserts;
 import io.willow.sql.script.Script;
@@ -9,7 +10,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Runs the branches of a multi-insert so that none reads what an earlier one writes. Locks can
@@ -50,50 +50,19 @@ public record BranchOrder(List<Integer> indexes, int checkPosition) {
 
   /** Returns the readers of a branch's rows, and their writers that are written before it. */
   private static BitSet findPredecessors(List<JobSpec> branches, int index) {
-    JobSpec branch = branches.get(index);
+    AccessSet branch = branches.get(index).getAccessSet();
     BitSet predecessors = new BitSet();
     for (int otherIndex = 0; otherIndex < branches.size(); otherIndex++) {
-      JobSpec other = branches.get(otherIndex);
-      boolean isEarlierWriter = otherIndex < index && mayWriteSameRows(other, branch);
+      AccessSet other = branches.get(otherIndex).getAccessSet();
+      boolean isEarlierWriter =
+          otherIndex < index && other.conflictsWith(branch, Conflict.WRITES_ROWS);
       predecessors.set(
-          otherIndex, isEarlierWriter || (otherIndex != index && mayReadRows(other, branch)));
+          otherIndex,
+          isEarlierWriter
+              || (otherIndex != index
+                  && other.conflictsWith(branch, Conflict.READS_ROWS, Conflict.LISTS_FILES)));
     }
     return predecessors;
-  }
-
-  private static boolean mayReadRows(JobSpec reader, JobSpec writer) {
-    return (writer.target() instanceof String target
-            && reader.inputs().contains(target)
-            && reader.locks().getReadScope(target).mayOverlap(writer.locks().writeScope()))
-        || writer.locks().locations().stream()
-            .anyMatch(
-                write ->
-                    write.isWrite()
-                        && reader.locks().locations().stream()
-                            .anyMatch(
-                                read ->
-                                    !read.isWrite()
-                                        && BranchCheck.mayListFiles(
-                                            read, write, writer.locks().writeScope())));
-  }
-
-  private static boolean mayWriteSameRows(JobSpec first, JobSpec second) {
-    if (Objects.equals(first.target(), second.target())) {
-      return first.locks().writeScope().mayOverlap(second.locks().writeScope());
-    }
-    // An overwrite can delete any subdirectory.
-    return listWrittenDirectories(first).stream()
-        .anyMatch(
-            left ->
-                listWrittenDirectories(second).stream()
-                    .anyMatch(right -> left.startsWith(right) || right.startsWith(left)));
-  }
-
-  private static List<String> listWrittenDirectories(JobSpec job) {
-    return job.locks().locations().stream()
-        .filter(LocationLock::isWrite)
-        .map(lock -> lock.location() + "/")
-        .toList();
   }
 
   /** The result has no predecessor with a lower index, so the writers keep their order. */

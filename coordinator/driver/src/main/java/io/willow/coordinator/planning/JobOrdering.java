@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.RunRequest;
 import io.willow.columnar.WillowException;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.JobSpec;
-import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.RetrySelection;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TextHash;

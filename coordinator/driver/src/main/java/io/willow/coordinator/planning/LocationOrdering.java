@@ -2,9 +2,9 @@ package io.willow.coordinator.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.coordinator.dependency.LocationIndex;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.planning.JobOrdering.Node;
-import io.willow.coordinator.state.LocationIndex;
-import io.willow.coordinator.state.LocationLock;
 import io.willow.spi.FileConnector;
 import io.willow.spi.RowScope;
 import java.util.ArrayDeque;

@@ -1,8 +1,8 @@
 package io.willow.coordinator.planning;
 
 import io.willow.columnar.DataType;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.state.JobSpec;
-import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.spi.LinkFinder;
 import io.willow.spi.RowScope;

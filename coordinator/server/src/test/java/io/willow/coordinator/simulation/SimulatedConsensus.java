@@ -1,7 +1,7 @@
 package io.willow.coordinator.simulation;
 
+import io.willow.coordinator.runtime.StateCodec;
 import io.willow.coordinator.state.LogEntry;
-import io.willow.coordinator.state.StateCodec;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -4,7 +4,6 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.LogEntry;
-import io.willow.coordinator.state.StateCodec;
 import io.willow.rpc.codec.EncodingLimitException;
 import io.willow.rpc.codec.RecordCodec;
 import java.util.ArrayDeque;

@@ -34,7 +34,7 @@ public final class BlockCatalog {
   private long nextManifestId;
   private long fileCount;
 
-  BlockCatalog(StateListener listener) {
+  public BlockCatalog(StateListener listener) {
     this.listener = listener;
   }
 
@@ -92,7 +92,7 @@ public final class BlockCatalog {
    * Packs {@code blocks} into new manifests, and returns their segments, which are not retained
    * yet.
    */
-  List<Segment> addBlocks(List<WrittenBlock> blocks) {
+  public List<Segment> addBlocks(List<WrittenBlock> blocks) {
     List<Segment> segments = new ArrayList<>();
     for (List<WrittenBlock> page :
         splitRuns(
@@ -131,7 +131,7 @@ public final class BlockCatalog {
     fileCount += manifest.getFileCount();
   }
 
-  void retainSegment(Segment segment) {
+  public void retainSegment(Segment segment) {
     if (segment.referenceCount++ == 0) {
       segment.getManifest().retainFiles(segment.getStart(), segment.getEnd());
     }
@@ -174,7 +174,7 @@ public final class BlockCatalog {
         segment.partitionValues());
   }
 
-  Snapshot createSnapshot() {
+  public Snapshot createSnapshot() {
     return new Snapshot(
         nextManifestId,
         List.copyOf(workerIds),

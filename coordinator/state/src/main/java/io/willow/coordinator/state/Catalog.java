@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * rule for deleting files.
  */
 public final class Catalog {
-  record Snapshot(
+  public record Snapshot(
       List<TableVersion.Snapshot> versions,
       Map<Long, Integer> referenceCounts,
       Map<String, Long> currentVersionIds,
@@ -284,7 +284,7 @@ public final class Catalog {
         new TreeMap<>(createdDatabases));
   }
 
-  void rewriteViews(UnaryOperator<String> rewriter) {
+  public void rewriteViews(UnaryOperator<String> rewriter) {
     versions.replaceAll(
         (_, version) ->
             version.definition() instanceof TableDefinition.View view

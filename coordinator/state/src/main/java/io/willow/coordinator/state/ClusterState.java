@@ -36,7 +36,7 @@ public final class ClusterState {
   private final Catalog catalog;
   private final JobTable jobs;
   private final StateListener listener;
-  private boolean areFirstReleaseViewsMarked;
+
   private long lastEntryMillis;
 
   public ClusterState(StateListener listener) {
@@ -89,23 +89,6 @@ public final class ClusterState {
     }
   }
 
-  /**
-   * Call after applying an entry or snapshot of {@code formatVersion}. Formats 4 to 6 read the
-   * views of version 0.1 under their own rules, which then stay. The texts are part of the stored
-   * format.
-   */
-  public void observeFormatVersion(int formatVersion) {
-    if (formatVersion >= 4 && formatVersion <= 6 && !areFirstReleaseViewsMarked) {
-      areFirstReleaseViewsMarked = true;
-      String mark = "SET willow.firstReleaseRules=false; ";
-      catalog.rewriteViews(
-          sql ->
-              sql.startsWith(mark) || sql.contains("SET willow.firstReleaseView=false;")
-                  ? sql
-                  : mark + sql);
-    }
-  }
-
   public Snapshot createSnapshot() {
     return new Snapshot(
         new LinkedHashMap<>(appliedSequences),
@@ -117,7 +100,7 @@ public final class ClusterState {
 
   /** Replaces the whole state without notifying the listener. */
   public void restoreSnapshot(Snapshot snapshot) {
-    areFirstReleaseViewsMarked = false;
+
     appliedSequences.clear();
     appliedSequences.putAll(snapshot.appliedSequences());
     members.restoreSnapshot(snapshot.members());
@@ -168,7 +151,7 @@ public final class ClusterState {
         }
       }
       case Command.ForgetCatalog(String name) -> members.forgetCatalog(name);
-      case Command.SetJobsHeld set -> jobs.setJobsHeld(set);
+      case Command.SetJobsHeld set -> jobs.getExecutions().setJobsHeld(set);
       case Command.SaveDiskCheck save -> members.setDiskCheck(save.check());
       case Command.ConfirmInventory confirm ->
           members.confirmInventory(confirm.workerId(), confirm.incarnation());
@@ -189,10 +172,10 @@ public final class ClusterState {
       }
       case Command.SetQueueWeight set -> jobs.getQueues().setWeight(set.queue(), set.weight());
       case Command.AssignDriver assign -> jobs.assignDriver(assign, timeMillis);
-      case Command.FixLayout fix -> jobs.fixLayout(fix);
-      case Command.SetExternalUse set -> jobs.setExternalUse(set);
-      case Command.StageListings stage -> jobs.stageListings(stage);
-      case Command.DiscardLayout discard -> jobs.discardLayout(discard);
+      case Command.FixLayout fix -> jobs.getExecutions().fixLayout(fix);
+      case Command.SetExternalUse set -> jobs.getExecutions().setExternalUse(set);
+      case Command.StageListings stage -> jobs.getExecutions().stageListings(stage);
+      case Command.DiscardLayout discard -> jobs.getExecutions().discardLayout(discard);
       case Command.EndJob end -> endJob(end, timeMillis);
       case Command.SaveCounters save -> jobs.saveCounters(save.jobId(), save.counters());
       case Command.SaveProfiles save -> profiles.putProfiles(save.profiles());

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps submission idempotent for runs that have left the {@link JobTable}, in 8 bytes per id. A
  * hash collision refuses a new id, and never repeats a run.
  */
-final class ExpiredRunIds {
+public final class ExpiredRunIds {
   private static final int SEGMENT_SIZE = 16_384;
 
   /** Immutable, so that snapshots share it. {@code hashes} is sorted. */
@@ -41,7 +41,7 @@ final class ExpiredRunIds {
   }
 
   /** Returns the stored form of {@code runIds}. */
-  static List<Segment> createSegments(List<String> runIds, long timeMillis) {
+  public static List<Segment> createSegments(List<String> runIds, long timeMillis) {
     ExpiredRunIds ids = new ExpiredRunIds(Duration.ZERO);
     runIds.forEach(runId -> ids.addId(runId, timeMillis));
     return ids.createSnapshot();

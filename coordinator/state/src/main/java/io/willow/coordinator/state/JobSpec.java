@@ -1,5 +1,7 @@
 package io.willow.coordinator.state;
 
+import io.willow.coordinator.dependency.AccessSet;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.RowScope;
 import java.util.List;
 import java.util.Map;
@@ -77,22 +79,6 @@ public record JobSpec(
 
     public RowScope getReadScope(String input) {
       return readScopes.getOrDefault(input, RowScope.ALL);
-    }
-
-    /** Returns whether {@code writer} may change files outside the cluster that this job reads. */
-    public boolean readsFilesOf(Locks writer) {
-      for (LocationLock own : locations) {
-        for (LocationLock other : writer.locations) {
-          if (other.isWrite()
-              && !own.isWrite()
-              && LocationLock.mayOverlap(own.location(), other.location())
-              && (!own.name().equals(other.name())
-                  || getReadScope(own.name()).mayOverlap(writer.writeScope))) {
-            return true;
-          }
-        }
-      }
-      return false;
     }
   }
 
@@ -186,6 +172,11 @@ public record JobSpec(
         newOrigin,
         semanticsVersion,
         owner);
+  }
+
+  public AccessSet getAccessSet() {
+    return new AccessSet(
+        inputs, locks.readScopes(), listTargets(), locks.writeScope(), locks.locations());
   }
 
   /** Returns the names that the job locks for writing. */

@@ -46,7 +46,7 @@ public final class Manifest {
     }
   }
 
-  final long id;
+  public final long id;
   private final long jobId;
   private final int stageId;
   private final long[] words;

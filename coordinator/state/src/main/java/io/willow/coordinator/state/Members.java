@@ -49,10 +49,10 @@ public final class Members {
    * @param fingerprint of the workers and disks for which the count holds
    */
   public record DiskCheck(long fingerprint, long colocatedFileCount) {
-    static final DiskCheck NONE = new DiskCheck(0, 0);
+    public static final DiskCheck NONE = new DiskCheck(0, 0);
   }
 
-  record Snapshot(
+  public record Snapshot(
       List<Coordinator> coordinators,
       List<WorkerInfo> workers,
       List<String> drainingWorkerIds,

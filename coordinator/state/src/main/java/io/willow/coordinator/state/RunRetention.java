@@ -26,7 +26,7 @@ public final class RunRetention {
 
   private static final long MAX_GENERATED_IDS = 250_000;
 
-  record Snapshot(
+  public record Snapshot(
       List<String> finishedRunIds,
       List<ExpiredRunIds.Segment> chosenIds,
       List<ExpiredRunIds.Segment> generatedIds) {}

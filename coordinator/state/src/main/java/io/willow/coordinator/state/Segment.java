@@ -11,7 +11,8 @@ import java.util.stream.Stream;
  * and the pruning of partitions take time in proportion to segments and not to files.
  */
 public final class Segment {
-  record Snapshot(long manifestId, int start, int end, Map<String, String> partitionValues) {}
+  public record Snapshot(
+      long manifestId, int start, int end, Map<String, String> partitionValues) {}
 
   private final Manifest manifest;
   private final int start;

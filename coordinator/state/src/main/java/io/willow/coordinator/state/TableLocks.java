@@ -2,6 +2,8 @@ package io.willow.coordinator.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.willow.coordinator.dependency.LocationIndex;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.RowScope;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -37,7 +37,7 @@ public record TableVersion(
 
   public record Totals(long rowCount, long sizeBytes, long fileCount) {}
 
-  record Snapshot(
+  public record Snapshot(
       long id,
       String name,
       TableDefinition definition,

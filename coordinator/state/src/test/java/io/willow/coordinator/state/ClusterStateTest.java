@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.willow.api.JobState;
 import io.willow.api.RunIds;
 import io.willow.columnar.Schema;
+import io.willow.coordinator.runtime.StateCodec;
 import io.willow.memory.MemoryCurve;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
 import io.willow.columnar.Schema;
+import io.willow.coordinator.runtime.StateCodec;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WrittenBlock;

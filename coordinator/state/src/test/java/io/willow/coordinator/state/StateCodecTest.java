@@ -8,6 +8,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.runtime.StateCodec;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WrittenBlock;

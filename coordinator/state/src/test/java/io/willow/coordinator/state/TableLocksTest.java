@@ -3,6 +3,8 @@ package io.willow.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
+import io.willow.coordinator.dependency.LocationLock;
+import io.willow.coordinator.runtime.StateCodec;
 import io.willow.spi.RowScope;
 import java.time.LocalDate;
 import java.util.ArrayList;

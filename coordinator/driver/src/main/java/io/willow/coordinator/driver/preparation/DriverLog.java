@@ -3,17 +3,17 @@ package io.willow.coordinator.driver.preparation;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.WillowException;
+import io.willow.coordinator.dependency.AccessSet;
+import io.willow.coordinator.dependency.AccessSet.Conflict;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
-import io.willow.coordinator.state.JobSpec;
-import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.spi.CommitLog;
-import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
 import java.util.Collection;
 import java.util.List;
@@ -259,18 +259,13 @@ public final class DriverLog {
       action.run();
       return;
     }
-    JobSpec.Locks locks = job.spec().locks();
+    AccessSet written = job.spec().getAccessSet();
     Predicate<Job> readsTarget =
         other ->
-            other.spec().locks().readsFilesOf(locks)
+            other.spec().getAccessSet().conflictsWith(written, Conflict.READS_LOCATION)
                 || (isUnpinned
                     && other.spec().inputs().contains(target)
-                    && other
-                        .spec()
-                        .locks()
-                        .readScopes()
-                        .getOrDefault(target, RowScope.ALL)
-                        .mayOverlap(locks.writeScope()));
+                    && other.spec().getAccessSet().conflictsWith(written, Conflict.READS_ROWS));
     pollReaders(
         other ->
             other.id() < job.id()
@@ -286,7 +281,10 @@ public final class DriverLog {
     return (other.id() < job.id() || other.spec().target() == null)
         && (target.equals(other.spec().target())
             || other.spec().inputs().contains(target)
-            || other.spec().locks().readsFilesOf(job.spec().locks())
+            || other
+                .spec()
+                .getAccessSet()
+                .conflictsWith(job.spec().getAccessSet(), Conflict.READS_LOCATION)
             || hasPinnedLocation(other, target)
             || mayReadOutsideTable(other, target));
   }

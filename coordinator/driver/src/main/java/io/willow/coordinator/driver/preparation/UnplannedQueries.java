@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
 import io.willow.columnar.ErrorCode;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.CatalogChange;
@@ -13,7 +14,6 @@ import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.JobTable;
-import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.TableVersion;
 import java.util.List;
 import java.util.Map;

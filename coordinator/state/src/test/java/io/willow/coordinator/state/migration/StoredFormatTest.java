@@ -1,8 +1,10 @@
-package io.willow.coordinator.state;
+package io.willow.coordinator.state.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.coordinator.EncodedSchema;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.LogEntry;
 import io.willow.rpc.codec.FeatureLevels;
 import java.io.IOException;
 import java.nio.file.Files;

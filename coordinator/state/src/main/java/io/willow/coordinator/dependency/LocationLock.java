@@ -1,4 +1,4 @@
-package io.willow.coordinator.state;
+package io.willow.coordinator.dependency;
 
 import io.willow.columnar.WillowException;
 import io.willow.spi.Globs;
@@ -96,8 +96,18 @@ public record LocationLock(String name, String location, boolean isWrite) {
     }
   }
 
+  /**
+   * Returns whether this lock's job may list, under another name, the {@code rows} of {@code
+   * write}.
+   */
+  public boolean mayListFiles(LocationLock write, RowScope rows) {
+    return !name.equals(write.name)
+        && findOverlap(write) instanceof Overlap overlap
+        && overlap.otherRows().mayOverlap(rows);
+  }
+
   /** Returns false only if no file can be at or below both locations. */
-  static boolean mayOverlap(String left, String right) {
+  public static boolean mayOverlap(String left, String right) {
     String[] leftSegments = left.split("/", -1);
     String[] rightSegments = right.split("/", -1);
     for (int index = 0; index < Math.min(leftSegments.length, rightSegments.length); index++) {

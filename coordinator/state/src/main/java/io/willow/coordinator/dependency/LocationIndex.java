@@ -1,4 +1,4 @@
-package io.willow.coordinator.state;
+package io.willow.coordinator.dependency;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,7 +19,7 @@ public final class LocationIndex<V> {
         .computeIfAbsent(lock, _ -> factory.get());
   }
 
-  void remove(LocationLock lock) {
+  public void remove(LocationLock lock) {
     valuesByPrefix.computeIfPresent(
         LocationLock.getLiteralPrefix(lock.location()),
         (_, values) -> {

@@ -1,7 +1,13 @@
-package io.willow.coordinator.state;
+package io.willow.coordinator.state.migration;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.coordinator.state.BlockCatalog;
+import io.willow.coordinator.state.Catalog;
+import io.willow.coordinator.state.Segment;
+import io.willow.coordinator.state.StateListener;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WrittenBlock;
 import java.util.ArrayList;

@@ -1,6 +1,10 @@
-package io.willow.coordinator.state;
+package io.willow.coordinator.runtime;
 
 import io.willow.columnar.Schema;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.LogEntry;
+import io.willow.coordinator.state.Segment;
+import io.willow.coordinator.state.migration.FormatHistory;
 import io.willow.rpc.codec.FeatureLevels;
 import io.willow.rpc.codec.RecordCodec;
 import io.willow.rpc.codec.SharedRecords;

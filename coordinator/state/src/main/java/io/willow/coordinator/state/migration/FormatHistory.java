@@ -1,9 +1,27 @@
-package io.willow.coordinator.state;
+package io.willow.coordinator.state.migration;
 
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.RunIds;
 import io.willow.columnar.Schema;
+import io.willow.coordinator.dependency.LocationLock;
+import io.willow.coordinator.state.Catalog;
+import io.willow.coordinator.state.ExpiredRunIds;
+import io.willow.coordinator.state.ExternalUse;
+import io.willow.coordinator.state.Identity;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.JobTable;
+import io.willow.coordinator.state.Members;
+import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.RunRetention;
+import io.willow.coordinator.state.RunSpec;
+import io.willow.coordinator.state.Segment;
+import io.willow.coordinator.state.SemanticsVersion;
+import io.willow.coordinator.state.StageLayout;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
 import io.willow.memory.MemoryCurve;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
@@ -21,7 +39,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The versions of the stored format of log entries and snapshots. See docs/stored-formats.md. */
-final class FormatHistory {
+public final class FormatHistory {
   /**
    * Append only: element {@code i} lists the records that version {@code i + 2} changed other than
    * by adding a component with {@link io.willow.columnar.Since}.
@@ -396,7 +414,7 @@ final class FormatHistory {
   private FormatHistory() {}
 
   /** Returns, by current type, the migration of each record that changed after {@code version}. */
-  static Map<Class<?>, RecordMigration<?, ?>> getMigrations(int version) {
+  public static Map<Class<?>, RecordMigration<?, ?>> getMigrations(int version) {
     if (version < 1 || version > CURRENT_VERSION) {
       throw new UnsupportedOperationException(
           "The replicated state has format version %d, but this release reads versions 1 to %d"

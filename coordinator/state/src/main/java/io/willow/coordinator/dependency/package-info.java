@@ -1,0 +1,2 @@
+/** When two jobs conflict, and graphs of the order that follows. */
+package io.willow.coordinator.dependency;

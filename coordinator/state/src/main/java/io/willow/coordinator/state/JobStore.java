@@ -1,0 +1,155 @@
+package io.willow.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.api.JobState;
+import io.willow.spi.RowScope;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The records of the retained jobs by id, with an index of the unfinished and running ones. */
+final class JobStore {
+  /** The history outside the log has the whole text of a finished job that had a driver. */
+  private static final int MAX_FINISHED_SQL_LENGTH = 512;
+
+  /** About 130 usual names. Only reports use the inputs of a finished job. */
+  private static final int MAX_FINISHED_INPUT_BYTES = 8 << 10;
+
+  private static final int STRING_OVERHEAD_BYTES = 40;
+
+  private final NavigableMap<Long, Supplier<Job>> jobs = new TreeMap<>();
+  private final NavigableSet<Long> unfinishedIds = new TreeSet<>();
+  private final NavigableSet<Long> runningIds = new TreeSet<>();
+  private final Map<RunRetention.Category, RecordCompressor<Job>> compressors =
+      new EnumMap<>(RunRetention.Category.class);
+  private long nextId = 1;
+
+  @Nullable Job findJob(long jobId) {
+    Supplier<Job> job = jobs.get(jobId);
+    return job == null ? null : job.get();
+  }
+
+  Job getJob(long jobId) {
+    return requireNonNull(findJob(jobId));
+  }
+
+  /** Returns the retained jobs from {@code firstJobId} on, oldest first. */
+  List<Job> listJobs(long firstJobId) {
+    return new LazyList<>(jobs.tailMap(firstJobId, true).values());
+  }
+
+  NavigableSet<Long> getUnfinishedIds() {
+    return unfinishedIds;
+  }
+
+  NavigableSet<Long> getRunningIds() {
+    return runningIds;
+  }
+
+  long getNextId() {
+    return nextId;
+  }
+
+  long allocateId() {
+    return nextId++;
+  }
+
+  boolean hasEnded(long jobId) {
+    return jobId < nextId && !unfinishedIds.contains(jobId);
+  }
+
+  void putJob(Job job) {
+    jobs.put(job.id(), () -> job);
+    setMembership(unfinishedIds, job.id(), job.outcome() == null);
+    setMembership(runningIds, job.id(), job.getState() == JobState.RUNNING);
+  }
+
+  private static void setMembership(Set<Long> ids, long jobId, boolean isMember) {
+    if (isMember) {
+      ids.add(jobId);
+    } else {
+      ids.remove(jobId);
+    }
+  }
+
+  /** Replaces the record of the unfinished {@code job} by a smaller one, and returns that. */
+  Job putOutcome(Job job, JobOutcome outcome, long timeMillis) {
+    Job ended =
+        new Job(
+            job.id(),
+            job.runId(),
+            shrinkSpec(job.spec()),
+            null,
+            outcome.shrinkError(),
+            job.startedAtMillis(),
+            timeMillis);
+    putJob(ended);
+    return ended;
+  }
+
+  /** {@code job} has ended. It takes about 1 KB as objects. */
+  void putCompressedJob(Job job, RunRetention.Category category) {
+    jobs.put(
+        job.id(),
+        compressors
+            .computeIfAbsent(category, _ -> new RecordCompressor<>(Job.class))
+            .addRecord(job));
+  }
+
+  /** The job must have ended. */
+  void removeJob(long jobId) {
+    jobs.remove(jobId);
+  }
+
+  void clearJobs(long nextJobId) {
+    jobs.clear();
+    unfinishedIds.clear();
+    runningIds.clear();
+    nextId = nextJobId;
+  }
+
+  /** Keeps only what reports and retries need, because up to 55,000 finished jobs are retained. */
+  private static JobSpec shrinkSpec(JobSpec spec) {
+    String text = spec.describeStatement();
+    JobSpec.Statement statement = spec.statement();
+    if (text.length() > MAX_FINISHED_SQL_LENGTH) {
+      text = text.strip();
+      statement =
+          new JobSpec.Sql(
+              text.length() > MAX_FINISHED_SQL_LENGTH
+                  ? text.substring(0, MAX_FINISHED_SQL_LENGTH) + " ..."
+                  : text);
+    }
+    return new JobSpec(
+        spec.name(),
+        statement,
+        spec.target(),
+        shrinkInputs(spec.inputs()),
+        0,
+        spec.locks().secondTarget() instanceof String name
+            ? new JobSpec.Locks(Map.of(), RowScope.ALL, name, List.of())
+            : JobSpec.Locks.WHOLE_TABLES,
+        spec.origin(),
+        spec.semanticsVersion(),
+        spec.owner());
+  }
+
+  private static List<String> shrinkInputs(List<String> inputs) {
+    int keptCount = 0;
+    for (long bytes = 0; keptCount < inputs.size(); keptCount++) {
+      bytes += inputs.get(keptCount).length() + STRING_OVERHEAD_BYTES;
+      if (bytes > MAX_FINISHED_INPUT_BYTES) {
+        break;
+      }
+    }
+    return List.copyOf(inputs.subList(0, keptCount));
+  }
+}

@@ -1,0 +1,89 @@
+package io.willow.coordinator.state;
+
+import io.willow.api.JobState;
+import io.willow.coordinator.dependency.AccessSet.Conflict;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a queued job is ready, and which jobs are skipped after another one's failure. */
+final class ReadyQueue {
+  private final JobStore jobs;
+  private final RunStore runs;
+  private final StateListener listener;
+  private TableLocks locks = new TableLocks();
+
+  ReadyQueue(JobStore jobs, RunStore runs, StateListener listener) {
+    this.jobs = jobs;
+    this.runs = runs;
+    this.listener = listener;
+  }
+
+  TableLocks getLocks() {
+    return locks;
+  }
+
+  void clearLocks() {
+    locks = new TableLocks();
+  }
+
+  @Nullable Job findBlocker(Job job) {
+    if (jobs.findJob(job.getPredecessorId()) instanceof Job predecessor
+        && predecessor.outcome() == null) {
+      return predecessor;
+    }
+    // A query reads the current snapshot instead of waiting for queued writers.
+    Long blockerId = isQuery(job) ? null : locks.findBlocker(job);
+    return blockerId == null ? null : jobs.getJob(blockerId);
+  }
+
+  /** Tells the listener of the candidates that are ready, and lets the other queued ones wait. */
+  void notifyReadyJobs(List<Long> candidateIds) {
+    for (long jobId : candidateIds) {
+      if (!jobs.hasEnded(jobId)
+          && jobs.getJob(jobId).getState() == JobState.QUEUED
+          && !waitForBlocker(jobs.getJob(jobId))) {
+        listener.onJobChanged(jobs.getJob(jobId));
+      }
+    }
+  }
+
+  /** Returns false if the queued {@code job} is ready. */
+  boolean waitForBlocker(Job job) {
+    Job blocker = findBlocker(job);
+    if (blocker != null) {
+      locks.addWaiter(blocker.id(), job.id());
+    }
+    return blocker != null;
+  }
+
+  /** Returns the jobs that are skipped directly if the unfinished {@code job} does not commit. */
+  List<Long> listDependents(Job job) {
+    // Compaction changes no row, so no job depends on it.
+    if (job.spec().statement() instanceof JobSpec.Compact) {
+      return List.of();
+    }
+    // A dependent writer passes the failure on when it is skipped.
+    LongPredicate endsDependency =
+        writerId -> !jobs.getJob(writerId).spec().locks().keepsRows() || isDependent(writerId, job);
+    return locks.findSuccessors(job, endsDependency).stream()
+        .filter(successorId -> isDependent(successorId, job))
+        .toList();
+  }
+
+  /** A later writer depends on an earlier one only within a run, so that a rerun is not skipped. */
+  private boolean isDependent(long successorId, Job writer) {
+    Job successor = jobs.getJob(successorId);
+    return !isQuery(successor)
+        && (successor.runId().equals(writer.runId())
+            || successor
+                .spec()
+                .getAccessSet()
+                .conflictsWith(
+                    writer.spec().getAccessSet(), Conflict.READS_TABLE, Conflict.READS_LOCATION));
+  }
+
+  private boolean isQuery(Job job) {
+    return runs.getRun(job.runId()).spec().hasOwner();
+  }
+}

@@ -1,0 +1,130 @@
+package io.willow.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.api.JobState;
+import io.willow.api.RunIds;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The records of the retained runs by id. A finished run stays or expires with all its jobs. */
+final class RunStore {
+  private final JobStore jobs;
+  private final Map<String, Supplier<Run>> runs = new LinkedHashMap<>();
+  private final NavigableSet<String> unfinishedRunIds = new TreeSet<>();
+  private final Map<RunRetention.Category, RecordCompressor<Run>> compressors =
+      new EnumMap<>(RunRetention.Category.class);
+  private final RunRetention retention = new RunRetention();
+
+  RunStore(JobStore jobs) {
+    this.jobs = jobs;
+  }
+
+  @Nullable Run findRun(String runId) {
+    Supplier<Run> run = runs.get(runId);
+    return run == null ? null : run.get();
+  }
+
+  Run getRun(String runId) {
+    return requireNonNull(findRun(runId));
+  }
+
+  List<Run> listRuns() {
+    return new LazyList<>(runs.values());
+  }
+
+  List<Run> listUnfinishedRuns() {
+    return unfinishedRunIds.stream().map(this::getRun).toList();
+  }
+
+  RunRetention getRetention() {
+    return retention;
+  }
+
+  boolean isIdUsed(String runId) {
+    return runs.containsKey(runId) || retention.isExpired(runId);
+  }
+
+  void putRun(Run run) {
+    runs.put(run.spec().id(), () -> run);
+    if (run.isFinished()) {
+      unfinishedRunIds.remove(run.spec().id());
+    } else {
+      unfinishedRunIds.add(run.spec().id());
+    }
+  }
+
+  /** Shrinks a finished run, and makes it the newest of its category. */
+  void retainRun(Run finished) {
+    Run run = finished.withSpec(finished.spec().shrinkParameters());
+    if (run.getTotalJobCount() == 1 && run.spec().isInteractive()) {
+      putRun(run);
+      retention.addFinishedRun(run, RunRetention.Category.INTERACTIVE);
+    } else if (run.getJobIds().allMatch(this::isCommitted)) {
+      retainCompressedRun(run, RunRetention.Category.COMMITTED);
+    } else {
+      retainCompressedRun(run, RunRetention.Category.RETRYABLE);
+    }
+  }
+
+  /** A category takes hours or days to fill. */
+  private void retainCompressedRun(Run run, RunRetention.Category category) {
+    runs.put(
+        run.spec().id(),
+        compressors
+            .computeIfAbsent(category, _ -> new RecordCompressor<>(Run.class))
+            .addRecord(run));
+    run.getJobIds().forEach(jobId -> jobs.putCompressedJob(jobs.getJob(jobId), category));
+    retention.addFinishedRun(run, category);
+  }
+
+  /** Prepares a finished run for its next attempt, which keeps only the committed jobs. */
+  void reopenRun(Run run) {
+    run.getJobIds().filter(jobId -> !isCommitted(jobId)).forEach(jobs::removeJob);
+    retention.removeFinishedRun(run.spec().id());
+  }
+
+  private boolean isCommitted(long jobId) {
+    return jobs.getJob(jobId).getState() == JobState.COMMITTED;
+  }
+
+  /** Removes the oldest runs beyond the budgets, after a job of {@code endedRunId} has ended. */
+  void expireRuns(long timeMillis, String endedRunId) {
+    retention.expireRuns(
+        timeMillis, runId -> isWriteOfRunningScript(runId, endedRunId), this::removeRun);
+  }
+
+  /**
+   * A script that fails over passes through its finished writes again. Between two statements it
+   * has no unfinished run, so {@code endedRunId} counts as one.
+   */
+  private boolean isWriteOfRunningScript(String runId, String endedRunId) {
+    String prefix = RunIds.getStatementPrefix(RunIds.getRequestId(runId));
+    return (endedRunId.startsWith(prefix)
+            || (unfinishedRunIds.ceiling(prefix) instanceof String next && next.startsWith(prefix)))
+        // A replay must expire the runs of earlier releases, which have no origin, as they did.
+        && getRun(runId).getJobIds().anyMatch(jobId -> jobs.getJob(jobId).spec().origin() != null);
+  }
+
+  private Run removeRun(String runId) {
+    Run run = requireNonNull(runs.remove(runId)).get();
+    run.getJobIds().forEach(jobs::removeJob);
+    return run;
+  }
+
+  /**
+   * The caller then adds the snapshot's jobs, and passes its finished runs to {@link #retainRun}.
+   */
+  void restoreRuns(List<Run> restored, RunRetention.Snapshot retained) {
+    runs.clear();
+    unfinishedRunIds.clear();
+    retention.restoreExpiredIds(retained);
+    restored.forEach(this::putRun);
+  }
+}

@@ -89,6 +89,11 @@ public sealed interface PlannedStatement {
 
   record CreateView(String query, Schema schema, IfExists ifExists) implements PlannedStatement {}
 
+  record CreateDatabase(String name, Map<String, String> properties) implements PlannedStatement {}
+
+  /** Drops a database with the tables and views that it has. */
+  record DropDatabase(String name) implements PlannedStatement {}
+
   record Drop(boolean view, boolean ifExists) implements PlannedStatement {}
 
   /** A MERGE that only inserts, but conflicts with the commits of other engines like any other. */

@@ -37,6 +37,17 @@ public interface PlanningContext {
    */
   Map<String, Boolean> listEntries();
 
+  /**
+   * Returns the properties of each database in Willow's catalog but the default one, to a statement
+   * with the input {@link StatementSummary#CATALOG_LISTING}.
+   */
+  default Map<String, Map<String, String>> listDatabases() {
+    return Map.of();
+  }
+
+  /** Returns the value of {@code current_user()}. */
+  String getUserName();
+
   /** Returns the run's parameters, over the cluster's default settings. */
   Map<String, String> getParameters();
 

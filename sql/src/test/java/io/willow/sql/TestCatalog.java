@@ -108,6 +108,11 @@ public class TestCatalog implements PlanningContext {
   }
 
   @Override
+  public String getUserName() {
+    return "tester";
+  }
+
+  @Override
   public long getRandomSeed() {
     return 0;
   }

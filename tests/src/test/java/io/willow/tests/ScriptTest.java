@@ -629,7 +629,7 @@ class ScriptTest {
         """;
     for (int run = 0; run < 2; run++) {
       assertThat(cluster.runJobs(script).jobs())
-          .hasSize(8)
+          .hasSize(9)
           .allMatch(job -> job.state() == JobState.COMMITTED);
       assertThat(queryText("SELECT total, day FROM mart.latest")).isEqualTo("[[4, 2026-03-01]]");
     }

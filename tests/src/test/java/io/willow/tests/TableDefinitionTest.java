@@ -235,7 +235,7 @@ class TableDefinitionTest {
         .isEqualTo("[[renaming, published, false]]");
     assertThat(queryText("SHOW DATABASES LIKE 'renami*'")).isEqualTo("[[renaming]]");
     assertThat(queryText("SHOW VIEWS IN renaming")).isEqualTo("[]");
-    assertRefused("DROP DATABASE renaming CASCADE", "renaming.reader");
+    assertRefused("DROP DATABASE renaming", "renaming.reader");
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.willow.api.TableInfo;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -42,8 +43,8 @@ public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
                 table ->
                     Arrays.asList(
                         null,
-                        null,
-                        table.name(),
+                        getSchemaName(table),
+                        getTableName(table),
                         getTableType(table),
                         table.definition(),
                         null,
@@ -70,8 +71,8 @@ public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
           rows.add(
               Arrays.asList(
                   null,
-                  null,
-                  table.name(),
+                  getSchemaName(table),
+                  getTableName(table),
                   column.name(),
                   column.type().code,
                   column.typeName(),
@@ -110,24 +111,65 @@ public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
     return WillowResultSet.createFromRows("TABLE_TYPE", List.of(List.of("TABLE"), List.of("VIEW")));
   }
 
-  /** A table's name includes its database, which {@code schemaPattern} may select instead. */
+  @Override
+  public ResultSet getSchemas() throws SQLException {
+    return getSchemas(null, null);
+  }
+
+  @Override
+  public ResultSet getSchemas(@Nullable String catalog, @Nullable String schemaPattern)
+      throws SQLException {
+    Predicate<String> schemaFilter = compileLikePattern(schemaPattern);
+    List<List<?>> rows = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet databases = statement.executeQuery("SHOW DATABASES")) {
+      while (databases.next()) {
+        if (schemaFilter.test(databases.getString(1))) {
+          rows.add(Arrays.asList(databases.getString(1), null));
+        }
+      }
+    }
+    return WillowResultSet.createFromRows("TABLE_SCHEM TABLE_CATALOG", rows);
+  }
+
+  /** {@code tablePattern} may include the database. An empty {@code schemaPattern} selects all. */
   private List<TableInfo> listTables(@Nullable String schemaPattern, @Nullable String tablePattern)
       throws SQLException {
     Predicate<String> tableFilter = compileLikePattern(tablePattern);
-    Predicate<String> schemaFilter = compileLikePattern(schemaPattern);
-    Predicate<String> filter =
-        name -> {
-          if (schemaPattern == null || schemaPattern.matches("%?")) {
-            return tableFilter.test(name);
-          }
-          int dotIndex = name.lastIndexOf('.');
-          return schemaFilter.test(dotIndex < 0 ? "default" : name.substring(0, dotIndex))
-              && (tableFilter.test(name) || tableFilter.test(name.substring(dotIndex + 1)));
-        };
+    Predicate<String> schemaFilter =
+        compileLikePattern("".equals(schemaPattern) ? null : schemaPattern);
+    boolean isQualified = tablePattern != null && tablePattern.contains(".");
     return SqlExceptions.callClient(connection.client::listTables).stream()
-        .filter(table -> filter.test(table.name()))
-        .sorted(Comparator.comparing(TableInfo::name))
+        .filter(table -> schemaFilter.test(getSchemaName(table)))
+        .filter(table -> tableFilter.test(isQualified ? table.name() : getTableName(table)))
+        .sorted(
+            Comparator.comparing(WillowDatabaseMetaData::getSchemaName)
+                .thenComparing(TableInfo::name))
         .toList();
+  }
+
+  private static String getSchemaName(TableInfo table) {
+    int dotIndex = table.name().lastIndexOf('.');
+    return dotIndex < 0 ? "default" : table.name().substring(0, dotIndex);
+  }
+
+  private static String getTableName(TableInfo table) {
+    return table.name().substring(table.name().lastIndexOf('.') + 1);
+  }
+
+  @Override
+  public String getSchemaTerm() {
+    return "database";
+  }
+
+  @Override
+  public boolean supportsSchemasInDataManipulation() {
+    return true;
+  }
+
+  @Override
+  public boolean supportsSchemasInTableDefinitions() {
+    return true;
   }
 
   private static String getTableType(TableInfo table) {

@@ -1,7 +1,10 @@
 package io.willow.sql.analysis;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableSpec;
+import io.willow.sql.DatabaseTargets;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.logical.Lists;
@@ -22,12 +25,13 @@ public final class StatementAnalyzer {
   /** {@code furtherInputs} are names that the job needs in its snapshot besides its own. */
   public static StatementSummary summarizeStatement(
       Statement statement, Session session, List<String> furtherInputs) {
+    checkTableName(statement);
     return new StatementSummary(
         statement.target(),
         Lists.union(
             Lists.union(listInputs(statement, session), furtherInputs),
             listCacheInputs(session.getCachedViews())),
-        statement instanceof Statement.Drop,
+        statement instanceof Statement.Drop || statement instanceof Statement.DropDatabase,
         statement instanceof Statement.CreateView,
         statement instanceof Statement.ChangeTable(_, TableChange.Rename(String name))
             ? name
@@ -48,6 +52,19 @@ public final class StatementAnalyzer {
         isRefresh(statement));
   }
 
+  /** A table with the name of a database's target would get that target's locks. */
+  private static void checkTableName(Statement statement) {
+    String name =
+        switch (statement) {
+          case Statement.CreateDatabase _, Statement.DropDatabase _ -> null;
+          case Statement.ChangeTable(_, TableChange.Rename rename) -> rename.name();
+          default -> statement.target();
+        };
+    if (DatabaseTargets.isCreateTarget(name) || DatabaseTargets.isDropTarget(name)) {
+      throw new WillowException(ErrorCode.INVALID_QUERY, "The table name " + name + " is reserved");
+    }
+  }
+
   private static boolean isRefresh(Statement statement) {
     return statement instanceof Statement.RecoverPartitions
         || (statement instanceof Statement.AddPartitions add
@@ -64,7 +81,8 @@ public final class StatementAnalyzer {
       case Statement.ChangeRows change ->
           Lists.union(
               session.wrapQuery(change.operands()).listTableNames(), List.of(change.target()));
-      case Statement.InspectCatalog _ -> List.of(StatementSummary.CATALOG_LISTING);
+      case Statement.InspectCatalog _, Statement.DropDatabase _ ->
+          List.of(StatementSummary.CATALOG_LISTING);
       default ->
           statement.query() instanceof QueryNode query
               ? session.wrapQuery(query).listTableNames()
@@ -109,7 +127,11 @@ public final class StatementAnalyzer {
           new TargetFiles(List.of(location), true, false);
       case Statement.CreateView view ->
           new TargetFiles(List.of(), view.ifExists() == IfExists.KEEP, false);
-      case Statement.Drop _, Statement.StoreCache _ -> TargetFiles.NONE;
+      case Statement.Drop _,
+          Statement.StoreCache _,
+          Statement.CreateDatabase _,
+          Statement.DropDatabase _ ->
+          TargetFiles.NONE;
       default -> new TargetFiles(List.of(), true, false);
     };
   }

@@ -75,7 +75,7 @@ final class ExpressionNames {
 
   private boolean isCurrentValue(ColumnName name) {
     return name.isSimple()
-        && name.parts().getFirst().matches("(?i)current_(date|timestamp)")
+        && name.parts().getFirst().matches("(?i)current_(date|timestamp|user)|session_user")
         && binder.findValue(name) instanceof Literal;
   }
 
@@ -153,7 +153,7 @@ final class ExpressionNames {
       return String.join(".", Lists.replace(parts, 0, LAMBDA_VARIABLE));
     }
     if (isCurrentValue(name)) {
-      return parts.getFirst().toLowerCase(Locale.ROOT) + "()";
+      return parts.getFirst().toLowerCase(Locale.ROOT).replace("session_", "current_") + "()";
     }
     List<String> path = binder.scope.stripQualifier(parts);
     if (!path.isEmpty()) {

@@ -151,6 +151,10 @@ final class FunctionCalls {
         Errors.checkArgumentCount(name, arguments, 0, 0);
         yield createString(environment.getSettings().getCurrentTimeZone());
       }
+      case "current_user", "session_user", "user" -> {
+        Errors.checkArgumentCount(name, arguments, 0, 0);
+        yield createString(environment.context().getUserName());
+      }
       case "current_catalog" -> {
         Errors.checkArgumentCount(name, arguments, 0, 0);
         yield createString(environment.source().getScope().getCatalog());

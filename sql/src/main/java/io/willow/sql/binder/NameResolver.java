@@ -374,6 +374,9 @@ final class NameResolver {
       return FunctionCalls.createFunctionCall(
           name.toLowerCase(Locale.ROOT), List.of(), binder.environment);
     }
+    if (name.matches("(?i)current_user|session_user")) {
+      return FunctionCalls.createFunctionCall("current_user", List.of(), binder.environment);
+    }
     if (name.matches("(?i)_metadata\\.\\w+")) {
       return ScanMetadata.bindField(name.substring(name.indexOf('.') + 1), binder);
     }

@@ -32,8 +32,7 @@ record SessionStatements(ParseContext context, Session session) {
           UncacheTableContext _,
           ClearCacheContext _,
           CommentTableContext _,
-          CommentNamespaceContext _,
-          CreateNamespaceContext _ ->
+          CommentNamespaceContext _ ->
           true;
       // The grammar takes any text as a path, including a further statement.
       case RefreshResourceContext refresh -> refresh.stringLit() != null || isSingleWord(refresh);

@@ -2,6 +2,7 @@ package io.willow.sql.parser;
 
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
+import io.willow.sql.DatabaseTargets;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.session.Session;
@@ -21,6 +22,8 @@ import io.willow.sql.syntax.Statement.InspectTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Builds the statement of a job from its parse tree. */
@@ -46,6 +49,8 @@ record StatementBuilder(ParseContext context, Session session) {
           partitions.buildSetLocation(readTarget(tree), set);
       case RepairTableContext _, RecoverPartitionsContext _ ->
           new Statement.RecoverPartitions(readTarget(tree));
+      case CreateNamespaceContext create -> buildCreateDatabase(create);
+      case DropNamespaceContext drop -> buildDropDatabase(drop);
       case FailNativeCommandContext command ->
           throw context.createUnsupported(
               tree, context.getText(command.unsupportedHiveNativeCommands()));
@@ -76,6 +81,37 @@ record StatementBuilder(ParseContext context, Session session) {
     return new Statement.Explain(explained, tree.getChild(1).getText().equalsIgnoreCase("analyze"));
   }
 
+  private Statement buildCreateDatabase(CreateNamespaceContext tree) {
+    ConstantBuilder constants = new ConstantBuilder(context);
+    Map<String, String> properties = new TreeMap<>();
+    tree.propertyList()
+        .forEach(list -> properties.putAll(TableClauses.readProperties(context, list)));
+    tree.commentSpec()
+        .forEach(comment -> properties.put("comment", constants.readString(comment.stringLit())));
+    tree.locationSpec()
+        .forEach(
+            location -> properties.put("location", constants.readString(location.stringLit())));
+    String name = readDatabase(tree.identifierReference());
+    return new Statement.CreateDatabase(DatabaseTargets.formatCreateTarget(name), name, properties);
+  }
+
+  private Statement buildDropDatabase(DropNamespaceContext tree) {
+    String name = readDatabase(tree.identifierReference());
+    if (name.isEmpty()) {
+      throw context.createInvalid(tree, "The default database cannot be dropped");
+    }
+    return new Statement.DropDatabase(
+        DatabaseTargets.formatDropTarget(name), name, tree.CASCADE() != null);
+  }
+
+  private String readDatabase(IdentifierReferenceContext tree) {
+    String name = session.getTableScope().resolveInCatalog(context.readParts(tree));
+    if (name.contains("/")) {
+      throw context.createInvalid(tree, "The name of a database cannot contain a slash: " + name);
+    }
+    return name;
+  }
+
   private Statement buildInspection(ParserRuleContext tree) {
     return switch (tree) {
       case ShowNamespacesContext show ->
@@ -87,7 +123,12 @@ record StatementBuilder(ParseContext context, Session session) {
               readPattern(tree));
       case ShowTablesContext _ -> buildListing(InspectCatalog.Kind.SHOW_TABLES, tree);
       case ShowViewsContext _ -> buildListing(InspectCatalog.Kind.SHOW_VIEWS, tree);
-      case DropNamespaceContext _ -> buildListing(InspectCatalog.Kind.DROP_DATABASE, tree);
+      case DescribeNamespaceContext describe ->
+          buildListing(
+              describe.EXTENDED() == null
+                  ? InspectCatalog.Kind.DESCRIBE_DATABASE
+                  : InspectCatalog.Kind.DESCRIBE_DATABASE_EXTENDED,
+              tree);
       case DescribeQueryContext describe ->
           new InspectTable(InspectTable.Kind.DESCRIBE, null, buildQuery(describe.query()));
       case DescribeRelationContext describe when describe.JSON() == null -> {

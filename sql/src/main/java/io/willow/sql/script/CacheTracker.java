@@ -163,6 +163,14 @@ final class CacheTracker {
     } else if (statement instanceof Statement.ChangeTable(_, TableChange.Rename(String name))) {
       definedViews.add(name);
     }
+    if (statement instanceof Statement.DropDatabase drop) {
+      session.getCachedViews().entries().stream()
+          .flatMap(entry -> listInputs(entry).stream())
+          .filter(name -> TableScope.getDatabase(name).equals(drop.name()))
+          .distinct()
+          .toList()
+          .forEach(name -> session.addCacheChange(ChangeKind.UNCACHE, name));
+    }
     if (findChangeKind(statement) instanceof ChangeKind kind) {
       session.addCacheChange(kind, target);
     }
@@ -179,7 +187,8 @@ final class CacheTracker {
           create.ifExists() == IfExists.REPLACE ? ChangeKind.UNCACHE : null;
       case Statement.CreateView create ->
           create.ifExists() == IfExists.REPLACE ? ChangeKind.REDEFINE : null;
-      case Statement.CreateTableLike _ -> null;
+      case Statement.CreateTableLike _, Statement.CreateDatabase _, Statement.DropDatabase _ ->
+          null;
       case Statement.Drop drop -> drop.view() ? ChangeKind.REDEFINE : ChangeKind.UNCACHE;
       case Statement.DropColumns _ -> ChangeKind.REDEFINE;
       case Statement.ChangeTable change ->

@@ -64,8 +64,7 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
             .filter(name -> TableScope.getDatabase(name).equals(listing.database()))
             .sorted()
             .toList();
-    if (listing.kind() == InspectCatalog.Kind.SHOW_TABLES
-        || listing.kind() == InspectCatalog.Kind.DROP_DATABASE) {
+    if (listing.kind() == InspectCatalog.Kind.SHOW_TABLES) {
       names = Lists.union(names, context.listOutsideTables(listing.database()));
     }
     return switch (listing.kind()) {
@@ -74,8 +73,8 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
               List.of("namespace"),
               Stream.concat(
                       context.listOutsideDatabases().stream(),
-                      Stream.concat(Stream.of(""), context.listEntries().keySet().stream())
-                          .map(name -> TableScope.formatDatabase(TableScope.getDatabase(name))))
+                      Stream.concat(Stream.of(""), context.listDatabases().keySet().stream())
+                          .map(TableScope::formatDatabase))
                   .filter(
                       name ->
                           listing.database().isEmpty() || name.startsWith(listing.database() + "."))
@@ -91,16 +90,37 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
                   .toList());
       case SHOW_TABLES -> listNames("tableName", names, listing);
       case SHOW_VIEWS -> listNames("viewName", names, listing);
-      case DROP_DATABASE -> {
-        if (!names.isEmpty()) {
-          throw new WillowException(
-              ErrorCode.UNSUPPORTED,
-              "The database is not empty, and CASCADE is not supported. First drop "
-                  + names.stream().limit(20).toList());
-        }
-        yield createRows(List.of("result"), List.of());
-      }
+      case DESCRIBE_DATABASE, DESCRIBE_DATABASE_EXTENDED -> describeDatabase(listing);
     };
+  }
+
+  private ParsedQuery describeDatabase(InspectCatalog listing) {
+    String database = listing.database();
+    Map<String, String> stored = context.listDatabases().get(database);
+    if (stored == null
+        && !database.isEmpty()
+        && !context.listOutsideDatabases().contains(database)) {
+      throw new WillowException(
+          ErrorCode.TABLE_NOT_FOUND, "Database " + database + " does not exist");
+    }
+    Map<String, String> properties = new TreeMap<>(stored == null ? Map.of() : stored);
+    String[] nameParts =
+        TableScope.formatFullName(TableScope.formatDatabase(database) + ".table").split("\\.", -1);
+    List<List<?>> rows = new ArrayList<>();
+    rows.add(List.of("Catalog Name", nameParts[0]));
+    rows.add(List.of("Namespace Name", nameParts[nameParts.length - 2]));
+    for (String key : List.of("Comment", "Location", "Owner")) {
+      if (properties.remove(key.toLowerCase(Locale.ROOT)) instanceof String value) {
+        rows.add(List.of(key, value));
+      }
+    }
+    if (listing.kind() == InspectCatalog.Kind.DESCRIBE_DATABASE_EXTENDED) {
+      List<String> pairs =
+          Lists.map(
+              properties.entrySet(), entry -> "(" + entry.getKey() + "," + entry.getValue() + ")");
+      rows.add(List.of("Properties", pairs.isEmpty() ? "" : "(" + String.join(", ", pairs) + ")"));
+    }
+    return createRows(List.of("info_name", "info_value"), rows);
   }
 
   private ParsedQuery listNames(String nameColumn, List<String> names, InspectCatalog listing) {

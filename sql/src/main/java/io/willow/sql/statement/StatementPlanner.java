@@ -2,15 +2,19 @@ package io.willow.sql.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.plan.node.JobPlan;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.Session;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.Span;
 import io.willow.sql.syntax.Statement;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Validates a statement against the catalog and plans it. */
 public record StatementPlanner(PlanningContext context, ParsedQuery session) {
@@ -44,6 +48,11 @@ public record StatementPlanner(PlanningContext context, ParsedQuery session) {
       case Statement.DropColumns drop -> changes.planDropColumns(drop);
       case Statement.CallProcedure call -> changes.planCall(call);
       case Statement.Drop drop -> new PlannedStatement.Drop(drop.view(), drop.ifExists());
+      case Statement.CreateDatabase create ->
+          create.name().isEmpty()
+              ? new PlannedStatement.NoEffect()
+              : new PlannedStatement.CreateDatabase(create.name(), create.properties());
+      case Statement.DropDatabase drop -> planDropDatabase(drop);
       case Statement.InspectCatalog listing -> planQuery(inspections.createQuery(listing));
       case Statement.InspectTable description -> planQuery(inspections.createQuery(description));
     };
@@ -53,6 +62,30 @@ public record StatementPlanner(PlanningContext context, ParsedQuery session) {
   public JobPlan planCopy(String target, ParsedQuery query) {
     JobPlanner planner = new JobPlanner(context);
     return planner.planRewrite(planner.bindQuery(query), context.getMetadata(target));
+  }
+
+  private PlannedStatement planDropDatabase(Statement.DropDatabase drop) {
+    List<String> outsideNames = context.listOutsideTables(drop.name());
+    if (drop.cascade() && !outsideNames.isEmpty()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "CASCADE is not supported for database %s of an outside catalog. First drop %s"
+              .formatted(drop.name(), outsideNames.stream().limit(20).toList()));
+    }
+    List<String> names =
+        Stream.concat(
+                context.listEntries().keySet().stream()
+                    .filter(name -> TableScope.getDatabase(name).equals(drop.name())),
+                outsideNames.stream())
+            .sorted()
+            .limit(20)
+            .toList();
+    if (!drop.cascade() && !names.isEmpty()) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "Database %s is not empty. Add CASCADE, or first drop %s".formatted(drop.name(), names));
+    }
+    return new PlannedStatement.DropDatabase(drop.name());
   }
 
   private PlannedStatement.Query planQuery(ParsedQuery query) {

@@ -171,6 +171,12 @@ public sealed interface Statement {
 
   record Drop(String target, boolean view, boolean ifExists) implements Statement {}
 
+  /** {@code properties} include the clauses COMMENT and LOCATION. */
+  record CreateDatabase(String target, String name, Map<String, String> properties)
+      implements Statement {}
+
+  record DropDatabase(String target, String name, boolean cascade) implements Statement {}
+
   /** A statement about the names in the catalog. {@code pattern} is that of LIKE. */
   record InspectCatalog(InspectCatalog.Kind kind, String database, String pattern)
       implements Statement {
@@ -178,8 +184,8 @@ public sealed interface Statement {
       SHOW_DATABASES,
       SHOW_TABLES,
       SHOW_VIEWS,
-      /** A database is the common prefix of names, so an empty one has nothing to remove. */
-      DROP_DATABASE
+      DESCRIBE_DATABASE,
+      DESCRIBE_DATABASE_EXTENDED
     }
   }
 

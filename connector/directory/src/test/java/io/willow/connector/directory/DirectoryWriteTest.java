@@ -16,8 +16,11 @@ import io.willow.plan.file.WrittenFile;
 import io.willow.spi.CommitLog;
 import io.willow.spi.ExternalTransaction;
 import io.willow.spi.JobContext;
+import io.willow.spi.PartitionField;
+import io.willow.spi.TableChange;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSpec;
+import io.willow.spi.WriteMode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -403,6 +406,57 @@ class DirectoryWriteTest {
     driver.isKilledBeforeSwap = false;
     assertThat(connector.recoverCommit(driver.intent, createJob("new"), driver)).isTrue();
     assertThat(driver.record.schema()).isEqualTo(expected);
+  }
+
+  @Test
+  void recoveryRestoresTheDroppedPartitionThatItsJobHasWritten() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    DirectoryConnector connector = new DirectoryConnector(store, new FileCatalog(store));
+    for (String day : List.of("a", "b")) {
+      Files.writeString(
+          Files.createDirectory(root.resolve("day=" + day)).resolve("old.csv"), "1\n");
+    }
+    Schema schema = Schema.of(new Field("n", DataType.INTEGER), new Field("day", DataType.VARCHAR));
+    TableSpec spec =
+        new TableSpec(
+            schema,
+            List.of(PartitionField.ofColumn("day")),
+            "csv",
+            root.toString(),
+            Map.of(),
+            false);
+    Driver driver = new Driver();
+    ((ExternalTransaction) connector.beginCreate("t", spec, false, null, createJob("create")))
+        .commit(List.of(), driver);
+    ((ExternalTransaction)
+            connector
+                .loadTable("t", driver.record, createJob("drop"))
+                .beginChange(new TableChange.DropPartitions(_ -> true)))
+        .commit(List.of(), driver);
+    ExternalTransaction insert =
+        (ExternalTransaction)
+            connector
+                .loadTable("t", driver.record, createJob("insert"))
+                .beginWrite(new WriteMode.Append());
+    WrittenFile staged = stageFiles(store, insert, List.of("2")).getFirst();
+    driver.isKilledBeforeSwap = true;
+    assertThatThrownBy(
+            () ->
+                insert.commit(
+                    List.of(
+                        new WrittenFile(
+                            staged.location(),
+                            staged.sizeBytes(),
+                            staged.rowCount(),
+                            Map.of("day", "a"),
+                            staged.metrics())),
+                    driver))
+        .isInstanceOf(CancellationException.class);
+    assertThat(driver.record.properties()).containsValue("day=a/\nday=b/");
+
+    driver.isKilledBeforeSwap = false;
+    assertThat(connector.recoverCommit(driver.intent, createJob("insert"), driver)).isTrue();
+    assertThat(driver.record.properties()).containsValue("day=b/");
   }
 
   @Test

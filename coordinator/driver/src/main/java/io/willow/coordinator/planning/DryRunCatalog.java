@@ -3,6 +3,8 @@ package io.willow.coordinator.planning;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.WillowException;
+import io.willow.coordinator.state.Database;
+import io.willow.coordinator.state.Identity;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DryRunCatalog {
   private final Map<String, TableVersion> storedVersions;
+  private final Map<String, Database> databases;
 
   /** Empty for a dropped name. A path has the files that a job would write there. */
   private final Map<String, Optional<Entry>> changedEntries = new ConcurrentHashMap<>();
@@ -48,7 +51,8 @@ final class DryRunCatalog {
   }
 
   /** {@code storedVersions} has the keys of a job's snapshot, for all tables. */
-  DryRunCatalog(Map<String, TableVersion> storedVersions) {
+  DryRunCatalog(Map<String, TableVersion> storedVersions, Map<String, Database> storedDatabases) {
+    databases = new ConcurrentHashMap<>(storedDatabases);
     this.storedVersions = storedVersions;
   }
 
@@ -69,10 +73,19 @@ final class DryRunCatalog {
 
   /** No other job may run concurrently. */
   void dropDatabase(String database) {
+    databases.remove(database);
     droppedDatabases.add(database);
     changedEntries
         .keySet()
         .removeIf(name -> !name.contains("/") && TableScope.getDatabase(name).equals(database));
+  }
+
+  void createDatabase(String name) {
+    databases.putIfAbsent(name, new Database(Identity.ADMINISTRATOR, Map.of()));
+  }
+
+  Map<String, Database> getDatabases() {
+    return databases;
   }
 
   Map<String, TableVersion> createSnapshot(JobSpec job) {

@@ -12,6 +12,7 @@ import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TextHash;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
+import io.willow.sql.DatabaseTargets;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.StatementTokens;
@@ -464,7 +465,10 @@ public final class JobOrdering {
     Map<String, List<String>> latestViewInputs = new HashMap<>(earlierViewInputs);
     Set<Node> ownRefreshes = findOwnRefreshes(nodes);
     for (Node node : nodes) {
-      for (String target : ownRefreshes.contains(node) ? List.<String>of() : node.listTargets()) {
+      for (String target :
+          ownRefreshes.contains(node)
+              ? List.<String>of()
+              : listWrittenNames(node, earlierViewInputs.keySet())) {
         NavigableMap<Integer, Node> writers =
             writersByTable.computeIfAbsent(target, _ -> new TreeMap<>());
         if (!writers.isEmpty()) {
@@ -480,6 +484,13 @@ public final class JobOrdering {
                           name -> name, name -> earlierViewInputs.getOrDefault(name, List.of())))
               : deriveViewInputs(node.summary, latestViewInputs);
       latestViewInputs.putAll(node.viewInputs);
+    }
+    for (Node node : nodes) {
+      if (DatabaseTargets.isCreateTarget(node.name)
+          && writersByTable.get(DatabaseTargets.findDropTarget(node.name))
+              instanceof NavigableMap<Integer, Node> drops) {
+        insertAmongWriters(node, node.index, drops);
+      }
     }
     for (Node refresh : ownRefreshes) {
       if (writersByTable.get(refresh.name) instanceof NavigableMap<Integer, Node> writers) {
@@ -515,6 +526,23 @@ public final class JobOrdering {
         }
       }
     }
+  }
+
+  /**
+   * DROP DATABASE is ordered like a DROP of each of its {@code usedNames}. Many files start with
+   * the same CREATE DATABASE, which must not order them.
+   */
+  private static List<String> listWrittenNames(Node node, Set<String> usedNames) {
+    if (DatabaseTargets.isDropTarget(node.name)) {
+      return usedNames.stream()
+          .filter(
+              name ->
+                  !DatabaseTargets.isCreateTarget(name)
+                      && DatabaseTargets.findDropTarget(name).equals(node.name))
+          .sorted()
+          .toList();
+    }
+    return DatabaseTargets.isCreateTarget(node.name) ? List.of() : node.listTargets();
   }
 
   /**

@@ -160,6 +160,14 @@ final class JobPreparation {
       case PlannedStatement.InsertUnmatched merge ->
           statements.writeRows(merge.plan(), new WriteMode.ReplaceFiles(Set.of(), true));
       case PlannedStatement.Insert insert -> prepareInsert(insert);
+      // An Iceberg catalog gets a namespace with its first table.
+      case PlannedStatement.CreateDatabase create ->
+          context.getCatalogs().findCatalog(create.name()) != null
+              ? TableStatements.NO_EFFECT
+              : PreparedJob.ofChange(
+                  new CatalogChange.CreateDatabase(create.name(), create.properties()));
+      case PlannedStatement.DropDatabase drop ->
+          PreparedJob.ofChange(new CatalogChange.DropDatabase(drop.name()));
       case PlannedStatement.Drop drop -> prepareDrop(drop);
     };
   }

@@ -6,13 +6,14 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.catalog.CatalogManager;
 import io.willow.coordinator.driver.preparation.JobPreparer;
+import io.willow.coordinator.state.Database;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.plan.CancellableThread;
 import io.willow.spi.RowScope;
-import io.willow.sql.StatementSummary;
+import io.willow.sql.DatabaseTargets;
 import io.willow.sql.session.CacheOwner;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -55,11 +56,12 @@ public final class RunChecker {
       CatalogManager catalogs,
       PlannerSettings settings,
       RunSpec run,
-      Map<String, TableVersion> storedVersions) {
+      Map<String, TableVersion> storedVersions,
+      Map<String, Database> storedDatabases) {
     this.catalogs = catalogs;
     this.settings = settings;
     this.run = run;
-    catalog = new DryRunCatalog(storedVersions);
+    catalog = new DryRunCatalog(storedVersions, storedDatabases);
   }
 
   /** Returns the files that would not run, by {@link JobSpec.Origin#fileKey}. */
@@ -100,8 +102,7 @@ public final class RunChecker {
       job.locks()
           .locations()
           .forEach(lock -> (lock.isWrite() ? writtenNames : readNames).add(lock.location()));
-      boolean isBarrier =
-          readNames.contains(StatementSummary.CATALOG_LISTING) && job.target() != null;
+      boolean isBarrier = DatabaseTargets.isDropTarget(job.target());
       int level = isBarrier ? levels.size() : minLevel;
       for (String name : readNames) {
         level = Math.max(level, readLevels.getOrDefault(name, 0));
@@ -153,7 +154,14 @@ public final class RunChecker {
     Job job = new Job(0, run.id(), spec, null, null, 0, 0);
     return new DryRunContext(
         new JobPreparer.Request(
-            job, run, catalog.createSnapshot(spec), 0, 0, startMillis, Map.of()),
+            job,
+            run,
+            catalog.createSnapshot(spec),
+            0,
+            0,
+            startMillis,
+            Map.of(),
+            catalog.getDatabases()),
         catalogs,
         settings,
         catalog);

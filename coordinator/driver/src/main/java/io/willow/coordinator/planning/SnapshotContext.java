@@ -445,6 +445,25 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   }
 
   @Override
+  public Map<String, Map<String, String>> listDatabases() {
+    Map<String, Map<String, String>> databases = new HashMap<>();
+    request
+        .databases()
+        .forEach(
+            (name, database) -> {
+              Map<String, String> properties = new HashMap<>(database.properties());
+              properties.put("owner", database.owner().userName());
+              databases.put(name, properties);
+            });
+    return databases;
+  }
+
+  @Override
+  public String getUserName() {
+    return request.run().owner().userName();
+  }
+
+  @Override
   public long getRandomSeed() {
     return UUID.fromString(job.id()).getLeastSignificantBits();
   }

@@ -48,6 +48,8 @@ record StatementCheck(JobSpec job, DryRunContext context, DryRunCatalog catalog)
           catalog.setEntry(getTarget(), null);
         }
       }
+      case PlannedStatement.DropDatabase drop -> catalog.dropDatabase(drop.name());
+      case PlannedStatement.CreateDatabase create -> catalog.createDatabase(create.name());
       case PlannedStatement.WriteDirectory write ->
           catalog.setEntry(getTarget(), Entry.ofTable(loadFiles(write.spec())));
       case PlannedStatement.ChangeTable change -> changeTable(change.change());

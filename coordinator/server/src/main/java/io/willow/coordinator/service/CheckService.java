@@ -91,7 +91,13 @@ public record CheckService(
         JobOrdering.orderForCheck(run, definitions::loadDefinitions).createSpecs(_ -> 0);
     RunSpec spec = RunSpec.createDefault(RUN_ID).withParameters(run.request().parameters());
     try {
-      return new RunChecker(catalogs, settings, spec, versions).checkJobs(jobs);
+      return new RunChecker(
+              catalogs,
+              settings,
+              spec,
+              versions,
+              access.callOnLoop(state.getCatalog()::listDatabases))
+          .checkJobs(jobs);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new ApiException(ApiException.Kind.UNAVAILABLE, "The check was interrupted", e);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.willow.coordinator.dependency.LocationIndex;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.RowScope;
+import io.willow.sql.DatabaseTargets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Jobs that reach the same files under different names conflict as if they used all rows.
  *
+ * <p>DROP DATABASE conflicts with every job that names anything in its database. CREATE DATABASE is
+ * idempotent, so it conflicts only with that.
+ *
  * <p>A compaction changes no row, so only writers of the whole table wait for it: they may name
  * files by position. They also wait for every job that the compaction waits for, so it never makes
  * one job depend on another.
@@ -40,6 +44,7 @@ final class TableLocks {
   private final Map<String, NavigableMap<Long, RowScope>> writers = new HashMap<>();
 
   private final Map<String, NavigableMap<Long, RowScope>> compactions = new HashMap<>();
+  private final Map<String, NavigableMap<Long, RowScope>> databaseCreations = new HashMap<>();
   private final LocationIndex<NavigableSet<Long>> locationReaders = new LocationIndex<>();
   private final LocationIndex<NavigableSet<Long>> locationWriters = new LocationIndex<>();
 
@@ -68,6 +73,9 @@ final class TableLocks {
   }
 
   private Map<String, NavigableMap<Long, RowScope>> getWriteQueues(Job job) {
+    if (DatabaseTargets.isCreateTarget(job.spec().target())) {
+      return databaseCreations;
+    }
     return job.spec().isConcurrentCompaction() ? compactions : writers;
   }
 
@@ -96,6 +104,9 @@ final class TableLocks {
 
   /** Returns the id of an earlier job for which {@code job} waits, or null. */
   @Nullable Long findBlocker(Job job) {
+    if (findDatabaseBlocker(job) instanceof Long blocker) {
+      return blocker;
+    }
     for (String input : job.spec().inputs()) {
       if (findConflict(getQueue(writers, input), job, getReadScope(job, input))
           instanceof Long writer) {
@@ -117,6 +128,24 @@ final class TableLocks {
     return job.spec().locks().locations().stream()
         .flatMap(this::findAliasQueues)
         .map(queue -> queue.lower(job.id()))
+        .filter(Objects::nonNull)
+        .max(Long::compare)
+        .orElse(null);
+  }
+
+  private @Nullable Long findDatabaseBlocker(Job job) {
+    Stream<NavigableMap<Long, RowScope>> conflictingQueues =
+        DatabaseTargets.isDropTarget(job.spec().target())
+            ? Stream.of(readers, writers, compactions, databaseCreations)
+                .flatMap(queues -> queues.entrySet().stream())
+                .filter(
+                    queue ->
+                        DatabaseTargets.findDropTarget(queue.getKey()).equals(job.spec().target()))
+                .map(Map.Entry::getValue)
+            : Stream.concat(job.spec().inputs().stream(), job.spec().listTargets().stream())
+                .map(name -> getQueue(writers, DatabaseTargets.findDropTarget(name)));
+    return conflictingQueues
+        .map(queue -> queue.lowerKey(job.id()))
         .filter(Objects::nonNull)
         .max(Long::compare)
         .orElse(null);
@@ -151,6 +180,9 @@ final class TableLocks {
     List<Long> successors = new ArrayList<>();
     Stream.ofNullable(nextStatementIds.get(job.id())).forEach(successors::add);
     for (String target : job.spec().listTargets()) {
+      // As DROP TABLE is skipped, so that a retry still finds the failed job's tables.
+      successors.addAll(
+          getWriters(DatabaseTargets.findDropTarget(target)).tailSet(job.id(), false));
       long endId = Long.MAX_VALUE;
       for (Map.Entry<Long, RowScope> writer :
           getQueue(writers, target).tailMap(job.id(), false).entrySet()) {

@@ -1,6 +1,7 @@
 package io.willow.coordinator.driver.preparation;
 
 import io.willow.columnar.Schema;
+import io.willow.coordinator.state.Database;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.PendingCommit;
@@ -24,7 +25,28 @@ public interface JobPreparer {
       int workerCount,
       long minPoolBytes,
       long statementStartMillis,
-      Map<String, Schema> formerSchemas) {}
+      Map<String, Schema> formerSchemas,
+      Map<String, Database> databases) {
+    /** For a job that does not list the catalog. */
+    public Request(
+        Job job,
+        RunSpec run,
+        Map<String, TableVersion> tables,
+        int workerCount,
+        long minPoolBytes,
+        long statementStartMillis,
+        Map<String, Schema> formerSchemas) {
+      this(
+          job,
+          run,
+          tables,
+          workerCount,
+          minPoolBytes,
+          statementStartMillis,
+          formerSchemas,
+          Map.of());
+    }
+  }
 
   /** No worker with a copy of an input file is reachable now. The driver tries again later. */
   final class InputUnavailableException extends RuntimeException {

@@ -56,7 +56,8 @@ public final class PreparationAttempts {
     requireNonNull(job.execution())
         .snapshot()
         .forEach((name, versionId) -> tables.put(name, state.getCatalog().getVersion(versionId)));
-    if (job.spec().inputs().contains(StatementSummary.CATALOG_LISTING)) {
+    boolean listsCatalog = job.spec().inputs().contains(StatementSummary.CATALOG_LISTING);
+    if (listsCatalog) {
       state.getCatalog().listTables().forEach(table -> tables.putIfAbsent(table.name(), table));
     }
     Run run = state.getJobs().getRun(job);
@@ -72,7 +73,8 @@ public final class PreparationAttempts {
                 members.getActiveWorkerCount(),
                 minPoolBytes,
                 findStatementStartMillis(),
-                state.getJobs().getFormerSchemas().getSchemas()));
+                state.getJobs().getFormerSchemas().getSchemas(),
+                listsCatalog ? state.getCatalog().listDatabases() : Map.of()));
     var _ =
         attempt.whenComplete(
             (result, failure) -> {

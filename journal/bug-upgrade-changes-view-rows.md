@@ -19,7 +19,9 @@ Found by a model that did not write the code (operator-11).
   | 35ed558 | 3,983 | 240 (of 3,854, in an earlier sample) | 93, and 11 with other column types | 276, of which 26 without the remedy |
   | 1bff178b | 4,544 | 123 | 85, none of them among the 3,415 from the grammar | 14 |
   | 1bff178b, random grouping sets | 1,152 | Not measured | 1 | 14, all with a constant key |
-- **Status:** open for those that still differ. The 85 of release 1bff178b are:
+- **Third attempt:** [One migration](semantics-migration.md) replaces `FormerRules`. The figures here are from before it.
+- **Status:** no bug for those that still differ; docs/stored-formats.md states it as a limit. Their former rows were wrong, or depend on
+  data that no check of the text can see. The 85 of release 1bff178b are:
 
   | Views | Former result |
   |---|---|
@@ -36,6 +38,6 @@ Found by a model that did not write the code (operator-11).
   at run time, so the binder could only refuse every such union, lateral join or window. The other classes depend on the data: refusing them means refusing
   most string, JSON and numeric functions, and keeping them needs a second copy of those kernels. Release 35ed558 also differs for timestamp text that
   Spark rejects, untyped NULLs, JSON paths from a column, the last digits of `asinh`, and edge cases of `overlay`, `pmod` and `extract`.
-- **Test:** `FormerRulesTest.viewReturnsItsFormerRows`, `changedRuleIsKeptOrRefused` and `viewOfTheLastReleaseKeepsItsRows`, and `StoredViewTest`.
-  `viewKeepsItsFormerResultsForUnusualValues` and `viewOfTheLastReleaseKeepsAResultThatWasCorrected` are expected to fail.
+- **Test:** `FormerRulesTest.viewReturnsItsFormerRows`, `changedRuleIsKeptOrRefused` and `viewOfTheLastReleaseKeepsItsRows`, and `SqlMigrationTest`.
+  `correctionOfAWrongResultAppliesToAnOldView` and `currentRulesForUnusualValuesApplyToAnOldView` show the limit.
 - **Cost:** A refused view must be replaced, even if its data would give the same rows.

@@ -3,6 +3,7 @@ package io.willow.sql;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Schema;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** What the planner knows about a name. */
 public sealed interface CatalogEntry {
@@ -18,10 +19,13 @@ public sealed interface CatalogEntry {
       boolean isColumnar)
       implements CatalogEntry {}
 
-  /** {@code columnTypes} are those at the view's creation, or empty if they are unknown. */
-  record View(String query, List<DataType> columnTypes) implements CatalogEntry {
+  /**
+   * @param query gives the text in current SQL, or throws if the view has none
+   * @param columnTypes those at the view's creation, or empty if they are unknown
+   */
+  record View(Supplier<String> query, List<DataType> columnTypes) implements CatalogEntry {
     public View(String query) {
-      this(query, List.of());
+      this(() -> query, List.of());
     }
   }
 }

@@ -91,6 +91,25 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyTheFrontEndsKnowTheParser() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.willow.sql.syntax",
+            "io.willow.sql.session",
+            "io.willow.sql.analysis",
+            "io.willow.sql.binder..",
+            "io.willow.sql.logical",
+            "io.willow.sql.optimizer",
+            "io.willow.sql.physical")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "io.willow.sql.parser", "io.willow.sql.migration", "org.antlr..", "org.apache.spark..")
+        .check(CLASSES);
+  }
+
+  @Test
   void memoryModuleNeedsOnlyTheJdk() {
     noClasses()
         .that()

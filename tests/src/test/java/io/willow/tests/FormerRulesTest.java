@@ -7,15 +7,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.JobState;
 import io.willow.api.QueryResult;
+import io.willow.sql.PlanningContext;
+import io.willow.sql.migration.SqlMigration;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Opens state whose meaning depends on SQL rules that have changed since release 35ed558. That
@@ -98,18 +103,33 @@ class FormerRulesTest {
     assertThat(cluster.queryRows("TABLE quoted_name")).containsExactly(List.of("a17"));
   }
 
-  /** Stores {@code query} as a job of that release does, and returns the view's rows as JSON. */
+  /** Returns the rows, as JSON, of a view that version 0.1 stored. */
   private static String readAsFormerView(String query) throws IOException {
-    return readAsEarlierView("SET willow.firstReleaseView=true; " + query);
+    return readView(query);
   }
 
-  /** {@code script} is a query after SET statements. */
+  /** {@code script} is a query after SET statements, as formats 4 to 6 stored it. */
   private static String readAsEarlierView(String script) throws IOException {
-    cluster.queryRows(
-        script.replaceFirst(
-            "(SET [^;]*; )*",
-            "$0SET willow.earlierRelease=true; CREATE OR REPLACE VIEW former AS "));
-    try (QueryResult result = cluster.getClient().executeQuery("TABLE former")) {
+    return readView("SET willow.firstReleaseView=false; " + script);
+  }
+
+  /** No release can store such a text now, so this migrates it itself. It must read no table. */
+  private static String readView(String storedText) throws IOException {
+    PlanningContext noTables =
+        (PlanningContext)
+            Proxy.newProxyInstance(
+                PlanningContext.class.getClassLoader(),
+                new Class<?>[] {PlanningContext.class},
+                (proxy, method, arguments) ->
+                    switch (method.getName()) {
+                      case "getStartTime" -> Instant.EPOCH;
+                      case "getRandomSeed" -> 0L;
+                      case "getParameters", "listEntries" -> Map.of();
+                      default -> InvocationHandler.invokeDefault(proxy, method, arguments);
+                    });
+    String sql =
+        SqlMigration.createViewEntry("former", storedText, 3, List.of(), noTables).query().get();
+    try (QueryResult result = cluster.getClient().executeQuery(sql)) {
       return new String(result.rows().readAllBytes(), UTF_8).lines().sorted().collect(joining(" "));
     }
   }
@@ -121,7 +141,7 @@ class FormerRulesTest {
       delimiterString = " => ",
       quoteCharacter = '\0')
   void changedRuleIsKeptOrRefused(String query, String expectedRows) throws IOException {
-    if (expectedRows.equals("REFUSED")) {
+    if (expectedRows.startsWith("REFUSED")) {
       assertThatThrownBy(() -> readAsFormerView(query)).hasMessageContaining("has changed");
     } else {
       assertThat(readAsFormerView(query)).as(query).isEqualTo(expectedRows);
@@ -134,7 +154,11 @@ class FormerRulesTest {
       delimiterString = " => ",
       quoteCharacter = '\0')
   void viewOfTheLastReleaseKeepsItsRows(String script, String expectedRows) throws IOException {
-    assertThat(readAsEarlierView(script)).as(script).isEqualTo(expectedRows);
+    if (expectedRows.startsWith("REFUSED")) {
+      assertThatThrownBy(() -> readAsEarlierView(script)).hasMessageContaining("has changed");
+    } else {
+      assertThat(readAsEarlierView(script)).as(script).isEqualTo(expectedRows);
+    }
   }
 
   @ParameterizedTest
@@ -149,31 +173,27 @@ class FormerRulesTest {
     assertThatThrownBy(() -> readAsEarlierView(query)).hasMessageContaining("has changed");
   }
 
-  /** That release rounded the decimal to the scale of a type that also holds the integer. */
+  /** Release 1bff178b rounded the decimal to the scale of a type that also holds the integer. */
   @Test
-  @ExpectedToFail("Corrections of wrong results apply to the views of earlier releases")
-  void viewOfTheLastReleaseKeepsAResultThatWasCorrected() throws IOException {
+  void correctionOfAWrongResultAppliesToAnOldView() throws IOException {
     assertThat(
             readAsEarlierView("SELECT v > 0 FROM VALUES (CAST('7e-30' AS DECIMAL(38, 30))) t(v)"))
-        .isEqualTo("[false]");
+        .isEqualTo("[true]");
   }
 
   @Test
-  void viewOfTheLastReleaseKeepsItsNegatedInFlag() {
-    cluster.queryRows(
-        """
-        SET willow.earlierRelease=true;
-        CREATE VIEW former_flags AS SELECT id IN (SELECT int(NULL)) AS f FROM range(1);
-        CREATE VIEW former_negation AS SELECT * FROM former_flags WHERE NOT f
-        """);
-    assertThat(cluster.queryRows("TABLE former_negation")).hasSize(1);
-    assertThat(cluster.queryRows("SELECT * FROM former_flags WHERE NOT f")).isEmpty();
+  void viewOfTheLastReleaseKeepsItsNegatedInFlag() throws IOException {
+    String query = "SELECT * FROM (SELECT id IN (SELECT int(NULL)) AS f FROM range(1)) WHERE ";
+    for (String condition : List.of("NOT f", "f = false")) {
+      assertThat(readAsEarlierView(query + condition)).as(condition).isEqualTo("[false]");
+    }
+    assertThat(cluster.queryRows(query + "NOT f")).isEmpty();
   }
 
+  /** Version 0.1 returned 0.0 and a timestamp, where Spark returns -0.0 and NULL. */
   @Test
-  @ExpectedToFail("The kernels have only their current rules for unusual values")
-  void viewKeepsItsFormerResultsForUnusualValues() throws IOException {
+  void currentRulesForUnusualValuesApplyToAnOldView() throws IOException {
     assertThat(readAsFormerView("SELECT array(-0D), TRY_CAST('2026-03-01 10:00Z' AS TIMESTAMP)"))
-        .isEqualTo("[[0.0],\"2026-03-01 10:00:00\"]");
+        .isEqualTo("[[-0.0],null]");
   }
 }

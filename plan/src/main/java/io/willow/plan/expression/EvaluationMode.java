@@ -16,14 +16,15 @@ import java.util.List;
  * @param currentDay the epoch day of a timestamp string that has only a time
  * @param usesLegacyPatterns whether datetime patterns are those of {@link
  *     java.text.SimpleDateFormat}
- * @param usesFormerRules whether the call is in a view or job from before format version 7
+ * @param usesLegacyText whether extracted JSON keeps emoji unescaped, and a number that is
+ *     formatted as text, such as "1,234.50", reads as NULL
  */
 public record EvaluationMode(
     ErrorMode errorMode,
     String timeZone,
     int currentDay,
     boolean usesLegacyPatterns,
-    boolean usesFormerRules) {
+    boolean usesLegacyText) {
   public static final String UTC = "UTC";
   public static final EvaluationMode DEFAULT =
       new EvaluationMode(ErrorMode.ANSI, UTC, 0, false, false);
@@ -44,7 +45,7 @@ public record EvaluationMode(
   public record ConfiguredCall(Call call, EvaluationMode mode) {}
 
   public EvaluationMode withErrorMode(ErrorMode newMode) {
-    return new EvaluationMode(newMode, timeZone, currentDay, usesLegacyPatterns, usesFormerRules);
+    return new EvaluationMode(newMode, timeZone, currentDay, usesLegacyPatterns, usesLegacyText);
   }
 
   /** The arguments of {@code call} must have the types that its kernel takes. */
@@ -60,7 +61,7 @@ public record EvaluationMode(
             timeZone,
             currentDay,
             usesLegacyPatterns,
-            usesFormerRules)) {
+            usesLegacyText)) {
       arguments.add(new Literal(value.toString(), DataType.VARCHAR));
     }
     return new Call(ScalarFunction.CONFIGURED, arguments, call.type());

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
-import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.ColumnReference;
@@ -41,7 +40,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds GROUP BY and the aggregate calls of a SELECT. */
-record AggregationBinder(ExpressionBinder binder) {
+public record AggregationBinder(ExpressionBinder binder) {
+  public static boolean hasAggregate(ExpressionNode node) {
+    return findAggregateCalls(node).findAny().isPresent();
+  }
+
   private static final int MAX_GROUPING_SETS = 4_096;
 
   void bindAggregation(Select select, List<SortItem> order) {
@@ -83,9 +86,7 @@ record AggregationBinder(ExpressionBinder binder) {
       keys.replaceAll((key, _) -> assignKeyOfSets(key, allSets, rowSetIndex));
     }
     if (!isPlain) {
-      if (hasEarlierReleaseRules()) {
-        Grouping.checkFormerSets(keys.keySet(), sets);
-      }
+
       Set<ColumnReference> usedColumns = new HashSet<>();
       keys.replaceAll((_, column) -> usedColumns.add(column) ? column : binder.copyColumn(column));
     }
@@ -96,7 +97,7 @@ record AggregationBinder(ExpressionBinder binder) {
             measureColumns.computeIfAbsent(
                 measure, _ -> binder.environment.allocator().createColumn(measure.getType()));
     for (FunctionCall call : calls) {
-      new FormerRules(binder).checkAggregate(call);
+
       results.put(
           call,
           binder.environment.locateErrors(
@@ -131,7 +132,7 @@ record AggregationBinder(ExpressionBinder binder) {
             aligned ->
                 new GroupingSetRewriter(
                         binder.environment.allocator(),
-                        binder.environment.getSettings().hasFirstReleaseRules())
+                        binder.environment.getSettings().hasTotalOfNoRows())
                     .expandGroupingSets(
                         aligned, setColumns, Lists.concat(outputKeys.values(), List.of(setIndex)))),
         Grouping.create(outputKeys, results, sets, setIndex));
@@ -145,19 +146,9 @@ record AggregationBinder(ExpressionBinder binder) {
     Stream.concat(declaredKeys.stream(), sets.stream().flatMap(List::stream))
         .distinct()
         .forEachOrdered(
-            key -> replacements.put(key, keysByForm.computeIfAbsent(getIdentity(key), _ -> key)));
+            key ->
+                replacements.put(key, keysByForm.computeIfAbsent(key.toCanonicalForm(), _ -> key)));
     return Lists.map(sets, set -> Lists.map(set, key -> requireNonNull(replacements.get(key))));
-  }
-
-  /** Earlier releases identified a key over columns by its value alone. */
-  private GroupingKey getIdentity(GroupingKey key) {
-    return hasEarlierReleaseRules() && !Expressions.findColumns(key.value()).isEmpty()
-        ? GroupingKey.createForColumn(new NamedColumn("", "", key.value()))
-        : key.toCanonicalForm();
-  }
-
-  private boolean hasEarlierReleaseRules() {
-    return binder.environment.getSettings().hasEarlierReleaseRules();
   }
 
   /**
@@ -208,10 +199,7 @@ record AggregationBinder(ExpressionBinder binder) {
 
   /** Maps with the same entries form one group. */
   private ColumnReference assignKey(GroupingKey key) {
-    FormerRules.refuseInFirstRelease(
-        binder.environment,
-        key.value().type().containsType(type -> type.kind() == TypeKind.MAP),
-        "GROUP BY of a map");
+
     return binder.assignKey(NestedReordering.sortMapEntries(key.value()));
   }
 
@@ -222,9 +210,9 @@ record AggregationBinder(ExpressionBinder binder) {
       return items;
     }
     return select.items().stream()
-        .filter(item -> findAggregateCalls(item).findAny().isEmpty())
+        .filter(item -> !hasAggregate(item))
         .map(ExpressionNode::stripAlias)
-        .filter(item -> !hasEarlierReleaseRules() || OrderByBinder.findPosition(item) == null)
+
         // The cast keeps an integer from being read as a position.
         .map(
             item ->

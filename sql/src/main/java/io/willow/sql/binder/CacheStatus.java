@@ -1,11 +1,11 @@
 package io.willow.sql.binder;
 
+import io.willow.spi.TableCapability;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.StatementParser;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.TableScope;
@@ -55,7 +55,8 @@ public enum CacheStatus {
         change ->
             directInputs.contains(change.name())
                 || (allInputs.contains(change.name())
-                    && (change.kind().reachesSubqueries() || isIceberg(change.name(), context)))
+                    && (change.kind().reachesSubqueries()
+                        || isDataSourceV2(change.name(), context)))
                 || (change.kind() == CachedViews.ChangeKind.WRITE
                     && !directories.isEmpty()
                     && findDirectory(change.name(), context).orElse(null) instanceof String written
@@ -72,16 +73,16 @@ public enum CacheStatus {
       if (inputs.add(name)
           && isViewByName.getOrDefault(name, false)
           && context.findEntry(name).orElse(null) instanceof CatalogEntry.View inner) {
-        pending.addAll(StatementParser.parseView(inner.query()).listCacheInputs(false));
+        pending.addAll(query.getParser().parseView(inner.query().get()).listCacheInputs(false));
       }
     }
     return inputs;
   }
 
   /** Spark's plan of such a table names its snapshot, so a write ends a match in a subquery too. */
-  private static boolean isIceberg(String name, PlanningContext context) {
+  private static boolean isDataSourceV2(String name, PlanningContext context) {
     return findTable(name, context)
-        .filter(table -> "iceberg".equals(table.properties().get("provider")))
+        .filter(table -> table.hasCapability(TableCapability.DATA_SOURCE_V2))
         .isPresent();
   }
 

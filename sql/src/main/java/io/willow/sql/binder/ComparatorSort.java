@@ -28,10 +28,8 @@ record ComparatorSort(Expression leftKey, Expression rightKey) {
   private static final int INNER_DEPTH = 1000;
 
   static Expression createSort(
-      Expression array,
-      int depth,
-      boolean keepsTies,
-      Function<List<Expression>, Expression> comparator) {
+      Expression array, int depth, Function<List<Expression>, Expression> comparator) {
+
     // The left parameter is also the element parameter of a transform at this depth.
     Expression left = HigherOrderFunctions.createParameter(depth, 1, array.type().elementType());
     Expression right = HigherOrderFunctions.createParameter(depth, 2, left.type());
@@ -67,7 +65,7 @@ record ComparatorSort(Expression leftKey, Expression rightKey) {
                 depth,
                 key,
                 /* ascending= */ signIfLess < 0,
-                /* reversesTies= */ !keepsTies && sort.evaluateSign(body, 0).orElseThrow() < 0));
+                /* reversesTies= */ sort.evaluateSign(body, 0).orElseThrow() < 0));
       }
     }
     return byRank;

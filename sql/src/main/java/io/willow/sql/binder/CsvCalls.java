@@ -15,8 +15,7 @@ import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.TypeParser;
-import io.willow.sql.session.SessionSettings;
+import io.willow.sql.session.ParsedQuery;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,21 +41,20 @@ final class CsvCalls {
       throw Errors.createInvalid("The CSV separator is empty");
     }
     try {
-      separator =
-          createString(
-              Dialect.getCurrent().usesFormerRules()
-                  ? text.replace("\\t", "\t")
-                  : text.replace("\\u0000", "\0").translateEscapes());
+      separator = createString(text.replace("\\u0000", "\0").translateEscapes());
     } catch (IllegalArgumentException e) {
       throw Errors.createInvalid("The CSV separator " + text + " has an invalid escape sequence");
     }
   }
 
-  static Expression createFromCsv(List<Expression> arguments, SessionSettings settings) {
+  static Expression createFromCsv(List<Expression> arguments, ParsedQuery source) {
     Errors.checkArgumentCount("from_csv", arguments, 2, 3);
     CsvCalls calls = new CsvCalls(arguments.subList(2, arguments.size()));
     DataType type =
-        TypeParser.parseSchema(FunctionCalls.requireConstantString(arguments.get(1)), settings);
+        source
+            .getParser()
+            .parseSchema(
+                FunctionCalls.requireConstantString(arguments.get(1)), source.getSettings());
     if (type.kind() != TypeKind.STRUCT
         || type.children().stream()
             .anyMatch(field -> field.type().isNested() || field.name().equals("_corrupt_record"))) {
@@ -91,10 +89,7 @@ final class CsvCalls {
     Expression text =
         createCall(
             ScalarFunction.NULLIF, field, createString(options.getOrDefault("nullValue", "")));
-    boolean usesFormerRules = Dialect.getCurrent().usesFormerRules();
-    if (usesFormerRules) {
-      text = createCall(ScalarFunction.NULLIF, text, createString(""));
-    }
+
     if (type.isInteger() || type.equals(DataType.BOOLEAN)) {
       text =
           createCall(
@@ -108,7 +103,7 @@ final class CsvCalls {
               createCall(ScalarFunction.REPLACE, text, createString(",")),
               createString("^\\S+\\z"));
     } else if (findPattern(type) instanceof String pattern) {
-      if (Dialect.getCurrent().usesLegacyPatterns() && !usesFormerRules) {
+      if (Dialect.getCurrent().usesLegacyPatterns()) {
         return createCall(
             ScalarFunction.COALESCE,
             Expressions.returnNullOnError(
@@ -172,7 +167,7 @@ final class CsvCalls {
             ScalarFunction.CONCAT_WS,
             Lists.concat(List.of(calls.separator), Lists.map(fields, calls::formatField)));
     // Spark's writer gives no line for an empty record, which only one field can produce.
-    if (fields.size() == 1 && !Dialect.getCurrent().usesFormerRules()) {
+    if (fields.size() == 1 && !Dialect.getCurrent().usesLegacyText()) {
       record = createCall(ScalarFunction.NULLIF, record, createString(""));
     }
     return createCall(ScalarFunction.NVL2, struct, record, Expressions.UNTYPED_NULL);

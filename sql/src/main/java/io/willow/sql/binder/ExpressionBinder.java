@@ -197,7 +197,7 @@ final class ExpressionBinder {
     if (grouping == null) {
       return expression;
     }
-    grouping.checkFormerConstants(expression);
+
     Expression respelled =
         findUngroupedColumn(expression).isEmpty()
             ? expression
@@ -274,7 +274,7 @@ final class ExpressionBinder {
     if (boundValues.get(node) instanceof Expression known) {
       return known;
     }
-    return new FormerRules(this).restoreValue(node, createValue(node));
+    return ExpressionTypes.recordValue(node, createValue(node));
   }
 
   private Expression createValue(ExpressionNode node) {
@@ -282,7 +282,9 @@ final class ExpressionBinder {
       case Constant constant -> constant.literal();
       case IntervalConstant interval -> IntervalLiteral.parseInterval(interval);
       case ColumnName name ->
-          lambdas.findParameter(name.parts()).orElseGet(() -> names.bindIdentifier(name));
+          lambdas
+              .findParameter(name.parts())
+              .orElseGet(() -> ExpressionTypes.bindName(name, names));
       case Operation operation -> {
         Expression value = new Operators(this).bindOperation(operation);
         yield operation.operator() == Operator.NOT && Operators.containsMembership(operation)
@@ -371,9 +373,7 @@ final class ExpressionBinder {
       return getFileUri();
     }
     List<Expression> arguments = bindArguments(call.arguments());
-    if (new FormerRules(this).findFormerCall(name, arguments) instanceof Expression former) {
-      return former;
-    }
+
     if (FunctionMacros.findMacro(name, arguments.size()) instanceof FunctionMacros.Macro macro) {
       return expandMacro(macro, arguments);
     }
@@ -417,7 +417,9 @@ final class ExpressionBinder {
   Expression expandMacro(FunctionMacros.Macro macro, List<Expression> arguments) {
     Environment caller = environment;
     environment = caller.enterMacro();
-    Expression result = lambdas.bindWithParameters(macro.parseBody(), macro.createScope(arguments));
+    Expression result =
+        lambdas.bindWithParameters(
+            macro.parseBody(environment.source().getParser()), macro.createScope(arguments));
     environment = caller;
     return result;
   }

@@ -51,7 +51,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Names a column that has no alias after its expression, as Spark does. */
-final class ExpressionNames {
+public final class ExpressionNames {
   /** Bounds the name of a long IN list or CASE. */
   private static final int MAX_NAME_LENGTH = 1_000;
 
@@ -80,7 +80,7 @@ final class ExpressionNames {
   }
 
   /** Returns an alias, or the name of a column or field that is at most cast. */
-  static @Nullable String findOwnName(ExpressionNode item) {
+  public static @Nullable String findOwnName(ExpressionNode item) {
     return switch (item) {
       case Alias alias -> alias.names().getFirst();
       case ColumnName name -> name.parts().getLast();

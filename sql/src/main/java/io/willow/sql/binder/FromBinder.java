@@ -192,10 +192,6 @@ final class FromBinder {
                 outputs.add(
                     new NamedColumn(column.qualifier(), column.name(), column.value(), true)));
     outputs.addAll(Lists.filter(visible, isShared.negate()));
-    if (environment.getSettings().hasFirstReleaseRules() && !sharedNames.isEmpty()) {
-      FormerRules.checkStars(
-          visible, outputs, visible.size() < columns.size(), environment.source().getRoot());
-    }
 
     List<Relation> inputs = List.of(left.relation(), right.relation());
     Relation relation =

@@ -97,7 +97,7 @@ final class FunctionCalls {
                           value.type().kind() == TypeKind.ARRAY
                               ? DataType.array(DataType.VARCHAR)
                               : DataType.VARCHAR)));
-      case "from_csv" -> CsvCalls.createFromCsv(arguments, environment.getSettings());
+      case "from_csv" -> CsvCalls.createFromCsv(arguments, environment.source());
       case "to_csv" -> CsvCalls.createToCsv(arguments);
       case "to_number", "try_to_number", "to_char", "to_varchar" ->
           createPatternCall(name, arguments);
@@ -140,7 +140,7 @@ final class FunctionCalls {
                 createInteger(Integer.MAX_VALUE),
                 createCast(arguments.getFirst(), DataType.INTEGER)));
       }
-      case "from_json" -> JsonCalls.createFromJson(arguments, environment.getSettings());
+      case "from_json" -> JsonCalls.createFromJson(arguments, environment.source());
       case "to_json" -> JsonCalls.createToJson(arguments, environment.getSettings());
       case "schema_of_json" -> {
         Errors.checkArgumentCount(name, arguments, 1, 1);
@@ -397,20 +397,17 @@ final class FunctionCalls {
         Lists.concat(
             results,
             List.of(
-                arguments.size() % 2 == 0
-                    ? arguments.getLast()
-                    : createDecodeDefault(results, environment))));
+                arguments.size() % 2 == 0 ? arguments.getLast() : createDecodeDefault(results))));
   }
 
   /** In Spark, a missing default is a NULL string, which takes part in the type of the result. */
-  private static Expression createDecodeDefault(List<Expression> results, Environment environment) {
+  private static Expression createDecodeDefault(List<Expression> results) {
     boolean isAnsi = Dialect.getCurrent().isAnsi();
-    return !environment.getSettings().hasEarlierReleaseRules()
-            && results.stream()
-                .allMatch(
-                    result ->
-                        TypeCoercion.findCommonType(result.type(), DataType.VARCHAR, isAnsi)
-                            .isPresent())
+    return results.stream()
+            .allMatch(
+                result ->
+                    TypeCoercion.findCommonType(result.type(), DataType.VARCHAR, isAnsi)
+                        .isPresent())
         ? new Literal(null, DataType.VARCHAR)
         : Expressions.UNTYPED_NULL;
   }

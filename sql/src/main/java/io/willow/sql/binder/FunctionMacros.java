@@ -1,7 +1,7 @@
 package io.willow.sql.binder;
 
 import io.willow.plan.expression.Expression;
-import io.willow.sql.parser.StatementParser;
+import io.willow.sql.session.TextParser;
 import io.willow.sql.syntax.ExpressionNode;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +21,8 @@ final class FunctionMacros {
   private record Overload(String name, int parameterCount) {}
 
   record Macro(List<String> parameters, String body) {
-    ExpressionNode parseBody() {
-      return PARSED_BODIES.computeIfAbsent(body, StatementParser::parseExpression);
+    ExpressionNode parseBody(TextParser parser) {
+      return PARSED_BODIES.computeIfAbsent(body, parser::parseExpression);
     }
 
     Scope createScope(List<Expression> arguments) {

@@ -28,14 +28,14 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Binds the functions that produce rows, such as {@code explode} and {@code range}. */
-final class Generators {
+public final class Generators {
   private static final int MAX_ARGUMENTS = 10_000;
 
   private static final long MAX_RANGE_ROWS = 1L << 50;
 
   private Generators() {}
 
-  static boolean isGenerator(ExpressionNode node) {
+  public static boolean isGenerator(ExpressionNode node) {
     return node instanceof FunctionCall call && isGeneratorName(call.name());
   }
 

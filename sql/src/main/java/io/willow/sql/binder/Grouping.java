@@ -6,18 +6,15 @@ import static io.willow.sql.logical.Expressions.createLong;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.substitute;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
 
 import io.willow.columnar.DataType;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.Call;
 import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.plan.function.ScalarFunction;
-import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -40,7 +37,6 @@ record Grouping(
     IdentityHashMap<FunctionCall, Expression> results,
     List<List<GroupingKey>> sets,
     Expression setIndex) {
-  private static final String EQUAL_KEYS = "grouping sets with two keys of the same value";
 
   static Grouping create(
       Map<GroupingKey, ColumnReference> outputs,
@@ -60,45 +56,6 @@ record Grouping(
     return new Grouping(outputs, keys, results, sets, setIndex);
   }
 
-  /** Earlier releases had one key for each value, so a set had all equal keys or none. */
-  static void checkFormerSets(Set<GroupingKey> keys, List<List<GroupingKey>> sets) {
-    for (List<GroupingKey> equalKeys : listEqualKeys(keys)) {
-      FormerRules.refuseIf(
-          sets.stream()
-              .anyMatch(
-                  set -> !Collections.disjoint(set, equalKeys) && !set.containsAll(equalKeys)),
-          EQUAL_KEYS);
-    }
-  }
-
-  /**
-   * Earlier releases also replaced each constant in {@code expression} by the key of that value,
-   * which is NULL in the sets that lack it.
-   */
-  void checkFormerConstants(Expression expression) {
-    for (List<GroupingKey> equalKeys : listEqualFormerKeys()) {
-      GroupingKey key = equalKeys.getFirst();
-      FormerRules.refuseIf(
-          !sets.stream().allMatch(set -> set.contains(key))
-              && !substitute(expression, Map.of(key.value(), requireNonNull(outputs.get(key))))
-                  .equals(expression),
-          EQUAL_KEYS);
-    }
-  }
-
-  private List<List<GroupingKey>> listEqualFormerKeys() {
-    return hasSets() && Dialect.getCurrent().usesFormerRules()
-        ? listEqualKeys(outputs.keySet())
-        : List.of();
-  }
-
-  /** Returns each group of two or more {@code keys} with the same value. */
-  private static List<List<GroupingKey>> listEqualKeys(Set<GroupingKey> keys) {
-    return keys.stream().collect(groupingBy(GroupingKey::value)).values().stream()
-        .filter(equalKeys -> equalKeys.size() > 1)
-        .toList();
-  }
-
   @Nullable ColumnReference findOutput(GroupingKey key) {
     return outputs.get(
         outputs.containsKey(key)
@@ -116,8 +73,7 @@ record Grouping(
 
   /** Returns one bit per argument, set where the row's grouping set lacks that key. */
   Expression createGroupingId(List<Expression> arguments) {
-    // Earlier releases had one bit for equal keys.
-    FormerRules.refuseIf(arguments.isEmpty() && !listEqualFormerKeys().isEmpty(), EQUAL_KEYS);
+
     List<Expression> columns =
         arguments.isEmpty()
             ? List.copyOf(outputs.values())

@@ -99,7 +99,6 @@ final class HigherOrderFunctions {
       return ComparatorSort.createSort(
           collection,
           parameterScopes.size(),
-          /* keepsTies= */ binder.environment.getSettings().hasEarlierReleaseRules(),
           pair -> bindLambda(operands.subList(1, operands.size()), pair));
     }
     if (name.equals("aggregate") || name.equals("reduce")) {

@@ -14,7 +14,7 @@ import io.willow.plan.function.ScalarFunction;
 import io.willow.plan.function.TypeCoercion;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.TypeParser;
+import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.SessionSettings;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,7 @@ final class JsonCalls {
 
   private JsonCalls() {}
 
-  static Expression createFromJson(List<Expression> arguments, SessionSettings settings) {
+  static Expression createFromJson(List<Expression> arguments, ParsedQuery source) {
     Errors.checkArgumentCount("from_json", arguments, 2, 3);
     Map<String, String> options =
         readOptions(arguments.subList(2, arguments.size()), OPTIONS, DEFAULT_OPTION);
@@ -61,7 +61,10 @@ final class JsonCalls {
           "The mode of from_json must be PERMISSIVE or FAILFAST, got " + mode);
     }
     DataType schema =
-        TypeParser.parseSchema(FunctionCalls.requireConstantString(arguments.get(1)), settings);
+        source
+            .getParser()
+            .parseSchema(
+                FunctionCalls.requireConstantString(arguments.get(1)), source.getSettings());
     if (schema.containsType(TypeCoercion.CALENDAR_INTERVAL::equals)) {
       throw Errors.createUnsupported("from_json with an INTERVAL that has no fields");
     }

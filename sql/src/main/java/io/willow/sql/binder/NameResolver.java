@@ -1,14 +1,10 @@
 package io.willow.sql.binder;
 
-import static io.willow.sql.logical.Expressions.createString;
-
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.ColumnReference;
-import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.StatementParser;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
@@ -107,8 +103,7 @@ final class NameResolver {
   }
 
   void enterOrderBy(Select select, List<NamedColumn> selectOutputs) {
-    // Earlier releases knew only the aliases inside an expression.
-    outputs = hasEarlierReleaseRules() ? List.of() : selectOutputs;
+    outputs = selectOutputs;
     groupingArguments.clear();
     prefersAliases = true;
     // A generator is bound only once, so its alias is found among the outputs.
@@ -156,7 +151,7 @@ final class NameResolver {
 
   Expression bindIdentifier(ColumnName identifier) {
     List<String> names = identifier.parts();
-    boolean mayBeString = binder.environment.source().mayBeString(identifier);
+
     // In x + 1 AS x, the alias is not defined yet.
     boolean followsAlias =
         aliases.get(names.getFirst()) instanceof ExpressionNode definition
@@ -165,13 +160,7 @@ final class NameResolver {
             ? bindAlias(identifier)
             : findOutput(names).or(() -> binder.scope.findColumn(names)))
         .or(() -> findOuterColumn(identifier))
-        .or(
-            () ->
-                mayBeString
-                    ? Optional.of(
-                        createString(
-                            StatementParser.readAsString(binder.environment.source(), identifier)))
-                    : bindAlias(identifier))
+        .or(() -> bindAlias(identifier))
         .or(
             () ->
                 Optional.ofNullable(binder.environment.getSettings().findVariable(names))
@@ -187,7 +176,6 @@ final class NameResolver {
             && name.isSimple()
             && binder.scope.findColumn(name.parts()).isEmpty()
             && findOuterColumn(name).isEmpty()
-            && !binder.environment.source().mayBeString(name)
         ? aliases.get(name.parts().getFirst())
         : null;
   }
@@ -212,11 +200,8 @@ final class NameResolver {
           return grouping.outputs().get(key);
         }
       }
-      // Each binding of a subquery has its own columns, so it equals no key. Earlier releases found
-      // keys over columns by their values alone, as applyGrouping does.
-      boolean mayBeKey =
-          node.streamOwnNodes().noneMatch(Subquery.class::isInstance)
-              && !(hasEarlierReleaseRules() && readsColumn(node));
+      // Each binding of a subquery has its own columns, so it equals no key.
+      boolean mayBeKey = node.streamOwnNodes().noneMatch(Subquery.class::isInstance);
       if (mayBeKey
           && !(prefersAliases && (mentionsAlias || readsOnlyOutputs(node)))
           && bindOverInput(node) instanceof Expression value
@@ -236,15 +221,6 @@ final class NameResolver {
             && grouping.keys().containsKey(value)
         ? value
         : null;
-  }
-
-  private boolean hasEarlierReleaseRules() {
-    return binder.environment.getSettings().hasEarlierReleaseRules();
-  }
-
-  private boolean readsColumn(ExpressionNode node) {
-    return bindOverInput(node) instanceof Expression value
-        && !Expressions.findColumns(value).isEmpty();
   }
 
   /** ORDER BY computes such an expression from the result's columns, even if it is a key. */

@@ -87,7 +87,7 @@ record Operators(ExpressionBinder binder) {
   private Expression bindNegation(ExpressionNode node) {
     if (!containsMembership(node)) {
       Expression condition = binder.bindOperand(node);
-      addNegation(condition);
+      binder.environment.allocator().getInFlags().addNegation(condition);
       return createCall(ScalarFunction.NOT, condition);
     }
     if (!(node instanceof Operation operation)) {
@@ -100,13 +100,6 @@ record Operators(ExpressionBinder binder) {
             Lists.map(operation.operands(), this::bindNegation));
   }
 
-  /** In a view or job of an earlier release, an unknown IN stays false beneath a negated flag. */
-  private void addNegation(Expression condition) {
-    if (!binder.environment.getSettings().hasEarlierReleaseRules()) {
-      binder.environment.allocator().getInFlags().addNegation(condition);
-    }
-  }
-
   /** Returns the function that has the name of {@code operator}. */
   static ScalarFunction getFunction(Operator operator) {
     return ScalarFunction.valueOf(operator.name());
@@ -115,7 +108,7 @@ record Operators(ExpressionBinder binder) {
   private Expression createComparison(ScalarFunction function, List<Expression> values) {
     if ((function == ScalarFunction.EQUAL && values.contains(Expressions.FALSE))
         || (function == ScalarFunction.NOT_EQUAL && values.contains(Expressions.TRUE))) {
-      values.forEach(this::addNegation);
+      values.forEach(binder.environment.allocator().getInFlags()::addNegation);
     }
     return Comparisons.createPaddedComparison(function, values, binder.environment);
   }

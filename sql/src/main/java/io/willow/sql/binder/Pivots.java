@@ -81,9 +81,7 @@ final class Pivots {
         String suffix =
             aggregate instanceof Alias alias
                 ? alias.names().getFirst()
-                : binder.environment.getSettings().isInFirstReleaseView()
-                    ? Integer.toString(outputs.size())
-                    : new ExpressionNames(binder).formatExpression(aggregate);
+                : new ExpressionNames(binder).formatExpression(aggregate);
         outputs.add(
             new NamedColumn(
                 "", pivot.aggregates().size() == 1 ? name : name + "_" + suffix, result));
@@ -96,12 +94,7 @@ final class Pivots {
         results.keySet().stream()
             .map(Expression::type)
             .allMatch(type -> type.isNumeric() || type.equals(DataType.BOOLEAN));
-    FormerRules.refuseInFirstRelease(
-        binder.environment,
-        !isNullIfAbsent
-            && measures.values().stream()
-                .anyMatch(measure -> measure.function() == AggregateFunction.COUNT),
-        "a count in a PIVOT that has a result other than a number");
+
     if (!isNullIfAbsent) {
       measures.replaceAll((_, measure) -> AggregateCallBinder.ignoreNulls(measure, binder));
     }
@@ -173,7 +166,7 @@ final class Pivots {
     if (syntax.filter() != null) {
       throw Errors.createUnsupported("FILTER in PIVOT");
     }
-    new FormerRules(binder).checkAggregate(syntax);
+
     consumed.addAll(binder.bindArguments(AggregateCallBinder.listArguments(syntax)));
     syntax.order().forEach(item -> consumeColumns(item.key()));
     if (!Collections.disjoint(findColumns(consumed.stream()), measures.keySet())) {

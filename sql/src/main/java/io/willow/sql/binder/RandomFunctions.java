@@ -108,10 +108,7 @@ final class RandomFunctions {
           ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, binder),
           ScanMetadata.bindColumn(MetadataColumns.ROW_ID, binder));
     }
-    List<ColumnReference> columns =
-        givenSeed != null && binder.environment.getSettings().hasEarlierReleaseRules()
-            ? binder.getRelation().columns()
-            : SourceColumns.listColumns(binder.getRelation());
+    List<ColumnReference> columns = SourceColumns.listColumns(binder.getRelation());
     return createCall(
         function, Lists.concat(List.of(seed, addRowNumber(columns, List.of(), binder)), columns));
   }

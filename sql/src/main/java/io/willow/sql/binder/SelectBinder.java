@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +128,6 @@ final class SelectBinder {
         .filter(
             node ->
                 binder.grouping == null
-                    && !binder.environment.getSettings().hasEarlierReleaseRules()
                     && node instanceof FunctionCall call
                     && call.name().equals("window"))
         .forEach(binder::bindExpression);
@@ -170,18 +168,11 @@ final class SelectBinder {
             > MAX_INLINED_ALIAS_NODES) {
       bound = binder.rememberValue(value, binder.assignColumn(bound));
     }
-    NamedColumn column = new NamedColumn("", deriveName(item), bound);
+    NamedColumn column = new NamedColumn("", new ExpressionNames(binder).deriveName(item), bound);
     if (bound instanceof ColumnReference && !binder.names.isPlainColumn(value)) {
       identityExpressions.add(column);
     }
     return List.of(column);
-  }
-
-  /** Returns an empty string for an item that is named after its position. */
-  private String deriveName(ExpressionNode item) {
-    return binder.environment.getSettings().isInFirstReleaseView()
-        ? Objects.toString(ExpressionNames.findOwnName(item), "")
-        : new ExpressionNames(binder).deriveName(item);
   }
 
   private void applyFilter(@Nullable ExpressionNode condition) {

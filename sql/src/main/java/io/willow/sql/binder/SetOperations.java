@@ -35,10 +35,7 @@ final class SetOperations {
     for (ExpressionNode row : values.rows()) {
       ExpressionBinder binder =
           new ExpressionBinder(FromBinder.bindFrom(null, environment), environment);
-      FormerRules.refuseInFirstRelease(
-          environment,
-          row instanceof ExpressionNode.FunctionCall call && call.name().equals("struct"),
-          "a struct as a row of VALUES");
+
       List<NamedColumn> columns = bindRow(row, binder);
       rows.add(new BoundQuery(binder.getRelation(), columns));
     }

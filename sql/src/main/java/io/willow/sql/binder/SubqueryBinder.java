@@ -81,8 +81,7 @@ record SubqueryBinder(ExpressionBinder binder) {
   }
 
   private boolean isThreeValued(Subquery membership) {
-    return binder.environment.getSettings().hasFirstReleaseRules()
-        || binder.environment.allocator().getInFlags().isThreeValued(createKey(membership));
+    return binder.environment.allocator().getInFlags().isThreeValued(createKey(membership));
   }
 
   /** Identifies {@code subquery} in every expansion of its CTE or view. */
@@ -169,8 +168,7 @@ record SubqueryBinder(ExpressionBinder binder) {
       throw Errors.createInvalid(
           "A scalar subquery must have one column, got " + subquery.columns().size());
     }
-    if (!binder.environment.getSettings().hasEarlierReleaseRules()
-        && findRandomItem(query) instanceof ExpressionNode item) {
+    if (findRandomItem(query) instanceof ExpressionNode item) {
       // Spark inlines such a subquery, so each outer row has its own value.
       return binder.bindOperand(item);
     }

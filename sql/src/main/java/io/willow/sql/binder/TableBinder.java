@@ -17,7 +17,6 @@ import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
-import io.willow.sql.parser.StatementParser;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.TableScope;
@@ -57,12 +56,7 @@ record TableBinder(Environment environment) {
     if (TableScope.findFiles(table.parts()) instanceof TableSpec files) {
       return bindFiles(files);
     }
-    FormerRules.refuseIf(
-        environment.getSettings().hasEarlierReleaseRules()
-            && scope.hasOtherCatalog()
-            && table.parts().size() == 2
-            && scope.findOwningTable(table.parts()) == null,
-        "the name " + writtenName + " after USE " + scope.database());
+
     CatalogEntry entry = environment.context().findEntry(name).orElse(null);
     if (ViewOutputs.findOriginalSchema(name, environment) instanceof Schema original) {
       return hideAddedColumns(
@@ -116,11 +110,7 @@ record TableBinder(Environment environment) {
     }
     Map<String, String> options = new TreeMap<>(environment.getSettings().listFileOptions());
     options.putAll(files.properties());
-    return bindScan(
-        environment.getSettings().hasFirstReleaseRules()
-            ? findFirstReleaseFiles(files, options)
-            : findFiles(files, options),
-        String.valueOf(files.location()));
+    return bindScan(findFiles(files, options), String.valueOf(files.location()));
   }
 
   private String findFiles(TableSpec files, Map<String, String> options) {
@@ -134,23 +124,6 @@ record TableBinder(Environment environment) {
                 files.location(),
                 new TreeMap<>(options),
                 false));
-  }
-
-  /** Version 0.1 read plain subdirectories, and kept a partition value such as 007 as text. */
-  private String findFirstReleaseFiles(TableSpec files, Map<String, String> options) {
-    options.put("first-release-partitions", "true");
-    try {
-      String name = findFiles(files, options);
-      if (!environment.context().getMetadata(name).partitionFields().isEmpty()) {
-        return name;
-      }
-    } catch (WillowException e) {
-      if (e.code() != ErrorCode.FILE_NOT_FOUND) {
-        throw e;
-      }
-    }
-    options.put("recursiveFileLookup", "true");
-    return findFiles(files, options);
   }
 
   BoundQuery bindVersion(TableVersion version) {
@@ -210,21 +183,9 @@ record TableBinder(Environment environment) {
 
   /** As in Spark, a view keeps its column types when those of its tables change. */
   private BoundQuery bindStoredView(String name, TableName reference, CatalogEntry.View view) {
-    ParsedQuery query = StatementParser.parseView(view.query());
-    BoundQuery current;
-    try {
-      current = bindView(name, reference, query);
-    } catch (WillowException error) {
-      throw query.getSettings().hasEarlierReleaseRules()
-          ? ParsedQuery.addUpgradeRemedy(
-              error,
-              "stored the view "
-                  + name
-                  + ". Check its text ('table describe') against the upgrade notes, and run CREATE OR REPLACE VIEW")
-          : error;
-    }
-    if (query.getSettings().isInFirstReleaseView()
-        || view.columnTypes().size() != current.columns().size()) {
+    BoundQuery current =
+        bindView(name, reference, environment.source().getParser().parseView(view.query().get()));
+    if (view.columnTypes().size() != current.columns().size()) {
       return current;
     }
     Map<ColumnReference, Expression> casts = new LinkedHashMap<>();

@@ -24,7 +24,8 @@ import java.util.function.Supplier;
  *
  * @param timestampType the type that the name TIMESTAMP stands for
  * @param allowsPrecisionLoss whether a decimal result of over 38 digits gives up fractional digits
- * @param usesFormerRules whether the text is a view or job from before format version 7
+ * @param usesLegacyText see {@link EvaluationMode#usesLegacyText}; also, legacy patterns do not
+ *     apply to the cast of a date
  * @param startTime the value of {@code now()}
  */
 public record Dialect(
@@ -33,7 +34,7 @@ public record Dialect(
     DataType timestampType,
     boolean usesLegacyPatterns,
     boolean allowsPrecisionLoss,
-    boolean usesFormerRules,
+    boolean usesLegacyText,
     Instant startTime,
     ReadSettings readSettings) {
   private static final Dialect DEFAULT =
@@ -64,7 +65,7 @@ public record Dialect(
         timestampType,
         usesLegacyPatterns,
         allowsPrecisionLoss,
-        usesFormerRules,
+        usesLegacyText,
         startTime,
         readSettings);
   }
@@ -76,7 +77,7 @@ public record Dialect(
         timestampType,
         usesLegacyPatterns,
         allowsPrecisionLoss,
-        usesFormerRules,
+        usesLegacyText,
         startTime,
         readSettings);
   }
@@ -124,7 +125,7 @@ public record Dialect(
             && containsKind(call.type(), TypeKind.TIMESTAMP);
     boolean formatsDates =
         isCast
-            && !usesFormerRules
+            && !usesLegacyText
             && containsKind(call.arguments().getFirst().type(), TypeKind.DATE)
             && containsKind(call.type(), TypeKind.VARCHAR);
     if (function == ScalarFunction.ELEMENT_AT && !isAnsi) {
@@ -144,7 +145,7 @@ public record Dialect(
                     || formatsDates
                     || function == ScalarFunction.FROM_JSON
                     || function == ScalarFunction.TO_JSON),
-            usesFormerRules
+            usesLegacyText
                 && (function == ScalarFunction.FROM_JSON
                     || function == ScalarFunction.GET_JSON_OBJECT))
         .configureCall(call);

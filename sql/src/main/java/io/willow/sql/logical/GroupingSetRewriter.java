@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /**
  * Expresses grouping sets through expansion and plain aggregation.
  *
- * @param hasTotalOfNoRows whether an empty set gives a row for an empty input, as in version 0.1
+ * @param hasTotalOfNoRows whether an empty set gives a row for an empty input, as in standard SQL
  */
 public record GroupingSetRewriter(ColumnAllocator allocator, boolean hasTotalOfNoRows) {
   /** With this many sets, expanding groups instead of rows is worth a further aggregation. */

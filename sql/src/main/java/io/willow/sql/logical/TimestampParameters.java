@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +49,8 @@ public final class TimestampParameters {
   }
 
   /** Calls {@code planner}, which binds {@code sql}, until each parameter has its type. */
-  public static <T> T planWithInferredTypes(String sql, Supplier<T> planner) {
-    if (!sql.contains(" UT+") && !sql.contains(" UT-")) {
+  public static <T> T planWithInferredTypes(Stream<String> texts, Supplier<T> planner) {
+    if (texts.noneMatch(text -> text.contains(" UT+") || text.contains(" UT-"))) {
       return planner.get();
     }
     TimestampFlow flow = new TimestampFlow();

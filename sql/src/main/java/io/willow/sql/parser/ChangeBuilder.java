@@ -61,10 +61,7 @@ final class ChangeBuilder {
               second,
               "FROM with several INSERT clauses is not supported under EXPLAIN, or if it is too long to be split into jobs");
         }
-        MultiInsertQueryBodyContext body = insert.multiInsertQueryBody(0);
-        yield buildInsert(
-            body.insertInto(),
-            queries.buildFromBody(body.fromStatementBody(), insert.fromClause()));
+        yield buildInsertClauses(insert).getFirst();
       }
       case DeleteFromTableContext delete ->
           buildChange(
@@ -89,6 +86,15 @@ final class ChangeBuilder {
       case MergeIntoTableContext merge -> buildMerge(merge);
       default -> throw context.createUnsupported(statement.dmlStatementNoWith());
     };
+  }
+
+  List<Statement> buildInsertClauses(MultiInsertQueryContext tree) {
+    return Lists.map(
+        tree.multiInsertQueryBody(),
+        body ->
+            buildInsert(
+                body.insertInto(),
+                queries.buildFromBody(body.fromStatementBody(), tree.fromClause())));
   }
 
   private Statement buildInsert(InsertIntoContext tree, QueryNode body) {

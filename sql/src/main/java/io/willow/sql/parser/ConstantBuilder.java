@@ -152,7 +152,7 @@ record ConstantBuilder(ParseContext context) {
       case String octal when octal.length() == 3 -> match.group().translateEscapes();
       case String code when code.length() > 3 ->
           Character.toString(Integer.parseInt(code, 1, code.length(), 16));
-      case String _ when context.settings.keepsUnknownEscapes() -> match.group();
+
       case String character -> character.equals("Z") ? "\032" : character;
     };
   }

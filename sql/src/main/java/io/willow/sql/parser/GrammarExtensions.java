@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * TABLE, Hive's comparisons in DROP PARTITION, and the ANALYZE of EXPLAIN. It is applied only to a
  * statement that Spark's grammar rejects, so it cannot change the meaning of Spark SQL.
  */
-final class GrammarExtensions {
+public final class GrammarExtensions {
   private static final Set<Integer> QUALIFY_TERMINATORS =
       Set.of(
           ORDER,
@@ -33,7 +33,7 @@ final class GrammarExtensions {
           EXCEPT,
           SETMINUS,
           WINDOW);
-  static final Set<Integer> COMPARISONS = Set.of(EQ, NEQ, NEQJ, LT, LTE, GT, GTE);
+  public static final Set<Integer> COMPARISONS = Set.of(EQ, NEQ, NEQJ, LT, LTE, GT, GTE);
   private static final Set<String> ORDERED_AGGREGATES =
       Set.of("array_agg", "collect_list", "string_agg", "listagg");
 
@@ -108,7 +108,7 @@ final class GrammarExtensions {
     pieces.put(new Anchor(kind, precedingToken), extractPieces(tokens));
   }
 
-  static Token changeType(Token token, int type) {
+  public static Token changeType(Token token, int type) {
     CommonToken copy = new CommonToken(token);
     copy.setType(type);
     return copy;
@@ -173,7 +173,7 @@ final class GrammarExtensions {
   }
 
   /** Returns the index of the first terminator outside parentheses, or of the closing one. */
-  static int findEnd(List<Token> tokens, int start, Set<Integer> terminators) {
+  public static int findEnd(List<Token> tokens, int start, Set<Integer> terminators) {
     for (int index = start, depth = 0; index < tokens.size(); index++) {
       depth += getDepthChange(tokens.get(index));
       if (depth < 0 || (depth == 0 && terminators.contains(getType(tokens, index)))) {
@@ -187,7 +187,7 @@ final class GrammarExtensions {
     return token.getType() == LEFT_PAREN ? 1 : token.getType() == RIGHT_PAREN ? -1 : 0;
   }
 
-  static int getType(List<Token> tokens, int index) {
+  public static int getType(List<Token> tokens, int index) {
     return index >= 0 && index < tokens.size() ? tokens.get(index).getType() : EOF;
   }
 }

@@ -61,9 +61,7 @@ final class ParseContext {
     List<Token> tokens =
         Lists.filter(SqlLexer.readTokens(source.text()), token -> !SqlLexer.isComment(token));
     checkNesting(tokens);
-    if (settings.isInFirstReleaseView()) {
-      tokens = FirstReleaseSyntax.rewriteTokens(tokens);
-    }
+
     try {
       return parseTokens(tokens, rule);
     } catch (WillowException notSparkSql) {
@@ -90,14 +88,7 @@ final class ParseContext {
 
   private <T extends ParserRuleContext> T parseTokens(
       List<Token> tokens, Function<SqlBaseParser, T> rule) {
-    try {
-      return GrammarParser.parseTokens(source, tokens, settings.doubleQuotesAreNames(), rule);
-    } catch (WillowException invalid) {
-      if (!settings.unknownQuotedNamesAreStrings()) {
-        throw invalid;
-      }
-      return GrammarParser.parseTokens(source, tokens, /* doubleQuotesAreNames= */ false, rule);
-    }
+    return GrammarParser.parseTokens(source, tokens, settings.doubleQuotesAreNames(), rule);
   }
 
   /** Parses the piece of an extension that followed {@code precedingToken}, if there is one. */

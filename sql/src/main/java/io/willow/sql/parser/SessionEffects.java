@@ -97,4 +97,8 @@ public final class SessionEffects {
       return "";
     }
   }
+
+  public static String substituteVariables(String text, Session session) {
+    return ParameterQuoter.substituteVariables(text, session);
+  }
 }

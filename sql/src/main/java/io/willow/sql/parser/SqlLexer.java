@@ -9,7 +9,7 @@ import org.antlr.v4.runtime.Token;
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
 
 /** Splits SQL text into the tokens of Spark's grammar. */
-final class SqlLexer {
+public final class SqlLexer {
   private static final Pattern PARTITION_HINT =
       Pattern.compile("(?is)/\\*\\+.*?\\b(coalesce|repartition)\\b");
   private static final Pattern SINGLE_FILE_HINT =
@@ -27,7 +27,7 @@ final class SqlLexer {
   }
 
   /** Returns the tokens, with comments but without white space. */
-  static List<Token> readTokens(String text) {
+  public static List<Token> readTokens(String text) {
     SourceText source = new SourceText(text);
     SqlBaseLexer lexer =
         new SqlBaseLexer(new UpperCaseCharStream(text)) {
@@ -74,7 +74,7 @@ final class SqlLexer {
     return isComment(token) && PARTITION_HINT.matcher(token.getText()).lookingAt();
   }
 
-  static boolean isComment(Token token) {
+  public static boolean isComment(Token token) {
     return token.getChannel() != Token.DEFAULT_CHANNEL;
   }
 }

@@ -2,12 +2,15 @@ package io.willow.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.SessionSettings;
+import io.willow.sql.session.TextParser;
 import io.willow.sql.session.Variables;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.QueryNode.Select;
@@ -20,17 +23,70 @@ import org.apache.spark.sql.catalyst.parser.SqlBaseParser;
 
 /** Parses SQL with Spark's own grammar. */
 public final class StatementParser {
+  private static final TextParser TEXT_PARSER =
+      new TextParser() {
+        @Override
+        public ParsedQuery parseView(String sql) {
+          return StatementParser.parseView(sql);
+        }
+
+        @Override
+        public ExpressionNode parseExpression(String text) {
+          return StatementParser.parseExpression(text);
+        }
+
+        @Override
+        public DataType parseSchema(String text, SessionSettings settings) {
+          return TypeParser.parseSchema(text, settings);
+        }
+      };
+
   private StatementParser() {}
 
-  /** Parses the text of a {@link Script.Job}. */
+  /** Returns a session without any statement so far. */
+  public static Session createSession(Map<String, String> parameters) {
+    return new Session(parameters, TEXT_PARSER);
+  }
+
+  /** Returns whether {@code statement} fits the grammar, under the default settings. */
+  public static boolean hasValidSyntax(String statement) {
+    try {
+      parseTree(new ParseContext(statement, SessionSettings.DEFAULT, Map.of()));
+      return true;
+    } catch (WillowException invalid) {
+      return false;
+    }
+  }
+
+  /** Parses the text of a job: session statements, and then one other statement. */
   public static ParsedStatement parseStatement(String sql, Map<String, String> parameters) {
     Variables.checkSettings(parameters);
-    return parseScript(sql, new Session(SessionSettings.addFormerDefaults(parameters)));
+    return parseScript(sql, createSession(parameters));
+  }
+
+  /** Parses session statements and a multi-insert. Returns a statement for each INSERT clause. */
+  public static List<ParsedStatement> parseInsertClauses(
+      String sql, Map<String, String> parameters) {
+    Session session = createSession(parameters);
+    List<StatementSplitter.Part> parts = StatementSplitter.splitStatements(sql);
+    parts
+        .subList(0, parts.size() - 1)
+        .forEach(part -> SessionEffects.applyStatement(part.formatAtPosition(), session));
+    ParseContext context = ParseContext.beginStatement(parts.getLast().formatAtPosition(), session);
+    ParserRuleContext tree = parseTree(context);
+    if (!(tree instanceof SqlBaseParser.DmlStatementContext change
+        && change.dmlStatementNoWith() instanceof SqlBaseParser.MultiInsertQueryContext insert)) {
+      throw context.createInvalid(tree, "Expected FROM with INSERT clauses");
+    }
+    List<Statement> clauses =
+        new ChangeBuilder(context, session, change).buildInsertClauses(insert);
+    context.checkExtensionsAreUsed();
+    return Lists.map(clauses, clause -> new ParsedStatement(clause, session));
   }
 
   /** Parses the text of a stored view. */
   public static ParsedQuery parseView(String sql) {
-    ParsedStatement parsed = parseScript(sql, new Session(SessionSettings.STORED_VIEW_DEFAULTS));
+    ParsedStatement parsed = parseScript(sql, createSession(Map.of()));
     return parsed.session().wrapQuery(requireNonNull(parsed.statement().query()));
   }
 
@@ -89,11 +145,5 @@ public final class StatementParser {
     return context
         .parseText(SqlBaseParser::singleStatement)
         .getRuleContext(ParserRuleContext.class, 0);
-  }
-
-  /** Returns the string for which {@code name} stands, if it {@link ParsedQuery#mayBeString}. */
-  public static String readAsString(ParsedQuery query, ExpressionNode.ColumnName name) {
-    return new ConstantBuilder(new ParseContext("", query.getSettings(), Map.of()))
-        .decodeString(query.getText().substring(name.span().start(), name.span().end()));
   }
 }

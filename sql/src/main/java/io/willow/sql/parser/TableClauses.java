@@ -3,7 +3,6 @@ package io.willow.sql.parser;
 import static io.willow.sql.syntax.ColumnRules.TABLE_COMMENT;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
-import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.spi.PartitionField;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.ParserRuleContext;
-import org.apache.spark.sql.catalyst.parser.SqlBaseParser.CreateTempViewUsingContext;
 import org.apache.spark.sql.catalyst.parser.SqlBaseParser.RowFormatContext;
 import org.jspecify.annotations.Nullable;
 
@@ -114,8 +112,7 @@ final class TableClauses {
     }
     // Spark refuses more columns in Iceberg.
     if (clauses.bucketColumns.size() == 1
-        && (clauses.format.equals("iceberg") || TableScope.hasCatalog(target))
-        && !context.settings.hasEarlierReleaseRules()) {
+        && (clauses.format.equals("iceberg") || TableScope.hasCatalog(target))) {
       clauses.properties.put(TableSpec.CLUSTERED_BY, clauses.bucketColumns.getFirst());
     }
     if (clauses.location != null && !hasQuery && clauses.columns.isEmpty()) {
@@ -139,16 +136,7 @@ final class TableClauses {
         && !clauses.format.equals("iceberg")) {
       clauses.properties.putIfAbsent(SessionSettings.OVERWRITE_MODE_PROPERTY, "dynamic");
     }
-    if (context.settings.isInFirstReleaseView()
-        && !(statement instanceof CreateTempViewUsingContext)) {
-      if (clauses.location != null) {
-        throw context.createError(
-            ErrorCode.UNSUPPORTED, statement, "The meaning of LOCATION has changed");
-      }
-      // Version 0.1 ignored formats, properties and constraints.
-      clauses.format = "";
-      clauses.properties.clear();
-    }
+
     if (!FORMATS.contains(clauses.format)) {
       throw context.createUnsupported(statement, "The table format " + clauses.format);
     }

@@ -88,20 +88,12 @@ final class CacheTracker {
   List<String> listStaleViews(List<Statement> statements) {
     Set<String> inputs = new HashSet<>();
     for (Statement statement : statements) {
-      if (findQuery(statement) instanceof QueryNode query) {
+      if (!(statement instanceof Statement.CreateView)
+          && statement.findExpressionRoot() instanceof QueryNode query) {
         inputs.addAll(session.wrapQuery(query).listCacheInputs(true));
       }
     }
     return listStaleViews(inputs);
-  }
-
-  private static @Nullable QueryNode findQuery(Statement statement) {
-    return switch (statement) {
-      case Statement.Explain explain -> findQuery(explain.explained());
-      case Statement.ChangeRows change -> change.operands();
-      case Statement.CreateView _ -> null;
-      default -> statement.query();
-    };
   }
 
   private List<String> listStaleViews(Set<String> inputs) {

@@ -2,9 +2,11 @@ package io.willow.sql.script;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.ParsedStatement;
+import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.StatementSplitter;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -53,12 +55,16 @@ public final class MultiInserts {
         .substring(StatementSplitter.findInsertClauses(sql).getLast());
   }
 
-  /** Returns the text of a job for each of the later clauses in the marker of {@code sql}. */
-  public static List<Supplier<String>> listLaterBranches(String sql) {
+  /**
+   * Returns the job's own INSERT clause and the later ones that it must check, or nothing if its
+   * marker has none.
+   */
+  public static List<ParsedStatement> parseCheckedClauses(
+      String sql, Map<String, String> parameters) {
     List<String> clauses = BranchMarkers.listLaterClauses(sql);
-    List<Integer> starts = clauses.isEmpty() ? List.of() : StatementSplitter.findInsertClauses(sql);
-    return starts.isEmpty()
+    return clauses.isEmpty()
         ? List.of()
-        : Lists.map(clauses, clause -> () -> sql.substring(0, starts.getLast()) + clause);
+        : StatementParser.parseInsertClauses(
+            BranchMarkers.removeMarker(sql) + "\n" + String.join("\n", clauses), parameters);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.WillowException;
 import io.willow.sql.parser.SessionEffects;
+import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.StatementSplitter;
 import io.willow.sql.parser.StatementSplitter.Part;
 import io.willow.sql.parser.StatementTokens;
@@ -159,7 +160,7 @@ public record Script(
       }
       JobBuilder builder =
           new JobBuilder(
-              new Session(parameters),
+              StatementParser.createSession(parameters),
               scope,
               mayCache,
               paddingLength > MAX_TOTAL_PADDING_CHARACTERS);

@@ -2,6 +2,7 @@ package io.willow.sql.script;
 
 import io.willow.columnar.WillowException;
 import io.willow.sql.parser.SessionEffects;
+import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.StatementSplitter;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.TableScope;
@@ -52,7 +53,7 @@ public final class ScriptTargets {
   private ScriptTargets() {}
 
   public static List<Target> inferTargets(String script, Map<String, String> parameters) {
-    Session session = new Session(parameters);
+    Session session = StatementParser.createSession(parameters);
     List<Target> targets = new ArrayList<>();
     for (String statement : splitLeniently(script)) {
       String text = substituteVariables(statement, session);

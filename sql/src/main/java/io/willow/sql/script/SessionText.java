@@ -1,6 +1,7 @@
 package io.willow.sql.script;
 
 import io.willow.sql.parser.SessionEffects;
+import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.StatementSplitter;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
@@ -25,7 +26,7 @@ public final class SessionText {
   public static String compactStatements(
       String statements, Map<String, String> parameters, CachedViews cachedViews) {
 
-    Session session = new Session(parameters);
+    Session session = StatementParser.createSession(parameters);
     StringBuilder compacted = new StringBuilder();
     // No statement has depended on these yet.
     SequencedMap<String, String> assignments = new LinkedHashMap<>();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.sql.syntax.ExpressionNode.ColumnName;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Star;
 import io.willow.sql.syntax.ExpressionNode.Subquery;
@@ -33,13 +32,18 @@ public final class ParsedQuery {
   private final SourceText source;
   private final SessionSettings settings;
   private final TableScope scope;
+  private final TextParser parser;
   private final boolean isMultiJob;
   private final @Nullable ViewOrigin origin;
   private final List<ViewColumns.Change> laterChanges;
 
   public ParsedQuery(
-      QueryNode root, SourceText source, SessionSettings settings, TableScope scope) {
-    this(root, source, settings, scope, false, null, List.of());
+      QueryNode root,
+      SourceText source,
+      SessionSettings settings,
+      TableScope scope,
+      TextParser parser) {
+    this(root, source, settings, scope, parser, false, null, List.of());
   }
 
   private ParsedQuery(
@@ -47,6 +51,7 @@ public final class ParsedQuery {
       SourceText source,
       SessionSettings settings,
       TableScope scope,
+      TextParser parser,
       boolean isMultiJob,
       @Nullable ViewOrigin origin,
       List<ViewColumns.Change> laterChanges) {
@@ -57,11 +62,13 @@ public final class ParsedQuery {
     this.source = source;
     this.settings = settings;
     this.scope = scope;
+    this.parser = parser;
   }
 
   /** Returns another query in the same text and session. */
   public ParsedQuery withRoot(QueryNode newRoot) {
-    return new ParsedQuery(newRoot, source, settings, scope, isMultiJob, null, laterChanges);
+    return new ParsedQuery(
+        newRoot, source, settings, scope, parser, isMultiJob, null, laterChanges);
   }
 
   /** Returns this view or function as a text with the settings {@code caller} uses it. */
@@ -76,13 +83,15 @@ public final class ParsedQuery {
         source,
         new SessionSettings(values, settings.definitions()),
         scope,
+        parser,
         isMultiJob,
         origin,
         laterChanges);
   }
 
   public ParsedQuery withOrigin(ViewOrigin viewOrigin) {
-    return new ParsedQuery(root, source, settings, scope, isMultiJob, viewOrigin, laterChanges);
+    return new ParsedQuery(
+        root, source, settings, scope, parser, isMultiJob, viewOrigin, laterChanges);
   }
 
   /** Returns null unless this is a temporary view. */
@@ -115,6 +124,7 @@ public final class ParsedQuery {
             source,
             settings,
             scope.withViews(origin.getViews()),
+            parser,
             false,
             null,
             origin.listLaterChanges());
@@ -168,7 +178,7 @@ public final class ParsedQuery {
 
   /** Marks one of several queries of a statement, which read the same CTEs and views. */
   public ParsedQuery toMultiJob() {
-    return new ParsedQuery(root, source, settings, scope, true, origin, laterChanges);
+    return new ParsedQuery(root, source, settings, scope, parser, true, origin, laterChanges);
   }
 
   public boolean isMultiJob() {
@@ -187,23 +197,6 @@ public final class ParsedQuery {
     return source.createError(code, node.span().start(), message);
   }
 
-  /** Appends {@code remedy} if a rule that has changed can have caused {@code error}. */
-  public static WillowException addUpgradeRemedy(WillowException error, String remedy) {
-    String prefix = ". An earlier release ";
-    String message = String.valueOf(error.getMessage());
-    return (error.code() == ErrorCode.UNSUPPORTED || error.code() == ErrorCode.INVALID_QUERY)
-            && !message.contains(prefix)
-        ? new WillowException(error.code(), message + prefix + remedy, error)
-        : error;
-  }
-
-  /** Returns whether {@code name} is a string if no column has that name. */
-  public boolean mayBeString(ColumnName name) {
-    return settings.unknownQuotedNamesAreStrings()
-        && name.isSimple()
-        && source.text().startsWith("\"", name.span().start());
-  }
-
   /** Returns whether the statement has the hint COALESCE(1) or REPARTITION(1). */
   public boolean hasSingleFileHint() {
     return source.hasSingleFileHint();
@@ -211,6 +204,10 @@ public final class ParsedQuery {
 
   public SessionSettings getSettings() {
     return settings;
+  }
+
+  public TextParser getParser() {
+    return parser;
   }
 
   public TableScope getScope() {
@@ -337,6 +334,7 @@ public final class ParsedQuery {
         source,
         new SessionSettings(settings.values()),
         scope,
+        parser,
         isMultiJob,
         origin,
         laterChanges);

@@ -22,11 +22,13 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The variables, settings, current database and temporary views that apply to a statement. */
 public final class Session {
   private final Map<String, String> parameters;
+  private final TextParser parser;
   private final Variables variables;
   private final Map<String, ParsedQuery> temporaryViews = new HashMap<>();
   private final Set<String> usedNames = new TreeSet<>();
@@ -51,16 +53,15 @@ public final class Session {
   private String database = "";
   private final Map<String, Definition> definitions = new HashMap<>();
 
-  public Session(Map<String, String> parameters) {
+  public Session(Map<String, String> parameters, TextParser parser) {
+    this.parser = parser;
     this.parameters = parameters;
     variables = new Variables(parameters);
     settings = new SessionSettings(parameters);
   }
 
   public TableScope getTableScope() {
-    String name = SessionSettings.FIRST_RELEASE_VIEW;
-    return new TableScope(
-        database, temporaryViews, usedNames, "true".equalsIgnoreCase(variables.findValue(name)));
+    return new TableScope(database, temporaryViews, usedNames);
   }
 
   /** Starts the statement with the text {@code statementSource}, and fixes its settings. */
@@ -79,13 +80,23 @@ public final class Session {
     return settings;
   }
 
+  /** Returns the texts of the current statement, the temporary views and the definitions. */
+  public Stream<String> streamTexts() {
+    return Stream.concat(
+        Stream.of(source.text()),
+        Stream.concat(
+                temporaryViews.values().stream(),
+                definitions.values().stream().map(Definition::source))
+            .map(ParsedQuery::getText));
+  }
+
   public Map<String, String> getParameters() {
     return parameters;
   }
 
   /** Returns {@code query} as a part of the current statement. */
   public ParsedQuery wrapQuery(QueryNode query) {
-    return new ParsedQuery(query, source, settings, getTableScope());
+    return new ParsedQuery(query, source, settings, getTableScope(), parser);
   }
 
   /**
@@ -128,7 +139,7 @@ public final class Session {
     dropView(name);
     temporaryViews.put(
         name,
-        new ParsedQuery(root, source, settings, getTableScope().withViews(latestViews))
+        new ParsedQuery(root, source, settings, getTableScope().withViews(latestViews), parser)
             .withOrigin(
                 new ViewOrigin(
                     query,

@@ -15,27 +15,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param database the qualifier of names that have none, or empty
  * @param usedNames the operands of the USE statements so far
- * @param hasLiteralNames whether {@code default.t} is another name than {@code t}, as in version
- *     0.1
  */
 public record TableScope(
-    String database,
-    Map<String, ParsedQuery> temporaryViews,
-    Set<String> usedNames,
-    boolean hasLiteralNames) {
+    String database, Map<String, ParsedQuery> temporaryViews, Set<String> usedNames) {
   private static final String DEFAULT_CATALOG = "spark_catalog";
   private static final String DEFAULT_DATABASE = "default";
   private static final Pattern METADATA_TABLE =
       Pattern.compile(
           "(?i)snapshots|history|refs|metadata_log_entries|manifests|partitions|(data_|delete_)?files|(branch|tag)_.+");
 
-  public TableScope(
-      String database, Map<String, ParsedQuery> temporaryViews, Set<String> usedNames) {
-    this(database, temporaryViews, usedNames, false);
-  }
-
   public TableScope withViews(Map<String, ParsedQuery> views) {
-    return new TableScope(database, views, usedNames, hasLiteralNames);
+    return new TableScope(database, views, usedNames);
   }
 
   /** Returns the lower-case name of a catalog entry, or the name of a path. */
@@ -43,9 +33,7 @@ public record TableScope(
     if (findFiles(parts) != null) {
       return formatPathName(parts.getLast());
     }
-    if (hasLiteralNames && parts.size() > 1) {
-      return joinName(parts);
-    }
+
     List<String> qualifier = parts.subList(0, parts.size() - 1);
     String prefix =
         !qualifier.isEmpty()

@@ -62,10 +62,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     boolean hasHiddenPartitioning = capabilities.contains(TableCapability.HIDDEN_PARTITIONING);
     boolean isDirectory =
         declared.location() != null && !capabilities.contains(TableCapability.DATA_SOURCE_V2);
-    boolean inheritsDefaults =
-        !hasNativeRules
-            && !create.target().isEmpty()
-            && !session.getSettings().hasEarlierReleaseRules();
+    boolean inheritsDefaults = !hasNativeRules && !create.target().isEmpty();
     for (NamedColumn column : query.columns()) {
       planner.addInheritedRules(column, inheritsDefaults, properties);
     }
@@ -112,7 +109,6 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
                     Lists.map(indexes, JobPlanner.listValues(query)::get),
                     spec.schema(),
                     capabilities.contains(TableCapability.EMPTY_PARTITION_VALUES)
-                            || session.getSettings().isInFirstReleaseView()
                         ? List.of()
                         : partitionFields,
                     properties),

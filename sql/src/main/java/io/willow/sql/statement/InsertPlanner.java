@@ -60,12 +60,12 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
     List<Expression> row =
         mapping.createRow(
             insert.byName() ? Lists.map(query.columns(), NamedColumn::name) : insert.columns(),
-            insert.byName() || session.getSettings().hasEarlierReleaseRules(),
+            insert.byName(),
             JobPlanner.listValues(query),
             column -> bindDefault(column, table.properties(), context, session),
             session.getSettings());
     Map<String, @Nullable String> constants = formatConstants(mapping, table);
-    if (storesEmptyPartitionAsNull(table) && !session.getSettings().isInFirstReleaseView()) {
+    if (storesEmptyPartitionAsNull(table)) {
       row =
           replaceEmptyPartitions(row, table.schema(), table.partitionFields(), table.properties());
     }
@@ -76,7 +76,6 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
         constants.size() == table.partitionFields().size()
             // In dynamic mode, Spark changes no Iceberg partition that receives no rows.
             ? !table.hasCapability(TableCapability.DATA_SOURCE_V2)
-                || session.getSettings().hasEarlierReleaseRules()
                 || !insert.overwrite()
                 || !isDynamicBySetting(table)
             : insert.overwrite() && overwritesStatically(insert.target(), table);

@@ -13,14 +13,19 @@ import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.script.MultiInserts;
+import io.willow.sql.session.Session;
 import io.willow.sql.session.TableScope;
+import io.willow.sql.syntax.Statement;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Plans SQL statements. A plan depends only on the text and the {@link PlanningContext}. */
+/**
+ * Plans SQL statements. A plan depends only on the statement, its session and the {@link
+ * PlanningContext}.
+ */
 public final class SqlPlanner {
   private SqlPlanner() {}
 
@@ -39,8 +44,8 @@ public final class SqlPlanner {
    * The job that checks the later branches of a multi-insert needs their tables in its snapshot.
    */
   private static List<String> listNamesOfLaterBranches(String sql, Map<String, String> parameters) {
-    return MultiInserts.listLaterBranches(sql).stream()
-        .map(branch -> StatementParser.parseStatement(branch.get(), parameters))
+    return MultiInserts.parseCheckedClauses(sql, parameters).stream()
+        .skip(1)
         .flatMap(
             branch ->
                 Stream.concat(
@@ -50,21 +55,30 @@ public final class SqlPlanner {
         .toList();
   }
 
-  /** Throws {@link WillowException} if the statement is invalid. */
+  /** Parses and plans the text of a job. Throws {@link WillowException} if it is invalid. */
   public static PlannedStatement planStatement(String sql, PlanningContext context) {
+    ParsedStatement parsed =
+        limitRecursion(() -> StatementParser.parseStatement(sql, context.getParameters()));
+    return planStatement(parsed.statement(), parsed.session(), context);
+  }
+
+  /**
+   * The entry point of the planner. Throws {@link WillowException} if the statement is invalid.
+   *
+   * @param session has begun the statement, with an empty source if no text stands behind it
+   */
+  public static PlannedStatement planStatement(
+      Statement statement, Session session, PlanningContext context) {
+    Supplier<PlannedStatement> planner =
+        () -> StatementPlanner.create(statement, session, context).planStatement(statement);
     return limitRecursion(
-        () -> {
-          ParsedStatement parsed = StatementParser.parseStatement(sql, context.getParameters());
-          Supplier<PlannedStatement> planner =
-              () ->
-                  StatementPlanner.create(parsed.statement(), parsed.session(), context)
-                      .planStatement(parsed.statement());
-          return parsed
-              .session()
-              .getSettings()
-              .createDialect(context.getStartTime())
-              .runInScope(() -> TimestampParameters.planWithInferredTypes(sql, planner));
-        });
+        () ->
+            session
+                .getSettings()
+                .createDialect(context.getStartTime())
+                .runInScope(
+                    () ->
+                        TimestampParameters.planWithInferredTypes(session.streamTexts(), planner)));
   }
 
   /** Returns the session time zone of a statement that {@link #planStatement} accepts. */

@@ -20,6 +20,15 @@ public sealed interface Statement {
     return null;
   }
 
+  /** Returns a query with all relations and expressions that the statement evaluates. */
+  default @Nullable QueryNode findExpressionRoot() {
+    return switch (this) {
+      case Explain explain -> explain.explained.findExpressionRoot();
+      case ChangeRows change -> change.operands;
+      default -> query();
+    };
+  }
+
   /** Returns whether the statement is one INSERT clause of {@code FROM source INSERT ...}. */
   default boolean isMultiInsertClause() {
     return query() instanceof QueryNode query

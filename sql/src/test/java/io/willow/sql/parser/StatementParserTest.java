@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.columnar.WillowException;
 import io.willow.plan.node.PlanPrinter;
-import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.TestCatalog;
 import io.willow.sql.statement.SqlPlanner;
 import io.willow.sql.syntax.ExpressionNode;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,61 +72,6 @@ class StatementParserTest {
         (ExpressionNode.Constant)
             StatementParser.parseExpression("'it''s\\$\\d\\%\\101\\U0001F600' r'\\d' \"\"\"\"");
     assertThat(constant.literal().value()).isEqualTo("it's$d\\%A😀\\d\"");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiterString = " => ",
-      quoteCharacter = '\0',
-      textBlock =
-          """
-          SELECT "url" || "x" || '\\d' AS a FROM events => SELECT url || 'x' || r'\\d' AS a FROM events
-          SELECT tier::DOUBLE PRECISION FROM users FETCH FIRST 2 ROWS ONLY => SELECT tier::DOUBLE FROM users LIMIT 2
-          SELECT tier FROM users ORDER BY 1 OFFSET 1 ROW FETCH NEXT 2 ROWS ONLY => SELECT tier FROM users ORDER BY 1 LIMIT 2 OFFSET 1
-          SELECT tier FROM users ORDER BY 1 OFFSET 1 LIMIT 2 => SELECT tier FROM users ORDER BY 1 LIMIT 2 OFFSET 1
-          SELECT tier FROM users ORDER BY 1 LIMIT 1, 2 => SELECT tier FROM users ORDER BY 1 LIMIT 2 OFFSET 1
-          SELECT tier FROM users WHERE tier > ALL ((SELECT 1)) => SELECT tier FROM users WHERE tier > ALL (SELECT 1)
-          SELECT u.tier FROM users AS u TABLESAMPLE (5 PERCENT) REPEATABLE (1) => SELECT u.tier FROM users TABLESAMPLE (5 PERCENT) REPEATABLE (1) u
-          SELECT tier FROM users TABLESAMPLE (5 PERCENT) REPEATABLE (1) u => SELECT tier FROM users TABLESAMPLE (5 PERCENT) REPEATABLE (1) u
-          SELECT count(*) FROM users GROUP BY () => SELECT count(*) FROM users
-          SELECT tier FROM users GROUP BY (), tier => SELECT tier FROM users GROUP BY tier
-          SELECT p.a FROM pages PIVOT (count(*) FOR category IN (1 AS a)) AS p => SELECT a FROM pages PIVOT (count(*) FOR category IN (1 AS a))
-          SELECT k FROM pages UNPIVOT (v FOR k IN (category AS 'x y')) => SELECT k FROM pages UNPIVOT (v FOR k IN (category AS `x y`))
-          SELECT x.n FROM users LATERAL VIEW OUTER posexplode(array(tier)) x AS p, n JOIN pages ON n = page_id => SELECT x.n FROM users CROSS JOIN LATERAL posexplode_outer(array(tier)) x(p, n) JOIN pages ON n = page_id
-          """)
-  void viewOfTheFirstReleaseKeepsItsSyntax(String storedText, String equivalentQuery) {
-    TestCatalog catalog =
-        new TestCatalog() {
-          @Override
-          public Optional<CatalogEntry> findEntry(String name) {
-            return name.equals("v")
-                ? Optional.of(new CatalogEntry.View(storedText))
-                : super.findEntry(name);
-          }
-        };
-    PlannedStatement.Query query =
-        (PlannedStatement.Query) SqlPlanner.planStatement("TABLE v", catalog);
-    assertThat(PlanPrinter.formatPlan(query.plan())).isEqualTo(formatPlan(equivalentQuery));
-  }
-
-  @Test
-  void viewOfTheFirstReleaseKeepsItsColumnAndTableNames() {
-    TestCatalog catalog =
-        new TestCatalog() {
-          @Override
-          public Optional<CatalogEntry> findEntry(String name) {
-            return switch (name) {
-              case "v" ->
-                  Optional.of(
-                      new CatalogEntry.View("SELECT _c0 + 1 FROM (SELECT -tier FROM default.t)"));
-              case "default.t" -> super.findEntry("users");
-              default -> Optional.empty();
-            };
-          }
-        };
-    PlannedStatement.Query query =
-        (PlannedStatement.Query) SqlPlanner.planStatement("TABLE v", catalog);
-    assertThat(query.plan().schema().names()).containsExactly("_c0");
   }
 
   @Test

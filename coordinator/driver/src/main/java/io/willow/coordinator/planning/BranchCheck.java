@@ -13,6 +13,8 @@ import io.willow.spi.TableSnapshot;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
+import io.willow.sql.analysis.StatementAnalyzer;
+import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.script.MultiInserts;
 import io.willow.sql.session.TableScope;
 import io.willow.sql.statement.SqlPlanner;
@@ -20,7 +22,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +42,8 @@ record BranchCheck(SnapshotContext context, List<LocationLock> locks) {
   /** {@code sql} is the text of any job; only some have later branches. */
   void checkLaterBranches(String sql) {
     List<Branch> writers = new ArrayList<>();
-    for (Supplier<String> text : MultiInserts.listLaterBranches(sql)) {
-      if (writers.isEmpty()) {
-        writers.add(planBranch(sql));
-      }
-      Branch reader = planBranch(text.get());
+    for (ParsedStatement clause : MultiInserts.parseCheckedClauses(sql, context.getParameters())) {
+      Branch reader = planBranch(clause);
       for (Branch writer : writers) {
         if (reader.scans.stream()
             .anyMatch(scan -> scansPartition(scan, writer) || scansFiles(scan, writer))) {
@@ -59,9 +57,10 @@ record BranchCheck(SnapshotContext context, List<LocationLock> locks) {
     }
   }
 
-  private Branch planBranch(String sql) {
-    StatementSummary summary = SqlPlanner.summarizeStatement(sql, context.getParameters());
-    return switch (SqlPlanner.planStatement(sql, context)) {
+  private Branch planBranch(ParsedStatement clause) {
+    StatementSummary summary =
+        StatementAnalyzer.summarizeStatement(clause.statement(), clause.session(), List.of());
+    return switch (SqlPlanner.planStatement(clause.statement(), clause.session(), context)) {
       case PlannedStatement.Insert insert ->
           new Branch(
               summary,

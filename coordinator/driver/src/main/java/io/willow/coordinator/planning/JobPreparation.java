@@ -22,9 +22,9 @@ import io.willow.spi.TableSpec;
 import io.willow.spi.WriteMode;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlannedStatement;
+import io.willow.sql.migration.SqlMigration;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.StatementParser;
-import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.TableScope;
 import io.willow.sql.statement.SqlPlanner;
 import io.willow.sql.syntax.IfExists;
@@ -68,23 +68,11 @@ final class JobPreparation {
   }
 
   PreparedJob prepareJob() {
-    try {
-      return prepareStatement();
-    } catch (WillowException error) {
-      throw spec.isFromEarlierRelease()
-          ? ParsedQuery.addUpgradeRemedy(
-              error,
-              "accepted this job. Check it against the upgrade notes, and submit it again or retry its run")
-          : error;
-    }
-  }
-
-  private PreparedJob prepareStatement() {
     return switch (spec.statement()) {
-      case JobSpec.Sql sql -> prepareSql(sql.text());
-      case JobSpec.AddFiles _ when spec.isFromFirstRelease() ->
-          throw new WillowException(
-              ErrorCode.UNSUPPORTED, "The inference of columns from files has changed");
+      case JobSpec.Sql sql ->
+          prepareSql(
+              SqlMigration.migrateJob(sql.text(), spec.semanticsVersion(), spec.target(), context));
+
       case JobSpec.AddFiles files -> prepareAddFiles(files);
       case JobSpec.Export export -> prepareExport(export.table());
       case JobSpec.Compact _ -> statements.compactAppends();
@@ -189,15 +177,6 @@ final class JobPreparation {
             "USE %1$s names a catalog without a database. Write USE %1$s.DATABASE".formatted(name));
       }
     }
-    if (scope.hasOtherCatalog()
-        && parsed.statement().target() instanceof String name
-        && !name.contains("/")
-        && !name.equals(spec.target())) {
-      throw new WillowException(
-          ErrorCode.INVALID_QUERY,
-          "An earlier release resolved the target %s as %s. Submit the statement again"
-              .formatted(name, spec.target()));
-    }
   }
 
   private boolean shouldCreate(IfExists ifExists, boolean isView) {
@@ -257,6 +236,7 @@ final class JobPreparation {
   }
 
   private PreparedJob prepareAddFiles(JobSpec.AddFiles source) {
+    SqlMigration.checkFileInference(spec.semanticsVersion());
     shouldCreate(source.replace() ? IfExists.REPLACE : IfExists.FAIL, /* isView= */ false);
     TableSpec files =
         new TableSpec(

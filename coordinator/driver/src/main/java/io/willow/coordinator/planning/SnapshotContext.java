@@ -38,9 +38,9 @@ import io.willow.spi.TableSpec;
 import io.willow.sql.BroadcastPolicy;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
+import io.willow.sql.migration.SqlMigration;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.session.CacheOwner;
-import io.willow.sql.session.SessionSettings;
 import io.willow.sql.statement.SqlPlanner;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -86,6 +86,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   private final Map<ScanKey, SplitList> splitsByScan = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<TableSnapshot>> prefetchedTables = new HashMap<>();
 
+  private final Map<String, CatalogEntry.View> views = new HashMap<>();
   private final Map<String, Set<String>> selectedFiles = new HashMap<>();
 
   private final Map<TableSpec, String> fileTableNames = new HashMap<>();
@@ -167,13 +168,20 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
 
   private ZoneId findTimeZone() {
     String sql =
-        request.job().spec().statement() instanceof JobSpec.Sql text ? text.text() : "SELECT 1";
+        request.job().spec().statement() instanceof JobSpec.Sql text
+            ? migrateSyntax(text)
+            : "SELECT 1";
     return SparkValues.parseZone(SqlPlanner.findTimeZone(sql, getParameters()));
+  }
+
+  private String migrateSyntax(JobSpec.Sql sql) {
+    return SqlMigration.migrateJobSyntax(
+        sql.text(), request.job().spec().semanticsVersion(), getParameters());
   }
 
   boolean readsHiveSubdirectories() {
     return request.job().spec().statement() instanceof JobSpec.Sql sql
-        && StatementParser.parseStatement(sql.text(), getParameters())
+        && StatementParser.parseStatement(migrateSyntax(sql), getParameters())
             .session()
             .getSettings()
             .readsHiveSubdirectories();
@@ -405,7 +413,12 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   public Optional<CatalogEntry> findEntry(String name) {
     if (request.tables().get(name) instanceof TableVersion version
         && version.definition() instanceof TableDefinition.View view) {
-      return Optional.of(new CatalogEntry.View(view.sql(), view.schema().types()));
+      return Optional.of(
+          views.computeIfAbsent(
+              name,
+              _ ->
+                  SqlMigration.createViewEntry(
+                      name, view.sql(), view.semanticsVersion(), view.schema().types(), this)));
     }
     return Optional.ofNullable(findTable(name))
         .map(TableSnapshot::getMetadata)
@@ -421,15 +434,10 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
 
   @Override
   public Map<String, String> getParameters() {
-    JobSpec spec = request.job().spec();
     Map<String, String> parameters =
-        new HashMap<>(
-            spec.isFromFirstRelease()
-                ? Map.of(SessionSettings.FIRST_RELEASE_VIEW, "true")
-                : request.run().getClusterDefaults(settings.sparkDefaults()));
-    if (spec.isFromEarlierRelease()) {
-      parameters.put(SessionSettings.EARLIER_RELEASE, "true");
-    }
+        SqlMigration.listJobDefaults(
+            request.job().spec().semanticsVersion(),
+            request.run().getClusterDefaults(settings.sparkDefaults()));
     parameters.putAll(request.run().removeClusterDefaults().parameters());
     return parameters;
   }

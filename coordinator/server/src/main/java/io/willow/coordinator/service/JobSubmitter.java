@@ -28,7 +28,6 @@ import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
-import io.willow.sql.script.BranchMarkers;
 import io.willow.sql.script.CacheScope;
 import io.willow.sql.script.Script;
 import java.nio.charset.StandardCharsets;
@@ -372,45 +371,6 @@ public final class JobSubmitter {
           .ifPresent(submittedIndexes::add);
     }
     return BranchOrder.orderBranches(branches, submittedIndexes);
-  }
-
-  /**
-   * Releases up to format version 3 logged each statement of a script under its own id and text.
-   * Returns false unless one of them has logged {@code job} as {@code id}, and otherwise throws
-   * unless it commits.
-   */
-  boolean tryResumeEarlierRelease(
-      String id, JobSpec job, Map<String, String> parameters, boolean isRequestId) {
-    JobTable jobs = state.getJobs();
-    Run run =
-        access
-            .callOnLoop(
-                () ->
-                    findUnexpiredRun(jobs, id)
-                        .filter(
-                            found ->
-                                found.jobCount() == 1
-                                    && found.spec().priority() == INTERACTIVE_PRIORITY)
-                        .filter(
-                            found ->
-                                jobs.getJob(found.firstJobId()).spec() instanceof JobSpec logged
-                                    && logged.origin() == null
-                                    && logged.name().equals(job.name())))
-            .orElse(null);
-    if (run == null) {
-      return false;
-    }
-    if (run.spec().fingerprint()
-        == computeFingerprint(
-            Stream.of(job.name(), BranchMarkers.removeMarker(job.describeStatement())),
-            parameters)) {
-      awaitCommit(id, run.firstJobId());
-      return true;
-    }
-    if (isRequestId) {
-      return false;
-    }
-    throw createUsedIdError(id);
   }
 
   private Job awaitCommit(String runId, long jobId) {

@@ -76,6 +76,9 @@ final class QueryRunner {
     JobSubmitter.checkId(request.id());
     RequestFence fence = submitter.openFence(request.id());
     Script script = sessions.splitScript(request);
+    if (script.jobs().size() > 1) {
+      LegacyRequestIds.rejectIfUsed(access, state, request.id(), script.jobs().size());
+    }
     try {
       return executeJobs(
           fence, request, script.jobs(), () -> sessions.freeTablesAfterSuccess(request, script));
@@ -113,7 +116,7 @@ final class QueryRunner {
       List<Script.Job> statements,
       Runnable onCompletion) {
     int writeCount = 0;
-    boolean isResuming = true;
+
     // Each job is a run of its own. Only the writes have the same time in a repeated request.
     Map<Integer, Long> writes = new TreeMap<>();
     IntFunction<String> jobFormatter = _ -> "";
@@ -152,27 +155,22 @@ final class QueryRunner {
             request.parameters(),
             createDefaultsRecorder(defaults, false));
       } else if (job.target() != null) {
-        String earlierId = isLast ? request.id() : request.id() + "#" + index;
-        isResuming =
-            isResuming
-                && submitter.tryResumeEarlierRelease(earlierId, job, request.parameters(), isLast);
-        if (!isResuming) {
-          boolean retainsDefaults = writes.isEmpty() && !isLast;
-          writes.put(
-              index,
-              submitter
-                  .executeJob(
-                      fence,
-                      writeId,
-                      request.sql(),
-                      job,
-                      summary.targetFiles(),
-                      request.parameters(),
-                      createDefaultsRecorder(defaults, retainsDefaults))
-                  .startedAtMillis());
-          if (retainsDefaults) {
-            defaults = submitter.readDefaults(writeId);
-          }
+
+        boolean retainsDefaults = writes.isEmpty() && !isLast;
+        writes.put(
+            index,
+            submitter
+                .executeJob(
+                    fence,
+                    writeId,
+                    request.sql(),
+                    job,
+                    summary.targetFiles(),
+                    request.parameters(),
+                    createDefaultsRecorder(defaults, retainsDefaults))
+                .startedAtMillis());
+        if (retainsDefaults) {
+          defaults = submitter.readDefaults(writeId);
         }
         writeCount++;
 
@@ -211,12 +209,7 @@ final class QueryRunner {
             IntStream.range(0, jobs.size())
                 .mapToObj(index -> RunIds.deriveWriteId(request.id(), firstWriteIndex + index))
                 .toList());
-    // Releases up to format version 3 ran the branches in written order, under ids like this.
-    boolean isStartedByEarlierRelease = submitter.isSubmitted(request.id() + "#" + firstIndex);
-    return index ->
-        isStartedByEarlierRelease
-            ? jobs.get(index - firstIndex).sql()
-            : order.formatJob(jobs, index - firstIndex);
+    return index -> order.formatJob(jobs, index - firstIndex);
   }
 
   private void discardResult(

@@ -154,9 +154,11 @@ class JobSubmitterTest {
     commitAsEarlierRelease("load", statements.getLast().sql());
     Coordinator coordinator = new Coordinator(1, false);
 
-    new QueryRunner(
-            coordinator.access, state, coordinator.proposer, null, coordinator.submitter, null)
-        .executeQuery(new QueryRequest("load", script, Map.of()));
+    QueryRunner runner =
+        new QueryRunner(
+            coordinator.access, state, coordinator.proposer, null, coordinator.submitter, null);
+    assertThatThrownBy(() -> runner.executeQuery(new QueryRequest("load", script, Map.of())))
+        .hasMessageContaining("already used by an earlier release");
 
     assertThat(loop.call(state.getJobs()::getRuns)).hasSize(2);
   }

@@ -121,15 +121,6 @@ public record JobSpec(
         Identity.ADMINISTRATOR);
   }
 
-  public boolean isFromFirstRelease() {
-    return semanticsVersion == SemanticsVersion.FIRST_RELEASE;
-  }
-
-  /** Returns whether the job has the rules of a release before format version 7. */
-  public boolean isFromEarlierRelease() {
-    return semanticsVersion < SemanticsVersion.LEVEL_7;
-  }
-
   JobSpec withSubmission(long timeMillis, Identity submitter) {
     Origin timed =
         origin == null

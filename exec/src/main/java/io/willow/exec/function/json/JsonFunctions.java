@@ -61,7 +61,7 @@ public final class JsonFunctions {
     return switch (bound.function()) {
       case GET_JSON_OBJECT -> {
         ParsedArgument<JsonPath> path = new ParsedArgument<>(1, JsonPath::new);
-        boolean mayEscapeSurrogates = !bound.mode().usesFormerRules();
+        boolean mayEscapeSurrogates = !bound.mode().usesLegacyText();
         RowFunction parsed =
             readDocument(
                 (call, parser) -> path.get(call).extract(parser, call, mayEscapeSurrogates));

@@ -40,7 +40,7 @@ final class JsonReader {
       Pattern.compile("(\\d{4})-(\\d{1,2})-(\\d{1,2})(?!\\d)");
 
   private final boolean usesLegacyPatterns;
-  private final boolean usesFormerRules;
+  private final boolean usesLegacyText;
   private final TextScanner scanner;
   private final JsonPatterns patterns;
 
@@ -52,7 +52,7 @@ final class JsonReader {
     scanner = new TextScanner(bound.mode(), TextScanner.Syntax.JSON);
     patterns = new JsonPatterns(bound);
     usesLegacyPatterns = bound.mode().usesLegacyPatterns();
-    usesFormerRules = bound.mode().usesFormerRules();
+    usesLegacyText = bound.mode().usesLegacyText();
   }
 
   void readDocument(Invocation call, JsonParser parser) throws IOException {
@@ -134,11 +134,11 @@ final class JsonReader {
       case DECIMAL ->
           buffer
               .getWriter()
-              .writeUtf8(usesFormerRules ? parser.getText() : parser.getText().replace(",", ""));
+              .writeUtf8(usesLegacyText ? parser.getText() : parser.getText().replace(",", ""));
       default -> {
         if (parser.currentToken().isStructStart()
             || (type.kind() == TypeKind.VARCHAR && parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT))) {
-          JsonPath.copyValue(parser, buffer.getWriter(), /* escapesSurrogates= */ !usesFormerRules);
+          JsonPath.copyValue(parser, buffer.getWriter(), /* escapesSurrogates= */ !usesLegacyText);
         } else {
           JsonStrings.readText(parser, buffer.getWriter()::writeUtf8);
         }
@@ -188,7 +188,7 @@ final class JsonReader {
           type, address, type.kind() == TypeKind.DATE ? Dates.toEpochDay(micros) : micros);
     } catch (DateTimeException mismatch) {
       return usesLegacyPatterns
-          && !usesFormerRules
+          && !usesLegacyText
           && type.kind() != TypeKind.TIMESTAMP_NTZ
           && scanner.tryParse(address, type, address);
     }
@@ -206,7 +206,7 @@ final class JsonReader {
           token.isNumeric()
               || parser
                   .getText()
-                  .matches(usesFormerRules ? "NaN|-?Infinity" : "NaN|[-+]?Infinity|[-+]INF");
+                  .matches(usesLegacyText ? "NaN|-?Infinity" : "NaN|[-+]?Infinity|[-+]INF");
       case DECIMAL -> token.isNumeric() || token == JsonToken.VALUE_STRING;
       case TIMESTAMP -> token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT;
       case BINARY, DATE, TIMESTAMP_NTZ, INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME ->
@@ -245,7 +245,7 @@ final class JsonReader {
       if (field < starts.length) {
         int start = unordered.length();
         // A repeated key with a mismatching value leaves the earlier value.
-        if (appendElement(parser, type.childType(field), buffer.next()) || usesFormerRules) {
+        if (appendElement(parser, type.childType(field), buffer.next()) || usesLegacyText) {
           starts[field] = start;
           lengths[field] = unordered.length() - start;
         }

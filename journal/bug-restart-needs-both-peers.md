@@ -2,7 +2,7 @@
 
 Found by a model in a design review (K33).
 
-**Status:** open
+**Status:** fixed for a clean stop. After a crash nothing shows that the disk is current, which remains a limit.
 
 **Symptom.** The restarted coordinator waits for the stopped one, so no majority forms.
 
@@ -13,4 +13,12 @@ stopped coordinator, and the running one need never have seen it.
 used the disk fails too: that peer may have been down while a later process ran. Either would trade a wait for lost commits.
 Five coordinators tolerate the case, and `--force-rejoin` lets an operator vouch for the disk.
 
-**Test.** `RaftNodeTest.majorityCommitsAfterOneOfItsMembersRestarts`, expected to fail.
+**Fix.** The two together suffice, if the peer vouches only from memory. Each start has a random incarnation, which a clean stop writes to the disk once the log has caught up and is closed.
+With three coordinators every start asks both peers for their status, so a peer that has been running has seen all starts since the first that it saw. If the incarnation on the disk is the
+last but one in that sequence, no process ran in between, and even a snapshot of that disk is current. A crash leaves no marker, since a snapshot of a running node would have it too.
+
+A start with `--force-rejoin` can avoid one peer. If that peer later vouches for an older snapshot of the disk, while the third is down, it is wrong. That takes a partition, a forced start and a rollback together.
+
+**Cost.** A coordinator closes its log on SIGTERM, for at most 3 s.
+
+**Test.** `RaftNodeTest.majorityCommitsAfterOneOfItsMembersRestarts`, `cleanlyStoppedDiskIsNotTrustedOnceALaterIncarnationHasRun`, `RecoveryTest.coordinatorRestartsWhileAnotherIsDown`.

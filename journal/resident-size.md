@@ -81,6 +81,12 @@ It is now created on another thread once the largest minimum would no longer fit
 The second version counted a minimum only once it was resident, and collected the heap before it dropped the file pages. A task made 20 MB resident in 30 ms, and the collection
 took 160 ms: 258,312 KiB. A minimum now counts from its grant, and the collection comes last.
 
+Four runs of the final version, at a machine load of 15 to 25, against a limit of 262,144 KiB. None needed a replacement. The kernel updates `VmHWM` lazily, so a second process sampled every 10 ms too.
+
+| `VmHWM`, KiB | Highest sample, KiB |
+|---|---|
+| 248,912; 243,652; 245,556; 241,612 | 251,452; 248,412; 247,300; 246,596 |
+
 What remains is the sampling: the JVM can grow by more than the margin of 6 MB within 2 ms, or while the monitor's thread has no core. Only the kernel could prevent that, and a cgroup
 does not count file pages that another process read first. A replacement costs the worker's shuffle output, like any restart. The first one blames no task, since earlier jobs may be the cause.
 

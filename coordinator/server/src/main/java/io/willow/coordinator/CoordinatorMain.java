@@ -34,6 +34,8 @@ public final class CoordinatorMain {
    */
   private static final int COLLECTION_INTERVAL_SECONDS = 30;
 
+  private static final Duration LOG_CLOSE_TIMEOUT = Duration.ofSeconds(3);
+
   private static final long APPENDER_WARNING_INTERVAL_MILLIS = 60_000;
 
   @GuardedBy("CoordinatorMain.class")
@@ -61,6 +63,7 @@ public final class CoordinatorMain {
     NodeConfig config = NodeConfig.load(Path.of(arguments[0]));
     CoordinatorNode node = new CoordinatorNode(config, CoordinatorMain::haltProcess);
     node.start();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeLog(node), "log-shutdown"));
     LOG.info("{} is serving", config.nodeId());
     for (long seconds = 1; !node.hasFailed(); seconds++) {
       Thread.sleep(Duration.ofSeconds(1));
@@ -69,6 +72,26 @@ public final class CoordinatorMain {
       }
     }
     throw new IllegalStateException("The Raft server has stopped");
+  }
+
+  /** Only shortens the next start, so a stalled disk must not delay the exit. */
+  private static void closeLog(CoordinatorNode node) {
+    Thread closer =
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () -> {
+                  try {
+                    node.closeLog();
+                  } catch (IOException e) {
+                    LOG.warn("Cannot close the Raft log", e);
+                  }
+                });
+    try {
+      closer.join(LOG_CLOSE_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** The process is crash-only: its peers take over, and a restart recovers from the log. */

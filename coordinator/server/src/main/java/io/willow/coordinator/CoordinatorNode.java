@@ -394,6 +394,10 @@ public final class CoordinatorNode implements AutoCloseable {
     };
   }
 
+  void closeLog() throws IOException {
+    raft.close();
+  }
+
   @Override
   public void close() throws Exception {
     while (!servers.isEmpty()) {

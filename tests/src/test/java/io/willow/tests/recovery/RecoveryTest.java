@@ -55,6 +55,22 @@ class RecoveryTest {
   }
 
   @Test
+  void coordinatorRestartsWhileAnotherIsDown() {
+    try (TestCluster cluster =
+        TestCluster.start(
+            "--workers=1", "--worker-memory=256m", "--worker-cores=1", "--aot-cache=off")) {
+      cluster.queryRows(SmallClusters.CREATE_TABLE);
+      cluster.runCommand("cluster", "stop-node", "coordinator-3");
+      cluster.queryRows("CREATE TABLE before AS TABLE t");
+      cluster.runCommand("cluster", "restart-node", "coordinator-2");
+
+      cluster.queryRows("CREATE TABLE after AS TABLE before");
+      assertThat(cluster.queryRows("SELECT sum(id) FROM after"))
+          .isEqualTo(SmallClusters.EXPECTED_SUM);
+    }
+  }
+
+  @Test
   void queryOutlivesWorkersThatDieWhileItsRowsStream() throws IOException {
     // The result is far larger than the socket buffers between the worker and this process.
     try (QueryResult result =

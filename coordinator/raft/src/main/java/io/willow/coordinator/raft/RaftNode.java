@@ -78,6 +78,7 @@ public final class RaftNode implements AutoCloseable {
   private final PeerTransport transport;
   private final LogConsumer consumer;
   private final AtomicLong consumedIndex = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
+  private final PeerIncarnations peerIncarnations = new PeerIncarnations();
   private final Thread supervisor;
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile RatisMember member;
@@ -89,7 +90,7 @@ public final class RaftNode implements AutoCloseable {
     this.options = options;
     this.transport = transport;
     this.consumer = consumer;
-    member = new RatisMember(options, transport, consumer, consumedIndex);
+    member = new RatisMember(options, transport, consumer, consumedIndex, peerIncarnations);
     supervisor =
         Thread.ofPlatform().name("raft-supervisor").daemon().unstarted(this::superviseMember);
   }
@@ -158,7 +159,7 @@ public final class RaftNode implements AutoCloseable {
   /** The new server rejoins as after a restart, since the failed write may have lost a vote. */
   private void reopenMember() throws IOException {
     Options rejoin = options.withStartMode(StartMode.REJOIN);
-    member = new RatisMember(rejoin, transport, consumer, consumedIndex);
+    member = new RatisMember(rejoin, transport, consumer, consumedIndex, peerIncarnations);
     try {
       member.start();
       failure = null;
@@ -209,10 +210,15 @@ public final class RaftNode implements AutoCloseable {
     return hasStopped;
   }
 
+  /** Returns whether the log has all that the peers reported at the start. */
+  boolean isCaughtUp() {
+    return member.isCaughtUp();
+  }
+
   @Override
   public void close() throws IOException {
     closed.countDown();
     Uninterruptibles.joinUninterruptibly(supervisor);
-    member.close();
+    member.closeCleanly();
   }
 }

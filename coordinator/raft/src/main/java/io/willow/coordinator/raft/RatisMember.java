@@ -6,6 +6,7 @@ import io.willow.coordinator.raft.RaftNode.Options;
 import io.willow.coordinator.raft.RaftNode.StartMode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -69,6 +70,13 @@ final class RatisMember implements AutoCloseable {
   private final AtomicLong consumedIndex;
   private final RaftDirectory directory;
   private final RejoinGuard guard;
+  private final PeerIncarnations peerIncarnations;
+  private final long incarnation = new SecureRandom().nextLong(1, 1_000_000_000_000_000_000L);
+
+  /** The incarnation that left the directory at a clean shutdown. */
+  private volatile long predecessor = PeerIncarnations.NONE;
+
+  private volatile boolean isCaughtUp;
   private final StorageSync sync;
   private final RatisRpc rpc;
   private final RatisStateMachine stateMachine;
@@ -92,12 +100,17 @@ final class RatisMember implements AutoCloseable {
 
   /** {@code consumedIndex} is the last index that {@code consumer} has from any member. */
   RatisMember(
-      Options options, PeerTransport transport, LogConsumer consumer, AtomicLong consumedIndex)
+      Options options,
+      PeerTransport transport,
+      LogConsumer consumer,
+      AtomicLong consumedIndex,
+      PeerIncarnations peerIncarnations)
       throws IOException {
     this.options = options;
     this.transport = transport;
     this.consumer = consumer;
     this.consumedIndex = consumedIndex;
+    this.peerIncarnations = peerIncarnations;
     peerIds = options.memberIds().stream().filter(id -> !id.equals(options.nodeId())).toList();
     directory = new RaftDirectory(options, consumer::isSnapshotIntact);
     guard =
@@ -131,6 +144,7 @@ final class RatisMember implements AutoCloseable {
 
   void start() throws IOException {
     directory.prepareFiles();
+    predecessor = new ShutdownMarker(options.directory()).takeIncarnation();
     server.start();
     RaftServer.Division started = server.getDivision(GROUP_ID);
     lastProgressTerm.set(started.getInfo().getCurrentTerm());
@@ -176,6 +190,7 @@ final class RatisMember implements AutoCloseable {
       if (directory.wasDamaged()) {
         directory.markRecovered();
       }
+      isCaughtUp = true;
     } catch (IOException e) {
       LOG.warn("Cannot complete the recovery of the log of {}", options.nodeId(), e);
     } catch (InterruptedException e) {
@@ -212,12 +227,14 @@ final class RatisMember implements AutoCloseable {
   }
 
   private Map<String, PeerStatus> collectReports() throws InterruptedException {
-    RaftRequest request = new RaftRequest(RaftRequest.Kind.GET_STATUS, new byte[0]);
+    RaftRequest request =
+        new RaftRequest(
+            RaftRequest.Kind.GET_STATUS,
+            new StatusExchange.Request(incarnation, options.nodeId()).encode());
     List<Future<PeerStatus>> calls =
         executor.invokeAll(
             peerIds.stream()
-                .<Callable<PeerStatus>>map(
-                    id -> () -> PeerStatus.decode(transport.call(id, request)))
+                .<Callable<PeerStatus>>map(id -> () -> requestStatus(id, request))
                 .toList());
     Map<String, PeerStatus> reports = new TreeMap<>();
     for (int index = 0; index < calls.size(); index++) {
@@ -227,6 +244,15 @@ final class RatisMember implements AutoCloseable {
       }
     }
     return reports;
+  }
+
+  private PeerStatus requestStatus(String peerId, RaftRequest request) throws IOException {
+    StatusExchange.Reply reply = StatusExchange.Reply.decode(transport.call(peerId, request));
+    peerIncarnations.recordReply(peerId, reply.incarnation());
+    if (predecessor != PeerIncarnations.NONE && reply.callerPredecessor() == predecessor) {
+      guard.markDiskCurrent();
+    }
+    return reply.status();
   }
 
   private String describeMissingReports(Map<String, PeerStatus> reports) throws IOException {
@@ -313,7 +339,11 @@ final class RatisMember implements AutoCloseable {
           server
               .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload))
               .toByteArray();
-      case GET_STATUS -> getStatus().encode();
+      case GET_STATUS -> {
+        StatusExchange.Request caller = StatusExchange.Request.decode(payload);
+        long previous = peerIncarnations.recordRequest(caller.nodeId(), caller.incarnation());
+        yield new StatusExchange.Reply(incarnation, previous, getStatus()).encode();
+      }
       case FORWARD_ENTRY -> {
         submitEntry(payload);
         yield new byte[0];
@@ -497,6 +527,19 @@ final class RatisMember implements AutoCloseable {
       return; // Ratis has stopped itself, which findFailure reports.
     }
     isLogStalled = logProgress.isStalled();
+  }
+
+  boolean isCaughtUp() {
+    return isCaughtUp;
+  }
+
+  /** Closes the server, and lets the next start prove that the directory is current. */
+  void closeCleanly() throws IOException {
+    boolean isIntact = isCaughtUp && findFailure() == null;
+    close();
+    if (isIntact && options.memberIds().size() == RejoinGuard.WITNESSED_CLUSTER_SIZE) {
+      new ShutdownMarker(options.directory()).writeIncarnation(incarnation);
+    }
   }
 
   @Override

@@ -17,17 +17,29 @@ import org.jspecify.annotations.Nullable;
  * node once belonged to intersects that majority, so the reports bound what it may have forgotten.
  */
 final class RejoinGuard {
+  /** In a larger group a member can start without a given peer noticing, and needs no witness. */
+  static final int WITNESSED_CLUSTER_SIZE = 3;
+
   private record Bounds(long minimumLeaderTerm, long minimumVoteTerm, TermIndex lastEntry) {}
 
   private final int clusterSize;
   private final boolean isForced;
   private volatile @Nullable Bounds bounds;
   private volatile boolean isClusterRestored;
+  private volatile boolean isDiskCurrent;
 
   /** See {@link RaftNode.StartMode#FORCE_REJOIN} for {@code isForced}. */
   RejoinGuard(int clusterSize, boolean isForced) {
     this.isForced = isForced;
     this.clusterSize = clusterSize;
+  }
+
+  /**
+   * Call if a peer has witnessed that the incarnation which closed the disk was the latest one. The
+   * node has then forgotten nothing, and counts towards the majority that it waits for.
+   */
+  void markDiskCurrent() {
+    isDiskCurrent = true;
   }
 
   /** Ends recovery and returns true if {@code received}, one per other peer, are sufficient. */
@@ -36,7 +48,8 @@ final class RejoinGuard {
     if (!areSufficient(reports, own, isForced)) {
       return false;
     }
-    long term = findGreatestTerm(reports);
+    // The previous incarnation may have withheld its vote up to the stored term.
+    long term = Math.max(findGreatestTerm(reports), isDiskCurrent ? own.term() : 0);
     // A peer that did not report may be a candidate for term + 1 and hold this node's vote.
     long voteTerm = term + (reports.size() == clusterSize - 1 ? 1 : 2);
     List<PeerStatus> statuses = Stream.concat(reports.stream(), Stream.of(own)).toList();
@@ -113,7 +126,7 @@ final class RejoinGuard {
         reports.stream().anyMatch(PeerStatus::knowsLeader)
             && reports.stream().noneMatch(report -> report.isLeader() && report.term() == term);
     Predicate<PeerStatus> isIntact = status -> !status.hasLostLog() && !status.hasLostVote();
-    return trustsOperator
+    return trustsOperator || (isDiskCurrent && !own.isCopy())
         ? isMajority(statuses, isIntact)
         : isMajority(reports, isIntact) && !isLeaderMissing;
   }

@@ -46,7 +46,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs real Ratis servers on real disks, connected by direct calls. */
 @Timeout(300)
@@ -555,15 +554,37 @@ class RaftNodeTest {
   }
 
   @Test
-  @ExpectedToFail("A restarted member cannot tell that its disk is current without both peers")
   void majorityCommitsAfterOneOfItsMembersRestarts() throws Exception {
     startAllMembers();
     commitValue("first", 0);
     stopMember("c");
+    for (String id : List.of("b", "a", "b")) {
+      waitUntil(() -> members.get(id).node().isCaughtUp());
+      stopMember(id);
+      startMember(id, id);
+      commitValue("after-" + id + "-" + System.nanoTime(), 0);
+    }
+    assertThat(members.get("b").state().values).hasSize(4);
+  }
+
+  @Test
+  void cleanlyStoppedDiskIsNotTrustedOnceALaterIncarnationHasRun() throws Exception {
+    startAllMembers();
+    commitValue("first", 0);
+    waitUntil(() -> members.get("b").node().isCaughtUp());
+    stopMember("b");
+    assertThat(directory.resolve("b/clean-shutdown")).exists();
+    startMember("b", "later");
+    commitValue("second", 0);
+    stopMember("c");
     stopMember("b");
     startMember("b", "b");
 
-    commitValue("second", 0);
+    waitUntil(
+        () ->
+            String.valueOf(members.get("b").node().getRejoinWaitReason())
+                .contains("c does not answer"));
+    assertThat(getStatus(members.get("b").node()).hasRejoined()).isFalse();
   }
 
   @Test
@@ -803,8 +824,10 @@ class RaftNodeTest {
   }
 
   private static PeerStatus getStatus(RaftNode node) throws IOException {
-    return PeerStatus.decode(
-        node.handleRequest(new RaftRequest(RaftRequest.Kind.GET_STATUS, new byte[0])));
+    byte[] request = new StatusExchange.Request(1, "observer").encode();
+    return StatusExchange.Reply.decode(
+            node.handleRequest(new RaftRequest(RaftRequest.Kind.GET_STATUS, request)))
+        .status();
   }
 
   private static byte[] encodeValue(String value, int paddingLength) {

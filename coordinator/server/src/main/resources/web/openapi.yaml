@@ -197,6 +197,19 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/JobStatus" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{id}/resume:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: string } }
+    post:
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
+      summary: Let a job that is held after a restore run.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/JobStatus" }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/queries:
     post:
       parameters: [{ $ref: "#/components/parameters/CallId" }]

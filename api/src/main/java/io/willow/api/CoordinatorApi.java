@@ -84,6 +84,9 @@ public interface CoordinatorApi {
   /** Cancels a job unless it has ended, and returns its resulting status. */
   JobStatus cancelJob(String idOrName);
 
+  /** Lets a job that is held after a restore run. It has no effect on other jobs. */
+  JobStatus resumeJob(String idOrName);
+
   /**
    * Runs a script for the result of its last statement. One without a result has no columns. The
    * caller closes the result.

@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "job", description = "List, inspect and cancel jobs.")
+@Command(name = "job", description = "List, inspect, cancel and resume jobs.")
 final class JobCommand {
   @Command(name = "list", description = "List jobs, newest first.")
   void listJobs(
@@ -72,6 +72,12 @@ final class JobCommand {
           ApiException.Kind.CONFLICT,
           "job " + job.name() + " has already ended as " + Json.formatEnum(job.state()));
     }
+  }
+
+  @Command(name = "resume", description = "Let a job that is held after a restore run.")
+  void resumeJob(@Mixin ClusterOption cluster, @Parameters(paramLabel = "ID|NAME") String idOrName)
+      throws IOException {
+    printJobs(List.of(cluster.createClient().resumeJob(idOrName)));
   }
 
   private static void printJobs(List<JobStatus> jobs) {

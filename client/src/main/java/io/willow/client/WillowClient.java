@@ -164,6 +164,16 @@ public final class WillowClient implements CoordinatorApi {
   }
 
   @Override
+  public JobStatus resumeJob(String idOrName) {
+    return callJson(
+        "POST",
+        "jobs/" + encodeSegment(idOrName) + "/resume",
+        null,
+        WRITE_TIMEOUT_MILLIS,
+        JobStatus.class);
+  }
+
+  @Override
   public JobStatus cancelJob(String idOrName) {
     return callJson(
         "DELETE", "jobs/" + encodeSegment(idOrName), null, WRITE_TIMEOUT_MILLIS, JobStatus.class);

@@ -333,9 +333,10 @@ public final class ControlPlane {
   public void failRestoredJobs(Predicate<String> isOutsideName, Runnable onApplied) {
     List<Long> writerIds = new ArrayList<>();
     List<Long> otherIds = new ArrayList<>();
-    // Failing such a job would lose rows, so it resumes and looks for its commit id. So do the
-    // earlier running jobs, which include every reader of the rows that it replaces.
-    long lastResumedJobId =
+    List<Long> heldIds = new ArrayList<>();
+    // Failing such a job would lose rows, so it keeps its snapshot. So do the earlier running jobs,
+    // which include every reader of the rows that it replaces.
+    long lastKeptJobId =
         state.getJobs().listRunningJobs().stream()
             .filter(job -> SnapshotInputs.hasLastCopy(job, state.getCatalog()))
             .mapToLong(Job::id)
@@ -343,21 +344,31 @@ public final class ControlPlane {
             .orElse(0);
     for (Job job : state.getJobs().listUnfinishedJobs().reversed()) {
       JobSpec spec = job.spec();
-      if (job.execution() != null && job.id() <= lastResumedJobId) {
+      boolean writesExternalData = environment.preparer().writesOutsideCluster(spec);
+      boolean usesExternalData =
+          !spec.locks().locations().isEmpty() || spec.inputs().stream().anyMatch(isOutsideName);
+      boolean isQuery = state.getJobs().getRun(job).spec().hasOwner();
+      if (job.execution() != null && job.id() <= lastKeptJobId) {
+        // Only the operator knows whether the original cluster has run the job since the backup.
+        if (!isQuery && (writesExternalData || usesExternalData)) {
+          heldIds.add(job.id());
+        }
         continue;
       }
       // A later job could drop or overwrite the inputs that the repetition of a failed one needs.
       boolean followsFailedJob = !writerIds.isEmpty() || !otherIds.isEmpty();
-      if (environment.preparer().writesOutsideCluster(spec)) {
+      if (writesExternalData) {
         writerIds.add(job.id());
-      } else if (!state.getJobs().getRun(job).spec().hasOwner()
-          && (followsFailedJob
-              || !spec.locks().locations().isEmpty()
-              || spec.inputs().stream().anyMatch(isOutsideName))) {
+      } else if (!isQuery && (followsFailedJob || usesExternalData)) {
         otherIds.add(job.id());
       }
     }
-    LOG.info("The catalog is from a backup; failing jobs {} and {}", writerIds, otherIds);
+    LOG.info(
+        "The catalog is from a backup; failing jobs {} and {}, holding {}",
+        writerIds,
+        otherIds,
+        heldIds);
+    proposer.propose(new Command.SetJobsHeld(heldIds, /* isHeld= */ true));
     // Newest first, so that no writer is merely skipped, which would permit a blind retry.
     proposer.propose(
         new Command.FailRestoredJobs(writerIds.reversed(), otherIds.reversed()), onApplied);

@@ -188,6 +188,8 @@ class RecoveryTest {
   @Test
   void waitingCoordinatorNamesItsPeerAndCanBeForcedToRejoin() {
     cluster.runCommand("cluster", "stop-node", "coordinator-3");
+    // After a clean stop, the remaining peer would vouch for its disk.
+    cluster.sendSignal("KILL", cluster.listProcesses("coordinator-2").getFirst().pid());
     cluster.runCommand("cluster", "restart-node", "coordinator-2");
     TestCluster.waitUntil(
         "the status explains the wait",

@@ -278,6 +278,7 @@ class RestoreTest {
           cluster, copyDirectory(cluster, cluster.getDirectory(), directory.resolve("copy")));
       cluster.runCommand("cluster", "up");
 
+      cluster.runCommand("job", "resume", awaitHeldJobId(cluster, runId));
       assertThat(awaitJobStates(cluster, runId)).containsExactly(JobState.COMMITTED);
       assertThat(awaitJobStates(cluster, laterRunId)).containsExactly(JobState.COMMITTED);
       assertThat(cluster.queryRows("TABLE archive")).containsExactly(List.of("7"));
@@ -344,14 +345,13 @@ class RestoreTest {
           cluster, copyDirectory(cluster, cluster.getDirectory(), directory.resolve("copy")));
       cluster.runCommand("cluster", "up");
 
+      cluster.runCommand("job", "resume", awaitHeldJobId(cluster, runId));
       assertThat(awaitJobStates(cluster, runId)).containsExactly(JobState.COMMITTED);
       assertThat(cluster.queryRows("SELECT sum(id) FROM archive")).isEqualTo(EXPECTED_SUM);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      "A job with the last copy of its input resumes, and a rename has hidden its commit")
   void restoredJobWhoseInputWasDroppedDoesNotRecreateARenamedOutsideTable() throws Exception {
     try (RestCatalogServer catalog = new RestCatalogServer();
         TestCluster cluster =
@@ -366,10 +366,27 @@ class RestoreTest {
 
       restoreBackup(cluster, backup);
       cluster.runCommand("cluster", "up");
-      awaitJobStates(cluster, runId);
+      awaitHeldJobId(cluster, runId);
+      cluster.runCommand("cluster", "down");
+      cluster.runCommand("cluster", "up");
+      cluster.queryRows("CREATE TABLE later AS SELECT 7 AS id");
+      cluster.runCommand("job", "cancel", awaitHeldJobId(cluster, runId));
 
+      assertThat(awaitJobStates(cluster, runId)).containsExactly(JobState.CANCELLED);
       assertThat(cluster.queryRows("SHOW TABLES IN lake.db")).hasSize(1);
+      assertThat(cluster.queryRows("SELECT sum(id) FROM lake.db.published"))
+          .isEqualTo(EXPECTED_SUM);
     }
+  }
+
+  private static String awaitHeldJobId(TestCluster cluster, String runId) {
+    String jobId = cluster.getClient().getRun(runId, 0).jobs().getFirst().id();
+    TestCluster.waitUntil(
+        "the job is held",
+        () ->
+            String.valueOf(cluster.getClient().getJob(jobId).status().waitReason())
+                .startsWith("Held"));
+    return jobId;
   }
 
   @ParameterizedTest

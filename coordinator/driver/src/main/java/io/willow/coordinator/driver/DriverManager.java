@@ -70,6 +70,9 @@ public final class DriverManager implements WorkerRegistry.Listener {
   /** Kept until their job ends, to release it on workers that no later driver has reached. */
   private final Map<Long, List<JobDriver>> replacedDrivers = new LinkedHashMap<>();
 
+  /** Assigned to this process, but without a driver until the operator resumes them. */
+  private final Set<Long> heldJobIds = new TreeSet<>();
+
   private final SequencedSet<JobDriver> deferredDrivers = new LinkedHashSet<>();
   private final NavigableSet<JobDriver> startedDrivers = new TreeSet<>(RANK_ORDER);
   private final Set<JobDriver> preparingDrivers = new HashSet<>();
@@ -112,6 +115,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   /** Starts, replaces or stops the job's local driver to match the replicated state. */
   public void reconcileJob(long jobId) {
+    heldJobIds.remove(jobId);
     Job job = state.getJobs().findJob(jobId);
     Job.Execution execution = job == null ? null : job.execution();
     if (execution == null) {
@@ -127,6 +131,12 @@ public final class DriverManager implements WorkerRegistry.Listener {
       closeDriver(previous, execution == null);
     }
     if (job != null && execution != null && execution.sessionId() == sessionId) {
+      // Only a driver can settle the pending commit of a cancelled job.
+      if (state.getJobs().isHeld(jobId)
+          && state.getCatalog().findDeferredCancellation(jobId) == null) {
+        heldJobIds.add(jobId);
+        return;
+      }
       JobDriver driver =
           factory.createDriver(
               job,
@@ -326,6 +336,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
   }
 
   public void onTick() {
+    List.copyOf(heldJobIds).forEach(this::reconcileJob);
     updateShares();
     diskPressure.resolveBlockedWrites();
     diskPressure.resumeIfPossible();

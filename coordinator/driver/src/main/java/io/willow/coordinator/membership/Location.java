@@ -12,6 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Location(@Nullable String rack, String host, @Nullable DiskId disk) {
   public static Location of(WorkerInfo worker, @Nullable DiskId disk) {
-    return new Location(null, worker.address().host(), disk);
+    return new Location(worker.rack(), worker.address().host(), disk);
   }
 }

@@ -78,6 +78,7 @@ final class Routes {
         "GET /api/v1/jobs", (call, _) -> api.listJobs(call.readIntegerParameter("limit", 1000)));
     addJson("GET /api/v1/jobs/(.+)", (_, id) -> api.getJob(id));
     addJson("DELETE /api/v1/jobs/(.+)", (_, id) -> api.cancelJob(id));
+    addJson("POST /api/v1/jobs/(.+)/resume", (_, id) -> api.resumeJob(id));
     addRoute(
         "POST /api/v1/queries",
         (call, _) -> {

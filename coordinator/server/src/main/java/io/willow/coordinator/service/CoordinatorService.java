@@ -255,6 +255,11 @@ public final class CoordinatorService implements CoordinatorApi {
   }
 
   @Override
+  public JobStatus resumeJob(String idOrName) {
+    return jobReporter.resumeJob(idOrName);
+  }
+
+  @Override
   public JobStatus cancelJob(String idOrName) {
     return jobReporter.cancelJob(idOrName);
   }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /** Reports jobs from their replicated records, their drivers and the history. */
@@ -116,6 +117,16 @@ final class JobReporter {
   }
 
   JobStatus cancelJob(String idOrName) {
+    return applyJobCommand(
+        idOrName, jobId -> new Command.CancelJob(jobId, JobSubmitter.CANCELLATION_REASON));
+  }
+
+  JobStatus resumeJob(String idOrName) {
+    return applyJobCommand(
+        idOrName, jobId -> new Command.SetJobsHeld(List.of(jobId), /* isHeld= */ false));
+  }
+
+  private JobStatus applyJobCommand(String idOrName, LongFunction<Command> commandFactory) {
     AtomicReference<String> resolved = new AtomicReference<>(idOrName);
     new RequestFence(access, state, "job/" + idOrName)
         .applyOnce(
@@ -127,7 +138,7 @@ final class JobReporter {
                       .job()
                       .id();
               resolved.set(Long.toString(jobId));
-              return List.of(new Command.CancelJob(jobId, JobSubmitter.CANCELLATION_REASON));
+              return List.of(commandFactory.apply(jobId));
             });
     return getJob(requireNonNull(resolved.get())).status();
   }

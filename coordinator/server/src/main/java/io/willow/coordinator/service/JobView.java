@@ -19,13 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param blocker an earlier job for which the queued job waits
  * @param predecessor the job of the file's preceding statement
  */
-record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecessor) {
+record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecessor, boolean isHeld) {
   static JobView of(JobTable jobs, Job job) {
     return new JobView(
         job,
         jobs.getRun(job),
         job.getState() == JobState.QUEUED ? jobs.findBlocker(job) : null,
-        jobs.findJob(job.getPredecessorId()));
+        jobs.findJob(job.getPredecessorId()),
+        jobs.isHeld(job.id()));
   }
 
   static List<JobView> listRunJobs(JobTable jobs, Run run) {
@@ -73,6 +74,10 @@ record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecesso
   }
 
   private @Nullable String findWaitReason(LiveStatus live, @Nullable JobProgress progress) {
+    if (isHeld) {
+      return "Held: it was running in a restored backup, and may have committed since. Check its target, then run 'job resume %d' or 'job cancel %d'. A cancellation can delete the last copy of its input"
+          .formatted(job.id(), job.id());
+    }
     if (blocker != null) {
       return "Waiting for job " + blocker.id() + " (" + blocker.spec().name() + ")";
     }

@@ -126,7 +126,8 @@ final class RejoinGuard {
         reports.stream().anyMatch(PeerStatus::knowsLeader)
             && reports.stream().noneMatch(report -> report.isLeader() && report.term() == term);
     Predicate<PeerStatus> isIntact = status -> !status.hasLostLog() && !status.hasLostVote();
-    return trustsOperator || (isDiskCurrent && !own.isCopy())
+    boolean countsItself = trustsOperator || (isDiskCurrent && !own.isCopy());
+    return countsItself
         ? isMajority(statuses, isIntact)
         : isMajority(reports, isIntact) && !isLeaderMissing;
   }

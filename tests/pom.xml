@@ -126,6 +126,8 @@
           <plugin>
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
+              <!-- Starts with the package recovery, whose classes take the longest. -->
+              <runOrder>reversealphabetical</runOrder>
               <environmentVariables>
                 <WILLOW_PORT_RANGE>${surefire.forkNumber}100-${surefire.forkNumber}999</WILLOW_PORT_RANGE>
               </environmentVariables>

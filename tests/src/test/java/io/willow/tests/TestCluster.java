@@ -12,18 +12,15 @@ import io.willow.client.ResultRows;
 import io.willow.client.WillowClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -113,30 +110,11 @@ public final class TestCluster implements AutoCloseable {
                 .matcher(Files.readString(file))
                 .replaceAll(
                     port ->
-                        ports.computeIfAbsent(port.group(), _ -> findFreePort(ports.values()))));
+                        ports.computeIfAbsent(
+                            port.group(), _ -> Integer.toString(TestPorts.allocatePort()))));
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
-    }
-  }
-
-  /**
-   * An outgoing connection can take an ephemeral port at any time, so this uses the nodes' range.
-   */
-  private static String findFreePort(Collection<String> takenPorts) {
-    String[] range =
-        System.getenv().getOrDefault("WILLOW_PORT_RANGE", "10000-15999").split("-", -1);
-    while (true) {
-      int port =
-          ThreadLocalRandom.current()
-              .nextInt(Integer.parseInt(range[0]), Integer.parseInt(range[1]) + 1);
-      try (var _ = new ServerSocket(port)) {
-        if (!takenPorts.contains(Integer.toString(port))) {
-          return Integer.toString(port);
-        }
-      } catch (IOException _) {
-        // The port is in use.
-      }
     }
   }
 

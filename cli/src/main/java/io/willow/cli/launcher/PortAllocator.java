@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  * Picks free ports below the kernel's ephemeral range, so that no outgoing connection takes the
  * port of a node that is restarting.
  */
-final class PortAllocator {
+public final class PortAllocator {
   private static final String RANGE_VARIABLE = "WILLOW_PORT_RANGE";
   private static final Pattern RANGE = Pattern.compile("(\\d{1,5})-(\\d{1,5})");
 
@@ -33,6 +33,10 @@ final class PortAllocator {
 
   private final String range = System.getenv().getOrDefault(RANGE_VARIABLE, "10000-15999");
   private final Deque<Integer> candidates;
+
+  public PortAllocator() {
+    this(List.of());
+  }
 
   PortAllocator(List<CoordinatorAddress> coordinators) {
     Matcher bounds = RANGE.matcher(range);
@@ -53,7 +57,7 @@ final class PortAllocator {
     candidates = new ArrayDeque<>(ports);
   }
 
-  int allocatePort() throws IOException {
+  public int allocatePort() throws IOException {
     return allocatePort(new Object());
   }
 

@@ -2,9 +2,8 @@ package io.willow.tests.files;
 
 import com.github.davidmoten.aws.lw.client.Client;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
+import io.willow.tests.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,17 +28,18 @@ final class SeaweedServer implements AutoCloseable {
               "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
             """
                 .formatted(ACCESS_KEY, SECRET_KEY));
-    int port = findFreePort();
+    int port = TestPorts.allocatePort();
     endpoint = "http://127.0.0.1:" + port;
     List<String> command =
         new ArrayList<>(List.of(executable, "server", "-s3", "-s3.config=" + identities));
     command.addAll(List.of("-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false"));
     command.addAll(List.of("-dir=" + directory, "-master.volumeSizeLimitMB=256", "-volume.max=32"));
     command.addAll(
-        List.of("-s3.port=" + port, "-s3.port.grpc=" + findFreePort(), "-s3.port.iceberg=0"));
+        List.of(
+            "-s3.port=" + port, "-s3.port.grpc=" + TestPorts.allocatePort(), "-s3.port.iceberg=0"));
     for (String service : List.of("master", "volume", "filer")) {
-      command.add("-" + service + ".port=" + findFreePort());
-      command.add("-" + service + ".port.grpc=" + findFreePort());
+      command.add("-" + service + ".port=" + TestPorts.allocatePort());
+      command.add("-" + service + ".port.grpc=" + TestPorts.allocatePort());
     }
     process =
         new ProcessBuilder(command)
@@ -47,12 +47,6 @@ final class SeaweedServer implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("weed.log").toFile())
             .start();
-  }
-
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-      return socket.getLocalPort();
-    }
   }
 
   String getEndpoint() {

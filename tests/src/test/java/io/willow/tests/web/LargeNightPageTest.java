@@ -11,11 +11,11 @@ import io.willow.api.Json;
 import io.willow.api.NodeStatus;
 import io.willow.api.WorkerLoad;
 import io.willow.coordinator.http.HttpEndpoint;
+import io.willow.tests.TestPorts;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -31,10 +31,7 @@ class LargeNightPageTest {
 
   @Test
   void sortsPagesAndFiltersWithoutLosingFocusOrScrollPosition() throws IOException {
-    int port;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    int port = TestPorts.allocatePort();
     try (HttpEndpoint _ =
             HttpEndpoint.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), port),

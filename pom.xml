@@ -159,6 +159,7 @@
         <configuration>
           <argLine>-Xmx${test.heap} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <willow.home>${maven.multiModuleProjectDirectory}</willow.home>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>

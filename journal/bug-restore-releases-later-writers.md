@@ -10,7 +10,7 @@ Found by a model that did not write the code (bops-1, cops-1, dops-1, dops-2, eo
   Counting every change of columns or Iceberg metadata was too wide.
   Queries, compactions, a job's target, unread partitions and a history that is still kept do not; they let outside writers resume needlessly.
   The manual says how to move a cluster with its jobs.
-- **Test:** `RestoreTest.onlyARestoreFailsUnfinishedJobsFromTheFirstThatUsesOutsideData`, `movedClusterResumesAJobWhoseInputWasDropped`, `movedClusterResumesAJobWhoseInputLostValues`,
+- **Test:** `RestoredJobTest.onlyARestoreFailsUnfinishedJobsFromTheFirstThatUsesOutsideData`, `RestoredInputTest.movedClusterResumesAJobWhoseInputWasDropped`, `movedClusterResumesAJobWhoseInputLostValues`,
   `restoreFailsAnOutsideWriterIfNoWriterHasLostAnInputRow`
 - **Cost:** Unrelated later jobs need a retry. A job that keeps its snapshot and uses outside data is [held](bug-restored-job-commits-twice.md) until the operator resumes or cancels it.
   A compaction of an input, or an append to an Iceberg input, cannot be told from an overwrite, so it lets the job resume too.

@@ -15,7 +15,7 @@ Found by a model that did not write the code (vops-7).
   Keeping the input as a new table was not built: two Iceberg tables would share their files.
 - **Why the rest has no fix:** A node that starts from a volume snapshot reads exactly what it would read after an ordinary stop at that moment. Only the outside target could tell the two apart, and in the harmful case the commit's trace there is gone.
   Holding every job after every restart would end automatic recovery. A directory without an identity file is also what an upgrade in place and the documented move of a cluster look like; file creation times would take both for backups after a copy.
-- **Test:** `RestoreTest.onlyARestoreFailsUnfinishedJobsFromTheFirstThatUsesOutsideData`, `restoredJobDoesNotRecreateARenamedOutsideTable`,
-  `jobsThatWereQueuedInABackupCommitOutsideOnce`, `restoredJobWhoseInputWasDroppedDoesNotRecreateARenamedOutsideTable`.
-  `jobOfAVolumeSnapshotDoesNotRecreateARenamedOutsideTable` is expected to fail, and shows the limit.
+- **Test:** `RestoredJobTest.onlyARestoreFailsUnfinishedJobsFromTheFirstThatUsesOutsideData`, `restoredJobDoesNotRecreateARenamedOutsideTable`,
+  `jobsThatWereQueuedInABackupCommitOutsideOnce`, `RestoredInputTest.restoredJobWhoseInputWasDroppedDoesNotRecreateARenamedOutsideTable`.
+  `RestoredJobTest.jobOfAVolumeSnapshotDoesNotRecreateARenamedOutsideTable` is expected to fail, and shows the limit.
 - **Cost:** Format 7 gains 8 bytes for each job, and a command. Moving a stopped cluster to other disks fails such jobs too.

@@ -10,6 +10,6 @@ Found by a model that did not write the code (vops-6).
 - **Failed attempt:** Limiting it there to detected restores avoided leftover files (eops-2), but the log's snapshots omit the restore's time, so a later restart deleted committed files (fops-1). It was undone.
   Two replacements of the test's 12 s wait, by the deletion of another job's files, ended too early (fops-2, glast-1), so the wait is back.
 - **Status:** fixed. The leftover files are a limit: even with that time in the snapshot, deleting them would delete committed files after an [undetectable restore](bug-restored-job-commits-twice.md).
-- **Test:** `RestoreTest.restoredJobKeepsTheFilesThatItHasCommittedOutside`, `restoredJobKeepsTheFilesThatItHasCommittedToAStoredIcebergTable`.
+- **Test:** `RestoredJobFilesTest.restoredJobKeepsTheFilesThatItHasCommittedOutside`, `restoredJobKeepsTheFilesThatItHasCommittedToAStoredIcebergTable`.
   `jobThatIsCancelledAfterAnOrdinaryRestartLeavesNoFilesInAStoredIcebergTable` is expected to fail.
 - **Cost:** A job that outlives its coordinators can leave files for `remove_orphan_files`.

@@ -6,5 +6,5 @@ Found by a model that did not write the code (alake-1).
 - **Cause:** Each job that found its earlier commit was skipped, while its neighbors ran again on the later state.
 - **Fix:** After a [detected restore](bug-restored-job-commits-twice.md), every unfinished job that reads or writes outside the cluster fails.
 - **Status:** fixed. A volume snapshot that starts without `--restored` has no possible fix, as that file shows.
-- **Test:** `RestoreTest.onlyARestoreFailsUnfinishedJobsFromTheFirstThatUsesOutsideData`. `jobOfAVolumeSnapshotDoesNotRecreateARenamedOutsideTable`, which is expected to fail, shows that limit.
+- **Test:** `RestoredJobTest.onlyARestoreFailsUnfinishedJobsFromTheFirstThatUsesOutsideData`. `jobOfAVolumeSnapshotDoesNotRecreateARenamedOutsideTable`, which is expected to fail, shows that limit.
 - **Cost:** Readers of unchanged files need a retry too.

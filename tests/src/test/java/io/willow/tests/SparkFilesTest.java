@@ -154,18 +154,17 @@ class SparkFilesTest {
   }
 
   @Test
-  void appliesCharTypesOfTheFooterAndRefusesCollationsAndMissingDefaults() throws IOException {
+  void appliesCharTypesOfTheFooterAndDefaultsAndRefusesCollations() throws IOException {
     attachResource("strings");
     assertThat(cluster.queryRows("SELECT code = 'ab' FROM strings"))
         .containsExactly(List.of("true"));
     assertThatThrownBy(() -> cluster.queryRows("SELECT name FROM strings"))
         .hasMessageContaining("STRING with a collation");
-    assertThatThrownBy(
-            () ->
-                cluster.queryRows(
-                    "CREATE TABLE defaulted (n INT DEFAULT 7) USING parquet LOCATION '%s'; TABLE defaulted"
-                        .formatted(cluster.getFilesDirectory().resolve("strings.parquet"))))
-        .hasMessageContaining("DEFAULT of column n");
+    assertThat(
+            cluster.queryRows(
+                "CREATE TABLE defaulted (n INT DEFAULT 7) USING parquet LOCATION '%s'; TABLE defaulted"
+                    .formatted(cluster.getFilesDirectory().resolve("strings.parquet"))))
+        .containsExactly(List.of("7"));
   }
 
   private void attachResource(String table) throws IOException {

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Idempotency keys, retries, cancellation and time limits. */
 class RunControlTest {
@@ -251,7 +250,6 @@ class RunControlTest {
   }
 
   @Test
-  @ExpectedToFail("The job order does not evaluate date arithmetic, so it finds a cycle")
   void pathReadOfThePreviousDayClosesNoCycle() throws IOException {
     Path root = Files.createTempDirectory(cluster.getFilesDirectory(), "previous_day");
     for (String table : List.of("day_totals", "day_balances")) {

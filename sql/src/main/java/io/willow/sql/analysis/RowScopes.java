@@ -335,6 +335,26 @@ public final class RowScopes {
           addDays(
               formatConstant(call.arguments().getFirst()),
               call.name().equals("date_add") ? days : -(long) days);
+      case FunctionCall call
+          when call.name().matches("date|to_date") && call.arguments().size() == 1 ->
+          addDays(formatConstant(call.arguments().getFirst()), 0);
+      // A string constant plus an interval is no date.
+      case Operation(_, Operator operator, List<ExpressionNode> operands)
+          when (operator == Operator.ADD || operator == Operator.SUBTRACT)
+              && !(operands.getFirst() instanceof Constant)
+              && findDayCount(operands.getLast()) instanceof Integer days ->
+          addDays(
+              formatConstant(operands.getFirst()), operator == Operator.ADD ? days : -(long) days);
+      default -> null;
+    };
+  }
+
+  private static @Nullable Integer findDayCount(ExpressionNode node) {
+    return switch (node) {
+      case Constant(_, Expression.Literal(Integer days, _)) -> days;
+      case ExpressionNode.IntervalConstant interval
+          when interval.firstUnit() == null && interval.text().matches("(?i)\\d{1,6} days?") ->
+          Integer.valueOf(interval.text().substring(0, interval.text().indexOf(' ')));
       default -> null;
     };
   }

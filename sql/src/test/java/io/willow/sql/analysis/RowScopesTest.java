@@ -28,6 +28,9 @@ class RowScopesTest {
       strings = {
         "SELECT * FROM t WHERE day = '2026-01-01' AND x > y",
         "CREATE TABLE u AS SELECT * FROM t AS a WHERE a.DAY BETWEEN date_sub('2026-01-08', 7) AND DATE '2026-01-08'",
+        "SELECT * FROM t WHERE day = DATE '2026-01-09' - INTERVAL 1 DAY",
+        "SELECT * FROM t WHERE day = date('2026-01-09') + INTERVAL '2' DAYS",
+        "SELECT * FROM t WHERE day = to_date('2026-01-09') - 1",
         "INSERT INTO u SELECT * FROM t WHERE day >= '2026-01-01' AND day < '2026-01-05'",
         "SELECT * FROM t WHERE day IN ('2026-01-02', '2026-01-01') UNION ALL SELECT * FROM t WHERE day = '2026-01-03'",
         "SELECT * FROM t JOIN u ON u.k = t.k AND t.day = '2026-01-01'",
@@ -42,6 +45,20 @@ class RowScopesTest {
       })
   void provesThatOtherDaysAreRead(String sql) {
     assertThat(readsNinth(sql)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DATE '2026-01-10' - INTERVAL 1 DAY",
+        "to_date('2026-01-06') + 1 + INTERVAL 2 DAYS",
+        "DATE '2026-01-10' - INTERVAL 24 HOURS",
+        "DATE '2026-01-08' - INTERVAL -1 DAY",
+        "DATE '2026-02-09' - INTERVAL 1 MONTH",
+        "to_date('2026-09-01', 'yyyy-dd-MM')"
+      })
+  void computedDayIsRead(String day) {
+    assertThat(readsNinth("SELECT * FROM t WHERE day = " + day)).isTrue();
   }
 
   @ParameterizedTest

@@ -34,7 +34,7 @@ class CommitCrashTest {
       List.of(
           "coordinator.service.JobSubmitter#submitJobs",
           "coordinator.state.JobTable#assignDriver",
-          "coordinator.state.JobTable#fixLayout",
+          "coordinator.state.JobExecutions#fixLayout",
           "worker.store.BlockFileWriter#sync",
           "worker.disk.DataDisk#syncDirectory",
           "worker.store.BlockStore#serveWrite",

@@ -78,24 +78,26 @@ public final class EventLoopClient {
 
   /** Returns once {@code command} is durable on a majority and applied locally. */
   void commit(Command command) {
-    commit(() -> List.of(command));
+    commit(command, List::of);
   }
 
-  /** As above, for commands that are created on the loop and normally share one entry. */
-  void commit(Supplier<List<Command>> commands) {
+  /** As above, followed by small commands that are created on the loop, normally in one entry. */
+  void commit(Command command, Supplier<List<Command>> followingCommands) {
+    Proposer.SizedCommand sized;
+    try {
+      sized = proposer.measureCommand(command);
+    } catch (WillowException e) {
+      throw new ApiException(ApiException.Kind.TOO_LARGE, String.valueOf(e.getMessage()), e);
+    }
     AtomicInteger pendingCount =
         callOnLoop(
             () -> {
               checkAvailable();
-              AtomicInteger count = new AtomicInteger();
-              try {
-                for (Command command : commands.get()) {
-                  count.incrementAndGet();
-                  proposer.propose(command, count::decrementAndGet);
-                }
-              } catch (WillowException e) {
-                throw new ApiException(
-                    ApiException.Kind.TOO_LARGE, String.valueOf(e.getMessage()), e);
+              AtomicInteger count = new AtomicInteger(1);
+              proposer.propose(sized, count::decrementAndGet);
+              for (Command following : followingCommands.get()) {
+                count.incrementAndGet();
+                proposer.propose(following, count::decrementAndGet);
               }
               return count;
             });

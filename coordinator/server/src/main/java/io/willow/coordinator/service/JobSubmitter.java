@@ -531,16 +531,14 @@ public final class JobSubmitter {
     Command submission =
         fence.guardSubmission(spec, new Command.TrySubmitRun(spec, ordered, nextJobId));
     access.commit(
-        () -> {
-          List<Command> commands = new ArrayList<>(List.of(submission));
-          if (ordered.size() == 1
-              && access.findLeaderId() instanceof String leaderId
-              && state.getMembers().findCoordinator(leaderId)
-                  instanceof Members.Coordinator leader) {
-            commands.add(new Command.AdmitIfIdle(spec.id(), leader.sessionId(), maxIdleJobCount));
-          }
-          return commands;
-        });
+        submission,
+        () ->
+            ordered.size() == 1
+                    && access.findLeaderId() instanceof String leaderId
+                    && state.getMembers().findCoordinator(leaderId)
+                        instanceof Members.Coordinator leader
+                ? List.of(new Command.AdmitIfIdle(spec.id(), leader.sessionId(), maxIdleJobCount))
+                : List.of());
     return access
         .callOnLoop(lookup)
         .or(

@@ -64,7 +64,12 @@ public final class Proposer {
    * @throws WillowException if the command is too large or too deep for one log entry
    */
   public void propose(Command command, Runnable onApplied) {
-    queueCommand(measureCommand(command), onApplied);
+    propose(measureCommand(command), onApplied);
+  }
+
+  /** As above, for a command that was measured off the event loop. */
+  public void propose(SizedCommand command, Runnable onApplied) {
+    queueCommand(command, onApplied);
     requestEntry();
   }
 

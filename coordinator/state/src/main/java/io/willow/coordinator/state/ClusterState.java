@@ -132,10 +132,10 @@ public final class ClusterState {
         members.addEpoch(new CatalogHistory.Epoch(epochId, jobs.getNextJobId()));
         listener.onEpochStarted();
       }
-      case Command.SubmitRun submit -> jobs.submitRun(submit.run(), submit.jobs(), timeMillis);
+      case Command.SubmitRun submit -> jobs.submitRun(submit, timeMillis);
       case Command.TrySubmitRun submit -> {
         if (!jobs.hasWriterSince(submit.observedNextJobId(), submit.jobs())) {
-          jobs.submitRun(submit.run(), submit.jobs(), timeMillis);
+          jobs.submitRun(submit, timeMillis);
         }
       }
       case Command.AdmitIfIdle admit -> {

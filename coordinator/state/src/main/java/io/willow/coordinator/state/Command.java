@@ -28,14 +28,38 @@ public sealed interface Command {
   /** Appends an epoch to the catalog's history. {@code epochId} is random and not 0. */
   record StartEpoch(long epochId) implements Command {}
 
+  /** Queues an attempt of a run. */
+  interface Submission {
+    RunSpec run();
+
+    List<JobSpec> jobs();
+
+    /**
+     * The {@link FinishedJob#hashText} of each job, which would hold up the event loop of every
+     * replica. Empty below feature level 8.
+     */
+    List<Long> textHashes();
+  }
+
   /** Queues {@code jobs}, which take effect as if they ran one at a time in list order. */
-  record SubmitRun(RunSpec run, List<JobSpec> jobs) implements Command {}
+  record SubmitRun(RunSpec run, List<JobSpec> jobs, @Since(8) List<Long> textHashes)
+      implements Command, Submission {
+    public SubmitRun(RunSpec run, List<JobSpec> jobs) {
+      this(run, jobs, FinishedJob.hashTexts(jobs));
+    }
+  }
 
   /**
    * Like {@link SubmitRun}, for jobs that were ordered against a replica that may have lagged. It
    * is ignored if a job since {@code observedNextJobId} writes a name that they use.
    */
-  record TrySubmitRun(RunSpec run, List<JobSpec> jobs, long observedNextJobId) implements Command {}
+  record TrySubmitRun(
+      RunSpec run, List<JobSpec> jobs, long observedNextJobId, @Since(8) List<Long> textHashes)
+      implements Command, Submission {
+    public TrySubmitRun(RunSpec run, List<JobSpec> jobs, long observedNextJobId) {
+      this(run, jobs, observedNextJobId, FinishedJob.hashTexts(jobs));
+    }
+  }
 
   /** Admits the first job of a run if at most {@code maxJobCount} jobs are unfinished. */
   record AdmitIfIdle(String runId, long sessionId, int maxJobCount) implements Command {}
@@ -44,7 +68,12 @@ public sealed interface Command {
    * Starts the next attempt of a finished run. Its committed jobs stay, and {@code jobs} replace
    * the others.
    */
-  record RetryRun(RunSpec run, int attempt, List<JobSpec> jobs) implements Command {}
+  record RetryRun(RunSpec run, int attempt, List<JobSpec> jobs, @Since(8) List<Long> textHashes)
+      implements Command, Submission {
+    public RetryRun(RunSpec run, int attempt, List<JobSpec> jobs) {
+      this(run, attempt, jobs, FinishedJob.hashTexts(jobs));
+    }
+  }
 
   /** Cancels every unfinished job of one attempt of a run. */
   record CancelRun(String runId, int attempt, String reason) implements Command {}

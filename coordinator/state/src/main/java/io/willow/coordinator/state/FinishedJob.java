@@ -40,6 +40,10 @@ public record FinishedJob(
     return outcome.state() == JobState.COMMITTED;
   }
 
+  static List<Long> hashTexts(List<JobSpec> jobs) {
+    return jobs.stream().map(job -> hashText(job.describeStatement())).toList();
+  }
+
   /** Ignores the padding of a job's text. The values are stored, so this must never change. */
   public static long hashText(String text) {
     return TextHash.computeHash(

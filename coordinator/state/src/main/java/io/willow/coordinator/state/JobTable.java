@@ -165,11 +165,12 @@ public final class JobTable {
     return job.getState() == JobState.QUEUED && findBlocker(job) == null;
   }
 
-  void submitRun(RunSpec spec, List<JobSpec> jobSpecs, long timeMillis) {
-    if (!runs.isIdUsed(spec.id())
+  void submitRun(Command.Submission command, long timeMillis) {
+    List<JobSpec> jobSpecs = command.jobs();
+    if (!runs.isIdUsed(command.run().id())
         && (canQueueJobs(jobSpecs.size())
             || jobSpecs.stream().anyMatch(JobSpec::isExemptFromJobLimit))) {
-      startAttempt(spec, 1, List.of(), jobSpecs, timeMillis);
+      startAttempt(command, 1, List.of(), timeMillis);
     }
   }
 
@@ -202,15 +203,15 @@ public final class JobTable {
     List<FinishedJob> committed =
         FinishedJob.listJobs(run, this).stream().filter(FinishedJob::isCommitted).toList();
     runs.reopenRun(run);
-    startAttempt(command.run(), command.attempt(), committed, command.jobs(), timeMillis);
+    startAttempt(command, command.attempt(), committed, timeMillis);
   }
 
   private void startAttempt(
-      RunSpec spec,
-      int attempt,
-      List<FinishedJob> committed,
-      List<JobSpec> jobSpecs,
-      long timeMillis) {
+      Command.Submission command, int attempt, List<FinishedJob> committed, long timeMillis) {
+    RunSpec spec = command.run();
+    List<JobSpec> jobSpecs = command.jobs();
+    List<Long> textHashes =
+        command.textHashes().isEmpty() ? FinishedJob.hashTexts(jobSpecs) : command.textHashes();
     List<Long> committedJobIds = committed.stream().map(FinishedJob::id).toList();
     Run run =
         new Run(
@@ -222,9 +223,7 @@ public final class JobTable {
             timeMillis,
             attempt,
             committedJobIds,
-            Stream.concat(
-                    committed.stream().map(FinishedJob::textHash),
-                    jobSpecs.stream().map(job -> FinishedJob.hashText(job.describeStatement())))
+            Stream.concat(committed.stream().map(FinishedJob::textHash), textHashes.stream())
                 .toList(),
             findRun(spec.id()) instanceof Run previous
                 ? previous.listKeptAttempts(committedJobIds)

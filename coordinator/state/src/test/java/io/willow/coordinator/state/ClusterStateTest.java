@@ -462,6 +462,19 @@ class ClusterStateTest {
         .isEqualTo("second");
   }
 
+  @Test
+  void runThatWasLoggedWithoutTextHashesGetsTheSameOnes() {
+    List<JobSpec> jobs =
+        List.of(new JobSpec("a", new JobSpec.Sql(" SELECT  1"), "a", List.of(), 0));
+    apply(new Command.SubmitRun(createRun("legacy"), jobs, List.of()));
+    apply(new Command.SubmitRun(createRun("current"), jobs));
+
+    assertThat(state.getJobs().getRuns())
+        .extracting(Run::statementHashes)
+        .containsExactlyElementsOf(
+            Collections.nCopies(2, List.of(FinishedJob.hashText("SELECT 1"))));
+  }
+
   private void registerCoordinator(String id, int maxLevel, String... catalogNames) {
     apply(
         new Command.RegisterCoordinator(

@@ -11,8 +11,9 @@ from pathlib import Path
 from faults.deployment import Deployment
 from faults.rest_client import RestClient
 
-PROTOCOL_ID = b"WLW\x03"  # Must equal Authenticator.PROTOCOL_ID.
-CLIENT_NONCE = bytes(16)
+PROTOCOL_ID = b"WLW\x04"  # Must equal Authenticator.PROTOCOL_ID.
+# A nonce and a range with every feature level, so that a node never closes for lack of a common one.
+CLIENT_HELLO = bytes(16) + struct.pack(">ii", 1, 2**31 - 1)
 PROOF_BYTES = 32
 TCP_LISTEN_STATE = "0A"
 OVERSIZED_FRAME_LENGTHS = ((8 << 20) + 1, 2**31 - 1, -1)
@@ -39,9 +40,9 @@ def read_until_closed(connection: socket.socket) -> bytes:
 def send_proof(connection: socket.socket, token: str) -> bool:
     """Perform the node protocol's handshake, and return whether the node accepted `token`."""
     with connection.makefile("rb") as stream:
-        connection.sendall(PROTOCOL_ID + CLIENT_NONCE)
-        server_nonce = stream.read(len(PROTOCOL_ID + CLIENT_NONCE))[len(PROTOCOL_ID) :]
-        connection.sendall(hmac.digest(token.encode(), b"\x01" + CLIENT_NONCE + server_nonce, "sha256"))
+        connection.sendall(PROTOCOL_ID + CLIENT_HELLO)
+        server_hello = stream.read(len(PROTOCOL_ID + CLIENT_HELLO))[len(PROTOCOL_ID) :]
+        connection.sendall(hmac.digest(token.encode(), b"\x01" + CLIENT_HELLO + server_hello, "sha256"))
         return any(stream.read(PROOF_BYTES))
 
 

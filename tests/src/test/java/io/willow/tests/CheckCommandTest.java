@@ -7,6 +7,7 @@ import io.willow.api.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -112,6 +113,20 @@ class CheckCommandTest {
             "The variable ${missing} has no value",
             null,
             "CREATE FUNCTION with a Java class is not supported");
+  }
+
+  @Test
+  void rulesOfATablesKindAreChecked() throws IOException {
+    writeJob("a", "CREATE TABLE a (n INT) USING iceberg");
+    writeJob(
+        "b", "CREATE TABLE b (n INT) USING csv LOCATION '${output}'; DELETE FROM b WHERE n = 1");
+    writeJob("c", "CREATE TABLE c (n INT); DROP DATABASE ${database} CASCADE; TABLE c");
+
+    List<CheckReport.FileResult> files = checkJobs(1).files();
+
+    assertThat(files.get(0).error()).contains("needs a LOCATION");
+    assertThat(files.get(1).error()).contains("not a directory table");
+    assertThat(files.get(2).error()).contains(database + ".c does not exist");
   }
 
   @Test

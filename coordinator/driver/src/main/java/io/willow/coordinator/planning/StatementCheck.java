@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.coordinator.catalog.CatalogManager;
 import io.willow.coordinator.planning.DefinitionRules.EntryKind;
 import io.willow.coordinator.planning.DryRunCatalog.Entry;
 import io.willow.coordinator.state.JobSpec;
@@ -101,6 +102,14 @@ record StatementCheck(JobSpec job, DryRunContext context, DryRunCatalog catalog)
   }
 
   private void defineTable(TableSpec spec) {
+    CatalogManager catalogs = context.getCatalogs();
+    if (spec.location() == null
+        && catalogs.findConnector(spec) != null
+        && !catalogs.isOutsideName(getTarget())) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "A table USING " + spec.format() + " needs a LOCATION, or a name in an outside catalog");
+    }
     Set<TableCapability> capabilities = context.getCapabilities(getTarget(), spec);
     Metadata declared =
         new Metadata(spec.schema(), spec.partitionFields(), 0, 0, true, spec.properties());

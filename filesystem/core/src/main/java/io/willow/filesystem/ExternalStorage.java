@@ -7,6 +7,7 @@ import io.willow.plan.file.DataFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
@@ -157,6 +158,16 @@ public final class ExternalStorage implements FileStore {
   @Override
   public boolean discardVersion(DataFile file, String trashDirectory) throws IOException {
     return getStore(file.location()).discardVersion(file, trashDirectory);
+  }
+
+  @Override
+  public void awaitDelayedDeletions(String directory) throws IOException {
+    getStore(directory).awaitDelayedDeletions(directory);
+  }
+
+  @Override
+  public List<BlockHosts> locateBlocks(DataFile file) throws IOException {
+    return getStore(file.location()).locateBlocks(file);
   }
 
   @Override

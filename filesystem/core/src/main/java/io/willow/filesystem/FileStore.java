@@ -5,6 +5,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,13 @@ public interface FileStore extends FileOpener {
     return true;
   }
 
+  /**
+   * Waits until no earlier {@link #discardVersion} in {@code directory} can take effect any more,
+   * also one of another process or one that a proxy repeats. Takes seconds in an object store,
+   * which has no trash directory as a fence.
+   */
+  default void awaitDelayedDeletions(String directory) throws IOException {}
+
   /** Has no effect in an object store. */
   default void createDirectory(String directory) throws IOException {}
 
@@ -117,6 +125,14 @@ public interface FileStore extends FileOpener {
           }
         });
     deleteEmptyDirectory(directory);
+  }
+
+  /**
+   * Returns the blocks of {@code file}, if the store {@link StoreCapabilities#hasBlockHosts}. They
+   * are only hints, so a failed request is not repeated.
+   */
+  default List<BlockHosts> locateBlocks(DataFile file) throws IOException {
+    return List.of();
   }
 
   /** Creates a file with all of {@code content}, and returns its length. */

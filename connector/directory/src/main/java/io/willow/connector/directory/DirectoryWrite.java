@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,10 @@ import org.jspecify.annotations.Nullable;
  * the files of the accepted attempts their names through the {@link DirectoryLog}.
  */
 final class DirectoryWrite implements ExternalTransaction {
+  /** The names of Willow's and Spark's files have a UUID. */
+  private static final Pattern UNIQUE_NAME =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}[^/]*$");
+
   private static final String LOCATION = "location";
   private static final String KIND = "kind";
   private static final String DEFINITION = "definition";
@@ -451,6 +456,10 @@ final class DirectoryWrite implements ExternalTransaction {
         }
       }
       if (log.tryCommit(version, job.id(), added, removed)) {
+        // Its writer may use such a name again, while a proxy still has a copy of the deletion.
+        if (removed.stream().anyMatch(file -> !UNIQUE_NAME.matcher(file.location()).find())) {
+          store.awaitDelayedDeletions(table.location());
+        }
         return;
       }
     }
@@ -505,6 +514,8 @@ final class DirectoryWrite implements ExternalTransaction {
         || !log.isAppliedAfter(0, job.id())) {
       return false;
     }
+    // The requests of an earlier driver may still be on their way.
+    store.awaitDelayedDeletions(location);
     finishCommit(store, location, job, kind != Kind.EXPORT);
     if (definitionLocation != null) {
       new RecordSwap(new DefinitionFiles(store, location).readDefinition(definitionLocation))

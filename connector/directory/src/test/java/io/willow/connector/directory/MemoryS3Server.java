@@ -9,17 +9,23 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** The part of S3 that a commit uses, for text objects of one part in the bucket {@code b}. */
+/**
+ * The part of S3 that a commit uses, for text objects of one part in the bucket {@code b}. Like
+ * MinIO, it ignores {@code If-Match} on {@code DELETE}.
+ */
 final class MemoryS3Server implements AutoCloseable {
   record Reply(int status, String body) {}
 
@@ -58,6 +64,7 @@ final class MemoryS3Server implements AutoCloseable {
     Properties configuration = new Properties();
     configuration.setProperty("allowed.paths", "s3://b");
     configuration.setProperty("s3.endpoint", "http://127.0.0.1:" + server.getAddress().getPort());
+    configuration.setProperty("s3.deletion-expiry-seconds", "1");
     configuration.setProperty("s3.access-key", "test");
     configuration.setProperty("s3.secret-key", "test");
     return new ExternalStorage(configuration);
@@ -99,17 +106,30 @@ final class MemoryS3Server implements AutoCloseable {
                   : new Request("COPY", key, parameters, false, findObject(toKey(source)));
       Request started = reader.get();
       Reply reply =
-          method.equals("GET")
+          method.equals("GET") || method.equals("HEAD")
               ? applyRequest(started)
               : interceptor.handleRequest(
                   () -> applyRequest(reader.get()), () -> applyRequest(started));
       if (reply != null) {
-        byte[] content = reply.body().getBytes(UTF_8);
-        exchange.getResponseHeaders().set("ETag", TAG);
+        byte[] content = method.equals("HEAD") ? new byte[0] : reply.body().getBytes(UTF_8);
+        exchange.getResponseHeaders().set("ETag", computeTag(findObject(key)));
         exchange.sendResponseHeaders(reply.status(), content.length == 0 ? -1 : content.length);
         exchange.getResponseBody().write(content);
       }
     }
+  }
+
+  private static String computeTag(String content) {
+    return "\"" + Objects.hashCode(content) + "\"";
+  }
+
+  private static boolean isExpired(Map<String, String> parameters) {
+    return parameters.get("X-Amz-Expires") instanceof String seconds
+        && Instant.now().getEpochSecond()
+            > DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssX")
+                    .parse(parameters.get("X-Amz-Date"), Instant::from)
+                    .getEpochSecond()
+                + Long.parseLong(seconds);
   }
 
   private static String toKey(String path) {
@@ -122,6 +142,9 @@ final class MemoryS3Server implements AutoCloseable {
 
   private synchronized Reply applyRequest(Request request) {
     String key = request.key();
+    if (isExpired(request.parameters())) {
+      return createError(403, "AccessDenied");
+    }
     if (request.parameters().containsKey("list-type")) {
       return listObjects(request.parameters().get("prefix"));
     }
@@ -147,7 +170,7 @@ final class MemoryS3Server implements AutoCloseable {
       return new Reply(200, "<Result><ETag>" + TAG + "</ETag></Result>");
     }
     return switch (request.method()) {
-      case "GET" ->
+      case "GET", "HEAD" ->
           objects.containsKey(key)
               ? new Reply(200, objects.get(key))
               : createError(404, "NoSuchKey");
@@ -178,7 +201,8 @@ final class MemoryS3Server implements AutoCloseable {
                         ? "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>"
                             .formatted(key.substring(0, key.indexOf('/', prefix.length()) + 1))
                         : "<Contents><Key>%s</Key><Size>%d</Size><ETag>%s</ETag><LastModified>2026-03-01T00:00:00Z</LastModified></Contents>"
-                            .formatted(key, objects.get(key).length(), TAG))
+                            .formatted(
+                                key, objects.get(key).length(), computeTag(objects.get(key))))
             .distinct()
             .collect(Collectors.joining());
     return new Reply(200, "<Result><IsTruncated>false</IsTruncated>" + entries + "</Result>");

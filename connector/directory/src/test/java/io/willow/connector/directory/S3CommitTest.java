@@ -14,6 +14,7 @@ import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.format.HivePartitions;
 import io.willow.format.table.FileCatalog;
+import io.willow.plan.file.DataFile;
 import io.willow.plan.file.TableTarget;
 import io.willow.plan.file.WrittenFile;
 import io.willow.spi.ExternalTransaction;
@@ -35,7 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applies a fault to each changing request of a directory's commit on S3 in turn. */
 class S3CommitTest {
@@ -114,7 +115,6 @@ class S3CommitTest {
   }
 
   @Test
-  @ExpectedToFail("An object with the same key and content has the same ETag")
   void repeatedDeletionSparesAFileThatAnotherProgramUploadsAgain() throws IOException {
     try (MemoryS3Server server = new MemoryS3Server()) {
       FileStore store = server.createStorage();
@@ -126,6 +126,39 @@ class S3CommitTest {
       repeatRequests(deletions);
 
       assertThat(server.readDataFiles()).contains("o");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"o", "other bytes"})
+  void delayedDeletionSparesAFileThatAnotherProgramUploads(String content) throws IOException {
+    try (MemoryS3Server server = new MemoryS3Server()) {
+      FileStore store = server.createStorage();
+      String location = "s3://b/t/" + UUID.randomUUID() + ".parquet";
+      store.writeIfAbsent(location, "o".getBytes(UTF_8));
+      DataFile replaced = store.findEntry(location).toDataFile();
+      List<Supplier<Reply>> deletions = new CopyOnWriteArrayList<>();
+      server.setInterceptor(
+          (request, _) ->
+              deletions.isEmpty() && deletions.add(request) ? new Reply(504, "") : request.get());
+      store.deleteVersion(replaced);
+      assertThat(store.writeIfAbsent(location, content.getBytes(UTF_8))).isTrue();
+
+      repeatRequests(deletions);
+
+      assertThat(server.readDataFiles()).containsExactly(content);
+    }
+  }
+
+  @Test
+  void deletionSparesAnotherVersion() throws IOException {
+    try (MemoryS3Server server = new MemoryS3Server()) {
+      FileStore store = server.createStorage();
+      store.writeIfAbsent("s3://b/t/a", "o".getBytes(UTF_8));
+
+      store.deleteVersion(new DataFile("s3://b/t/a", 1, "\"replaced\""));
+
+      assertThat(server.readDataFiles()).containsExactly("o");
     }
   }
 
@@ -272,7 +305,8 @@ class S3CommitTest {
     DirectoryConnector connector = new DirectoryConnector(store, new FileCatalog(store));
     Schema schema = Schema.of(new Field("c", DataType.VARCHAR));
     TableSpec spec = new TableSpec(schema, List.of(), "parquet", "s3://b/t", Map.of(), true);
-    JobContext job = new JobContext(id, Instant.EPOCH);
+    JobContext job =
+        new JobContext(UUID.nameUUIDFromBytes(id.getBytes(UTF_8)).toString(), Instant.EPOCH);
     ExternalTransaction transaction =
         (ExternalTransaction)
             (isExport

@@ -22,6 +22,7 @@ public final class HdfsFileStoreFactory implements FileStoreFactory {
       new StoreCapabilities(
           /* isRemote= */ true,
           /* hasSymbolicLinks= */ false,
+          /* hasBlockHosts= */ true,
           /* maxNameBytes= */ 255,
           /* maxPathBytes= */ 8000);
 

@@ -16,6 +16,7 @@ public final class LocalFileStoreFactory implements FileStoreFactory {
       new StoreCapabilities(
           /* isRemote= */ false,
           /* hasSymbolicLinks= */ true,
+          /* hasBlockHosts= */ false,
           /* maxNameBytes= */ 255,
           /* maxPathBytes= */ 4095);
 

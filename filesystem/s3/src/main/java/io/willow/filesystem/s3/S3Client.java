@@ -7,11 +7,14 @@ import static java.net.HttpURLConnection.HTTP_MULT_CHOICE;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_NOT_IMPLEMENTED;
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.RetryPolicy;
 import io.willow.filesystem.StoreContext;
 import io.willow.filesystem.StoreCredentials;
@@ -23,16 +26,21 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URL;
+import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.SignRequest;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
 
@@ -59,6 +67,12 @@ final class S3Client {
   /** A socket's writes have no timeout of their own. */
   private static final int UPLOAD_TIMEOUT_SECONDS = 300;
 
+  /** A gateway sends status 401 while it renews its own token, and some stores for wrong keys. */
+  private static final int MAX_UNAUTHORIZED_REPLIES = 5;
+
+  private static final String CREDENTIALS_ADVICE =
+      "check s3.access-key, s3.secret-key and their permissions";
+
   private static final int MAX_DOCUMENT_BYTES = 16 << 20;
   private static final int MAX_ERROR_BYTES = 4096;
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>([\\w.]+)</Code>");
@@ -84,6 +98,14 @@ final class S3Client {
     private static final long serialVersionUID = 1;
 
     ConditionFailedException(String message) {
+      super(message);
+    }
+  }
+
+  private static final class UnauthorizedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnauthorizedException(String message) {
       super(message);
     }
   }
@@ -116,15 +138,25 @@ final class S3Client {
 
   /** Returns the ETag of the reply, or an empty string. */
   String sendRequest(S3Request request) throws IOException {
-    return sendRequest(
-        () -> request,
-        (connection, body) -> {
-          // S3 answers these requests without a body, unlike a gateway that serves a page.
-          if (connection.getHeaderField("ETag") == null && body.read() >= 0) {
-            throw new IOException("The reply has an unexpected body");
-          }
-          return requireNonNullElse(connection.getHeaderField("ETag"), "");
-        });
+    return sendRequest(() -> request, S3Client::readEmptyReply);
+  }
+
+  /** Returns the ETag of the reply, or an empty string. */
+  static String readEmptyReply(HttpURLConnection connection, InputStream body) throws IOException {
+    String entityTag = requireNonNullElse(connection.getHeaderField("ETag"), "");
+    // S3 answers these requests without a body, unlike a gateway that serves a page.
+    if (entityTag.isEmpty() && body.read() >= 0) {
+      throw new IOException("The reply has an unexpected body");
+    }
+    return entityTag;
+  }
+
+  static boolean isSameTag(String first, String second) {
+    return unquoteTag(first).equals(unquoteTag(second));
+  }
+
+  private static String unquoteTag(String entityTag) {
+    return entityTag.replace("W/", "").replace("\"", "");
   }
 
   S3Document requestDocument(S3Request request) throws IOException {
@@ -146,11 +178,28 @@ final class S3Client {
 
   /** Retries I/O errors and throttling with exponential backoff, each time with a new request. */
   <T> T sendRequest(Supplier<S3Request> requests, ReplyReader<T> reader) throws IOException {
-    return retryPolicy.callWithRetries(
-        requests.get().location, () -> sendOnce(requests.get(), reader));
+    return callWithRetries(requests.get().location, () -> sendOnce(requests.get(), reader));
   }
 
-  private <T> T sendOnce(S3Request request, ReplyReader<T> reader) throws IOException {
+  /** {@code attempt} uses {@link #sendOnce}. */
+  <T> T callWithRetries(String location, ConcurrentIo.Call<T> attempt) throws IOException {
+    AtomicInteger unauthorizedCount = new AtomicInteger();
+    return retryPolicy.callWithRetries(
+        location,
+        () -> {
+          try {
+            return attempt.call();
+          } catch (UnauthorizedException e) {
+            if (unauthorizedCount.incrementAndGet() < MAX_UNAUTHORIZED_REPLIES) {
+              throw e;
+            }
+            throw new WillowException(
+                ErrorCode.PERMISSION_DENIED, requireNonNull(e.getMessage()), e);
+          }
+        });
+  }
+
+  <T> T sendOnce(S3Request request, ReplyReader<T> reader) throws IOException {
     HttpURLConnection connection = openConnection(request);
     try {
       if (request.method == SdkHttpMethod.PUT || request.method == SdkHttpMethod.POST) {
@@ -236,21 +285,22 @@ final class S3Client {
             ? AwsCredentialsIdentity.create(keys.accessKey(), keys.secretKey())
             : AwsSessionCredentialsIdentity.create(
                 keys.accessKey(), keys.secretKey(), keys.sessionToken());
-    SdkHttpRequest signed =
-        signer
-            .sign(
-                builder ->
-                    builder
-                        .identity(identity)
-                        .request(unsigned.build())
-                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
-                        .putProperty(
-                            AwsV4HttpSigner.REGION_NAME,
-                            configuration.getProperty("s3.region", "us-east-1"))
-                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
-                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
-                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
-            .request();
+    SignRequest.Builder<AwsCredentialsIdentity> signing =
+        SignRequest.builder(identity)
+            .request(unsigned.build())
+            .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+            .putProperty(
+                AwsV4HttpSigner.REGION_NAME, configuration.getProperty("s3.region", "us-east-1"))
+            .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+            .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
+            .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false);
+    if (request.validity instanceof S3Request.Validity(Instant start, Duration duration)) {
+      signing
+          .putProperty(AwsV4HttpSigner.AUTH_LOCATION, AwsV4HttpSigner.AuthLocation.QUERY_STRING)
+          .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, Clock.fixed(start, ZoneOffset.UTC))
+          .putProperty(AwsV4HttpSigner.EXPIRATION_DURATION, duration);
+    }
+    SdkHttpRequest signed = signer.sign(signing.build()).request();
     return new Signature(signed.getUri().toURL(), signed, keys, System.currentTimeMillis());
   }
 
@@ -298,8 +348,8 @@ final class S3Client {
                 new ConditionFailedException(location + ": " + status);
             case HTTP_FORBIDDEN ->
                 throw new WillowException(
-                    ErrorCode.PERMISSION_DENIED,
-                    refusal + "check s3.access-key, s3.secret-key and their permissions");
+                    ErrorCode.PERMISSION_DENIED, refusal + CREDENTIALS_ADVICE);
+            case HTTP_UNAUTHORIZED -> new UnauthorizedException(refusal + CREDENTIALS_ADVICE);
             case HTTP_MOVED_PERM, HTTP_BAD_REQUEST, HTTP_NOT_IMPLEMENTED ->
                 throw new WillowException(
                     ErrorCode.INVALID_ARGUMENT,

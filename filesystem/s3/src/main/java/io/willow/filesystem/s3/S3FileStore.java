@@ -36,11 +36,14 @@ final class S3FileStore implements FileStore {
   private static final int MAX_PAGE_KEYS = 1000;
 
   private final S3Client client;
+  private final ExpiringDeletions deletions;
   private final List<String> allowedLocations;
 
-  S3FileStore(S3Client client, List<String> allowedLocations) {
-    this.client = client;
-    this.allowedLocations = allowedLocations.stream().map(S3FileStore::normalizeUri).toList();
+  S3FileStore(StoreContext context) {
+    client = new S3Client(context);
+    deletions = new ExpiringDeletions(client, context.getConfiguration());
+    allowedLocations =
+        context.listAllowedLocations().stream().map(S3FileStore::normalizeUri).toList();
   }
 
   @Override
@@ -314,7 +317,13 @@ final class S3FileStore implements FileStore {
 
   @Override
   public void deleteVersion(DataFile file) throws IOException {
-    sendDeletion(new S3Request(DELETE, file.location()).withHeader("If-Match", file.version()));
+    checkAllowed(file.location());
+    deletions.deleteVersion(file);
+  }
+
+  @Override
+  public void awaitDelayedDeletions(String directory) throws IOException {
+    deletions.awaitExpiry();
   }
 
   private void sendDeletion(S3Request request) throws IOException {

@@ -12,7 +12,11 @@ public final class S3FileStoreFactory implements FileStoreFactory {
 
   private static final StoreCapabilities CAPABILITIES =
       new StoreCapabilities(
-          /* isRemote= */ true, /* hasSymbolicLinks= */ false, MAX_KEY_BYTES, MAX_KEY_BYTES);
+          /* isRemote= */ true,
+          /* hasSymbolicLinks= */ false,
+          /* hasBlockHosts= */ false,
+          MAX_KEY_BYTES,
+          MAX_KEY_BYTES);
 
   @Override
   public List<String> getSchemes() {
@@ -31,6 +35,6 @@ public final class S3FileStoreFactory implements FileStoreFactory {
 
   @Override
   public FileStore createStore(StoreContext context) {
-    return new S3FileStore(new S3Client(context), context.listAllowedLocations());
+    return new S3FileStore(context);
   }
 }

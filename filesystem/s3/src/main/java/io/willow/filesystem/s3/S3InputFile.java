@@ -65,19 +65,13 @@ final class S3InputFile implements InputFile {
   private void checkReply(HttpURLConnection connection, long start) throws IOException {
     // Not every server evaluates If-Match.
     String tag = connection.getHeaderField("ETag");
-    if (tag != null
-        && !file.version().isEmpty()
-        && !unquoteTag(tag).equals(unquoteTag(file.version()))) {
+    if (tag != null && !file.version().isEmpty() && !S3Client.isSameTag(tag, file.version())) {
       throw new S3Client.ConditionFailedException("The ETag is " + tag);
     }
     if (start > 0 && connection.getResponseCode() != HttpURLConnection.HTTP_PARTIAL) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED, "The server of " + file.location() + " ignores header Range");
     }
-  }
-
-  private static String unquoteTag(String entityTag) {
-    return entityTag.replace("W/", "").replace("\"", "");
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.willow.filesystem.s3;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -17,12 +19,19 @@ final class S3Request {
     void writeTo(OutputStream output) throws IOException;
   }
 
+  /** {@code start} is a time of the server's clock. */
+  record Validity(Instant start, Duration duration) {}
+
   final SdkHttpMethod method;
   final String location;
   final Map<String, String> parameters = new LinkedHashMap<>();
   final Map<String, String> headers = new LinkedHashMap<>();
   final AtomicReference<S3Client.@Nullable Signature> signature;
   final @Nullable String range;
+
+  /** If set, the server rejects the request after this period. */
+  @Nullable Validity validity;
+
   long bodyLength;
   Body body = _ -> {};
 
@@ -49,6 +58,11 @@ final class S3Request {
 
   S3Request withHeader(String name, String value) {
     headers.put(name, value);
+    return this;
+  }
+
+  S3Request withValidity(Instant start, Duration duration) {
+    validity = new Validity(start, duration);
     return this;
   }
 

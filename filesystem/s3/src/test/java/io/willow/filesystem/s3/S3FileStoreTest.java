@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.willow.columnar.WillowException;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
 import io.willow.plan.file.DataFile;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.Properties;
 import java.util.Queue;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,8 +87,23 @@ class S3FileStoreTest {
   @Test
   void repeatsADeletionAfterA404WithoutAnErrorCode() throws IOException {
     replies.addAll(List.of(new Reply(404, "no route", 0), newError(404, "NoSuchKey")));
-    storage.deleteVersion(FILE);
+    storage.deleteFile(FILE.location());
     assertThat(requests).hasSize(2);
+  }
+
+  @Test
+  void persistentStatus401IsAWrongKey() {
+    replies.addAll(Collections.nCopies(100, newError(401, "Unauthorized")));
+    configuration.setProperty("s3.retry-timeout-seconds", "20");
+    storage = new ExternalStorage(configuration);
+    for (ThrowingCallable call :
+        List.<ThrowingCallable>of(
+            () -> storage.readFile(FILE),
+            () -> storage.writeIfAbsent(FILE.location(), new byte[1]))) {
+      assertThatThrownBy(call)
+          .isInstanceOf(WillowException.class)
+          .hasMessageContainingAll("status 401", "s3.secret-key");
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.filesystem.BlockHosts;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
 import io.willow.filesystem.OutputFile;
@@ -77,7 +78,7 @@ class HdfsFileStoreTest extends FileStoreContract {
             "hdfs:///allowed/spelled/a",
             "hdfs:/allowed/spelled/a",
             "hdfs://LAKE:8020/allowed//spelled/a/",
-            "hdfs://localhost:" + hdfs.getActivePort() + "/allowed/spelled/a")) {
+            "hdfs://localhost:" + hdfs.getNameNodePort(1) + "/allowed/spelled/a")) {
       assertThat(storage.resolveLocation(location)).isEqualTo(ALLOWED + "/spelled/a");
       assertThat(storage.findContent(location)).asString(UTF_8).isEqualTo("1");
     }
@@ -95,6 +96,16 @@ class HdfsFileStoreTest extends FileStoreContract {
         () -> createStorage(Map.of(), directory.toString()).checkAllowed(ALLOWED),
         ErrorCode.PERMISSION_DENIED,
         "--allow-path");
+  }
+
+  @Test
+  void locatesEachBlock() throws IOException {
+    DataFile file = writeText(storage, ALLOWED + "/blocks", "a".repeat(2_500_000));
+
+    assertThat(storage.locateBlocks(file))
+        .allMatch(block -> block.hosts().contains("127.0.0.1"))
+        .map(BlockHosts::end)
+        .containsExactly(1L << 20, 2L << 20, file.length());
   }
 
   @Test
@@ -187,12 +198,7 @@ class HdfsFileStoreTest extends FileStoreContract {
   void missingOrExpiredTicketIsNamedAndANewOneIsUsed() throws IOException {
     DataFile file = writeText(storage, ALLOWED + "/ticket", "1");
     Path cache = directory.resolve("ticket-cache");
-    Map<String, String> settings = hdfs.getNodeSettings();
-    settings.keySet().removeAll(Set.of("hdfs.kerberos.principal", "hdfs.kerberos.keytab"));
-    settings.put("hdfs.kerberos.ticket-cache", cache.toString());
-    // Only a new connection presents a ticket.
-    settings.put("hdfs.conf.ipc.client.connection.maxidletime", "1");
-    ExternalStorage client = createStorage(settings, ALLOWED);
+    ExternalStorage client = createCacheClient(cache);
     ThrowingCallable read = () -> client.readFile(file);
     assertError(read, ErrorCode.PERMISSION_DENIED, cache.toString(), "kinit");
 
@@ -207,6 +213,33 @@ class HdfsFileStoreTest extends FileStoreContract {
 
     hdfs.writeTicketCache(cache, Duration.ofHours(1));
     TestCluster.waitUntil("the new ticket is used", () -> catchThrowable(read) == null);
+  }
+
+  @Test
+  void renewsTheTicketOfACache() throws IOException {
+    DataFile file = writeText(storage, ALLOWED + "/renewed", "1");
+    Path cache = directory.resolve("renewed-cache");
+    ExternalStorage client = createCacheClient(cache);
+
+    // On a loaded machine, an attempt may miss the seconds in which its ticket can be renewed.
+    TestCluster.waitUntil(
+        "a read succeeds after the cache has expired",
+        () -> {
+          hdfs.writeTicketCache(cache, Duration.ofSeconds(TICKET_SECONDS));
+          Instant expiry = Instant.now().plusSeconds(TICKET_SECONDS + 1);
+          var _ = catchThrowable(() -> client.readFile(file));
+          TestCluster.waitUntil("the cache has expired", () -> Instant.now().isAfter(expiry));
+          return catchThrowable(() -> client.readFile(file)) == null;
+        });
+  }
+
+  private static ExternalStorage createCacheClient(Path cache) {
+    Map<String, String> settings = hdfs.getNodeSettings();
+    settings.keySet().removeAll(Set.of("hdfs.kerberos.principal", "hdfs.kerberos.keytab"));
+    settings.put("hdfs.kerberos.ticket-cache", cache.toString());
+    // Only a new connection presents a ticket.
+    settings.put("hdfs.conf.ipc.client.connection.maxidletime", "1");
+    return createStorage(settings, ALLOWED);
   }
 
   @Test

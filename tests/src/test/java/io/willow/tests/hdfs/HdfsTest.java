@@ -4,17 +4,22 @@ import static io.willow.filesystem.minicluster.HdfsTestCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.minicluster.HdfsTestCluster;
 import io.willow.tests.TestCluster;
+import io.willow.tests.random.SparkOracle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +40,7 @@ class HdfsTest {
             List.of(
                 "--workers=2",
                 "--worker-cores=2",
-                "--coordinators=1",
+                "--coordinators=3",
                 "--worker-memory=384m",
                 "--allow-path=" + ROOT + "/data",
                 "--allow-path=" + directory));
@@ -111,7 +116,79 @@ class HdfsTest {
             (sql, parts) ->
                 assertThatThrownBy(() -> cluster.queryRows(sql))
                     .hasMessageContainingAll(parts.toArray(String[]::new)));
-    assertThat(nodes).hasSize(3).allMatch(ProcessHandle::isAlive);
+    assertThat(nodes).hasSize(5).allMatch(ProcessHandle::isAlive);
+  }
+
+  @Test
+  void jobsCommitOnceAcrossKillsAndFailovers() {
+    cluster.queryRows(
+        "CREATE TABLE appended (id BIGINT, p INT) USING parquet PARTITIONED BY (p) LOCATION 'hdfs:///data/appended'");
+    String runId =
+        cluster.submitJobs(
+            IntStream.range(0, 24)
+                .mapToObj(
+                    index ->
+                        "INSERT INTO appended SELECT id, id %% 2 FROM range(%d, %d)"
+                            .formatted(1000 * index, 1000 * (index + 1)))
+                .toList());
+    for (int index = 1; index <= 3; index++) {
+      // Each commit has three entries, so the log changes mostly in the middle of one.
+      long entryCount = countLogEntries();
+      TestCluster.waitUntil(
+          "a commit proceeds",
+          () -> countLogEntries() > entryCount || cluster.getClient().getRun(runId, 0).finished());
+      cluster.listProcesses("coordinator-" + index).forEach(ProcessHandle::destroyForcibly);
+      hdfs.restartActiveNameNode();
+      cluster.runCommand("cluster", "restart-node", "coordinator-" + index);
+    }
+    cluster.awaitRun(runId);
+
+    assertThat(queryRow("SELECT count(*), count(DISTINCT id) FROM appended"))
+        .isEqualTo("24000,24000");
+  }
+
+  private static long countLogEntries() {
+    return ConcurrentIo.callUnchecked(
+        () -> storage.listDirectory(ROOT + "/data/appended/.willow/log").count());
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "willow.spark.python", matches = ".+")
+  void takesTurnsWithSpark() throws IOException {
+    Map<String, String> settings =
+        Map.of(
+            "spark.driver.extraClassPath",
+            hdfs.getConfigurationDirectory().toString(),
+            "spark.driver.extraJavaOptions",
+            "-Djava.security.krb5.conf=" + hdfs.getKerberosConfiguration(),
+            "spark.kerberos.principal",
+            HdfsTestCluster.PRINCIPAL,
+            "spark.kerberos.keytab",
+            hdfs.getKeytab().toString());
+    try (SparkOracle spark =
+        new SparkOracle(System.getProperty("willow.spark.python"), 1, directory, settings)) {
+      Function<String, List<List<String>>> querySpark =
+          sql -> {
+            SparkOracle.Answer answer = spark.runQuery(Map.of(), sql);
+            assertThat(answer.error()).isNull();
+            return answer.rows();
+          };
+      String definition =
+          "CREATE TABLE shared (id BIGINT, p INT) USING parquet PARTITIONED BY (p) LOCATION 'hdfs://lake/data/shared'";
+      var _ = querySpark.apply(definition);
+      var _ = querySpark.apply("INSERT INTO shared SELECT id, id % 3 FROM range(30)");
+      cluster.queryRows(definition);
+      cluster.queryRows(
+          "INSERT OVERWRITE shared PARTITION (p = 1) SELECT id + 100 FROM shared WHERE p = 2");
+      var _ = querySpark.apply("INSERT INTO shared VALUES (1000, 1)");
+
+      String query =
+          "SELECT p, count(*), sum(id) FROM parquet.`hdfs://lake/data/shared` GROUP BY p ORDER BY p";
+      assertThat(cluster.queryRows(query))
+          .containsExactly(
+              List.of("0", "10", "135"), List.of("1", "11", "2155"), List.of("2", "10", "155"))
+          .isEqualTo(querySpark.apply(query));
+    }
   }
 
   @Test

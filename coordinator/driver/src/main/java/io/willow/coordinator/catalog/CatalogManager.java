@@ -7,6 +7,7 @@ import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.FileStore;
 import io.willow.format.table.SplitPlanner;
 import io.willow.spi.Connector;
 import io.willow.spi.ConnectorFactory;
@@ -166,6 +167,10 @@ public final class CatalogManager {
           "Catalog %1$s is not configured on the coordinator of this job. Start every coordinator with the same catalog.%1$s.* settings, or remove the name with 'willow cluster forget-catalog %1$s'"
               .formatted(catalog));
     }
+  }
+
+  public FileStore getStorage() {
+    return storage;
   }
 
   /** Returns the same text for all spellings of {@code location}. */

@@ -8,8 +8,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 
 /**
  * Two arrangements of the active workers that keep the peers of each worker few, and so its
@@ -34,11 +36,17 @@ public final class WorkerTopology {
   private final List<WorkerSession> ring;
   private final Map<String, Integer> groupIndexes = new HashMap<>();
   private final List<List<WorkerSession>> groups = new ArrayList<>();
+  private final Map<String, List<WorkerSession>> workersByHost;
   private final ClusterCapacity capacity;
   private final ClusterCapacity memberCapacity;
 
   WorkerTopology(Collection<WorkerInfo> members, List<WorkerSession> activeWorkers) {
     ring = activeWorkers.stream().sorted(RING_ORDER).toList();
+    workersByHost =
+        ring.stream()
+            .collect(
+                Collectors.groupingBy(
+                    worker -> worker.getInfo().address().host().toLowerCase(Locale.ROOT)));
     capacity =
         new ClusterCapacity(
             ring.size(),
@@ -85,6 +93,11 @@ public final class WorkerTopology {
   int findRingIndex(WorkerSession worker) {
     int index = Collections.binarySearch(ring, worker, RING_ORDER);
     return index >= 0 ? index : ~index;
+  }
+
+  /** Returns the active workers whose address has {@code host}, which is in lower case. */
+  public List<WorkerSession> getHostWorkers(String host) {
+    return workersByHost.getOrDefault(host, List.of());
   }
 
   public int getGroupCount() {

@@ -520,7 +520,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
       return planned;
     }
     try (Stream<ScanSplit> splits = getTable(scan.table()).openSplits(createScanRequest(scan))) {
-      SplitList planned = SplitList.collect(splits.iterator());
+      SplitList planned = SplitList.collect(splits.iterator(), catalogs.getStorage());
       splitsByScan.put(key, planned);
       return planned;
     }

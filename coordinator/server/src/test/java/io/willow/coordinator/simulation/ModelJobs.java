@@ -11,6 +11,7 @@ import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
+import io.willow.filesystem.FileStore;
 import io.willow.plan.file.DataFile;
 import io.willow.plan.file.ScanSplit;
 import io.willow.scheduler.AdaptiveSlicing;
@@ -53,7 +54,9 @@ final class ModelJobs {
     return Operation.valueOf(job.spec().describeStatement());
   }
 
-  static PreparedJob prepareJob(JobPreparer.Request request, Committer committer) {
+  /** The source files are in HDFS if {@code sourceStore}, which locates their blocks, is set. */
+  static PreparedJob prepareJob(
+      JobPreparer.Request request, Committer committer, FileStore sourceStore) {
     Job job = request.job();
     if (getOperation(job) == Operation.DROP) {
       return PreparedJob.ofChange(new CatalogChange.Drop());
@@ -67,7 +70,7 @@ final class ModelJobs {
             .toList();
     List<ScanSplit> sourceSplits =
         IntStream.range(0, SOURCE_SPLIT_COUNT)
-            .mapToObj(index -> createSplit(Integer.toString(index)))
+            .mapToObj(index -> createSplit((sourceStore == null ? "" : "hdfs://lake/") + index))
             .toList();
     List<PreparedStage> stages =
         List.of(
@@ -78,7 +81,9 @@ final class ModelJobs {
             createStage(
                 1,
                 PreparedStage.Output.PARTITIONED,
-                List.of(new PreparedStage.Scan(0, SplitList.collect(sourceSplits.iterator())))),
+                List.of(
+                    new PreparedStage.Scan(
+                        0, SplitList.collect(sourceSplits.iterator(), sourceStore)))),
             createStage(
                 2,
                 PreparedStage.Output.PARTITIONED,
@@ -107,6 +112,10 @@ final class ModelJobs {
             : new CatalogChange.Put(new TableDefinition.Managed(Schema.of(), List.of()));
     return new PreparedJob(
         job.id(), stages, List.of(), change, null, ExternalUse.NONE, new PreparedJob.NoResult());
+  }
+
+  static int parseSourceIndex(DataFile file) {
+    return Integer.parseInt(file.location().replace("hdfs://lake/", ""));
   }
 
   private static ScanSplit createSplit(String location) {

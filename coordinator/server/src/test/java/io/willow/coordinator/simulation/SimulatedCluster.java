@@ -7,9 +7,11 @@ import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.StoredBlocks;
+import io.willow.filesystem.FileStore;
 import io.willow.rpc.WorkerAddress;
 import io.willow.scheduler.PushMergePolicy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +50,12 @@ final class SimulatedCluster {
   int unshardedJobCount = 1;
 
   boolean hasCompressedStage;
+
+  /** See {@link ModelJobs#prepareJob}. */
+  FileStore sourceStore;
+
+  /** The host that has last read each source file. */
+  final Map<Integer, String> sourceReaderHosts = new HashMap<>();
 
   /** Whether each job's shuffle output exceeds the pools, and the spill disks are slow. */
   boolean isMemoryShort;

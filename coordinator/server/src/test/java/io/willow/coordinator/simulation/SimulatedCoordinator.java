@@ -75,7 +75,7 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog,
     hasPlannedQuery |= request.job().spec().target() == null;
     Committer committer = cluster.outsideCatalog.createCommitter(process, request.job().id());
     return CompletableFuture.supplyAsync(
-        () -> ModelJobs.prepareJob(request, committer),
+        () -> ModelJobs.prepareJob(request, committer, cluster.sourceStore),
         action -> process.schedule(cluster.drawDelayMillis(), action));
   }
 

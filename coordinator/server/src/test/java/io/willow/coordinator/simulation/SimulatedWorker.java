@@ -481,7 +481,9 @@ final class SimulatedWorker extends SimulatedNode {
   private List<Long> readSplit(TaskInput.Scan scan, ScanSplit split) {
     BlockId blockId = BlockId.parseLocation(split.file().location());
     if (blockId == null) {
-      return ModelJobs.generateSourceRows(Integer.parseInt(split.file().location()));
+      int index = ModelJobs.parseSourceIndex(split.file());
+      cluster.sourceReaderHosts.put(index, failureDomain);
+      return ModelJobs.generateSourceRows(index);
     }
     return scan.replicas().get(blockId).stream()
         .map(cluster::getWorker)

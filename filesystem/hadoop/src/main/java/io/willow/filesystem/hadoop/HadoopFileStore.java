@@ -2,6 +2,7 @@ package io.willow.filesystem.hadoop;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.filesystem.BlockHosts;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
@@ -13,18 +14,24 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DirectoryListing;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.security.AccessControlException;
 import org.jspecify.annotations.Nullable;
 
@@ -146,6 +153,33 @@ public final class HadoopFileStore implements FileStore {
   }
 
   @Override
+  public List<BlockHosts> locateBlocks(DataFile file) throws IOException {
+    HdfsLocation location = namespaces.parseAllowedLocation(file.location());
+    return clients
+        .callOnce(location, client -> client.getLocatedBlocks(location.path(), 0, file.length()))
+        .getLocatedBlocks()
+        .stream()
+        // Each host has only a fraction of an erasure-coded block's bytes.
+        .filter(block -> !block.isStriped())
+        .map(
+            block ->
+                new BlockHosts(block.getStartOffset() + block.getBlockSize(), listHostNames(block)))
+        .toList();
+  }
+
+  private static Set<String> listHostNames(LocatedBlock block) {
+    return Arrays.stream(block.getLocations())
+        .flatMap(
+            node ->
+                Stream.of(
+                    node.getIpAddr(),
+                    node.getHostName(),
+                    node.getHostName().replaceFirst("^(\\p{Alpha}[^.]*)\\..*", "$1")))
+        .map(name -> name.toLowerCase(Locale.ROOT))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  @Override
   public OutputFile createFile(String text) throws IOException {
     HdfsLocation location = namespaces.parseAllowedLocation(text);
     // The semaphore is fair, so this waits for all files that are queued for a permit.
@@ -204,6 +238,12 @@ public final class HadoopFileStore implements FileStore {
       return true;
     } catch (FileNotFoundException _) {
       return false;
+    } catch (FileAlreadyExistsException e) {
+      // A repetition finds an inode path at its target.
+      if (String.valueOf(e.getMessage()).contains(" are the same")) {
+        return true;
+      }
+      throw e;
     }
   }
 

@@ -83,6 +83,10 @@ public final class HdfsServers {
     cluster.transitionToActive(activeIndex);
     setPermission("/", "777");
     writeClientFiles();
+    if (kdc != null) {
+      // For Hadoop's own programs, through KRB5CCNAME.
+      writeTicketCache(directory.resolve("willow.ccache"), 86_400);
+    }
   }
 
   private MiniKdc startKdc(Configuration serverConfiguration, String ticketSeconds)
@@ -152,8 +156,8 @@ public final class HdfsServers {
         cluster.restartNameNode(1 - activeIndex, /* waitActive= */ false);
       }
       case "restart-data-node" -> cluster.restartDataNode(0, /* keepPort= */ true);
-      case "active-port" -> {
-        return Integer.toString(cluster.getNameNodePort(activeIndex));
+      case "port" -> {
+        return Integer.toString(cluster.getNameNodePort(Integer.parseInt(words.get(1))));
       }
       case "chmod" -> setPermission(words.get(2), words.get(1));
       case "corrupt" -> corruptReplicas(words.get(1), Integer.parseInt(words.get(2)));

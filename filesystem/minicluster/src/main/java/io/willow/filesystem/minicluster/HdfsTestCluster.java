@@ -117,8 +117,9 @@ public final class HdfsTestCluster implements AutoCloseable {
     executeCommand("restart-data-node");
   }
 
-  public int getActivePort() {
-    return Integer.parseInt(executeCommand("active-port"));
+  /** {@code index} is 0 for the NameNode that is active first, or 1. */
+  public int getNameNodePort(int index) {
+    return Integer.parseInt(executeCommand("port " + index));
   }
 
   public void setPermission(String location, String octalMode) {

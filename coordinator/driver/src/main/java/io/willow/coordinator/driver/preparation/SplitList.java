@@ -1,6 +1,7 @@
 package io.willow.coordinator.driver.preparation;
 
 import io.willow.coordinator.runtime.Fingerprints;
+import io.willow.filesystem.FileStore;
 import io.willow.filesystem.FileStores;
 import io.willow.plan.file.ScanSplit;
 import io.willow.plan.sizing.WideRowMinimum;
@@ -22,6 +23,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -46,7 +48,7 @@ public final class SplitList {
   private static final long REMOTE_OPEN_BYTES = 1 << 20;
 
   /** A smaller stored file is not worth a task boundary. */
-  private static final long MIN_LARGE_BLOCK_BYTES = 2 << 20;
+  static final long MIN_LARGE_BLOCK_BYTES = 2 << 20;
 
   private final MemorySegment content;
   private final boolean hasStoredFiles;
@@ -60,6 +62,9 @@ public final class SplitList {
   private final long rowCount;
   private final List<ScanSplit> summary;
   private final long fingerprint;
+
+  /** Set by {@link #collect}, since the lookup reads the splits. */
+  private GroupHosts groupHosts = GroupHosts.NONE;
 
   private SplitList(Builder builder, MemorySegment content) {
     this.content = content;
@@ -78,6 +83,11 @@ public final class SplitList {
 
   /** Consumes {@code splits}. May write a file, so it must not be called on an event loop. */
   public static SplitList collect(Iterator<ScanSplit> splits) {
+    return collect(splits, null);
+  }
+
+  /** Also asks {@code store} for the hosts of the splits. */
+  public static SplitList collect(Iterator<ScanSplit> splits, @Nullable FileStore store) {
     try (Builder builder = new Builder()) {
       List<ScanSplit> page = new ArrayList<>();
       while (splits.hasNext()) {
@@ -87,7 +97,11 @@ public final class SplitList {
           page.clear();
         }
       }
-      return new SplitList(builder, builder.finishContent());
+      SplitList list = new SplitList(builder, builder.finishContent());
+      if (store != null && builder.hasFilesToLocate) {
+        list.groupHosts = GroupHosts.locateGroups(list, store);
+      }
+      return list;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -176,6 +190,24 @@ public final class SplitList {
     return getPages(first, end);
   }
 
+  /** Like {@link #readGroups}, but returns only the first split of each group. */
+  List<ScanSplit> readFirstSplits(int firstGroup, int endGroup) {
+    return readGroups(firstGroup, endGroup).decodeSplits().stream()
+        .gather(Gatherers.windowFixed(groupSize))
+        .map(List::getFirst)
+        .toList();
+  }
+
+  /**
+   * Returns the hosts outside the workers' store that have the middle one of those groups in {@code
+   * [firstGroup, endGroup)} that exist.
+   */
+  public List<String> findHosts(int firstGroup, int endGroup) {
+    int first = Math.max(0, firstGroup);
+    int end = Math.min(endGroup, getGroupCount());
+    return first < end ? groupHosts.getHosts((first + end) / 2) : List.of();
+  }
+
   private static final class Builder implements AutoCloseable {
     private final Deflater deflater = new Deflater(Deflater.BEST_SPEED);
     private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
@@ -186,6 +218,7 @@ public final class SplitList {
     private long[] groupCostBytes = new long[PAGE_SPLIT_COUNT];
     private final BitSet largeBlockStarts = new BitSet();
     private boolean hasStoredFiles;
+    private boolean hasFilesToLocate;
     private int groupSize = 1;
     private int splitCount;
     private long decodedBytes;
@@ -219,7 +252,9 @@ public final class SplitList {
       String location = split.file().location();
       boolean isStored = BlockId.parseLocation(location) != null;
       hasStoredFiles |= isStored;
-      if (isStored
+      boolean isLocated = GroupHosts.isWorthLocating(split.file());
+      hasFilesToLocate |= isLocated;
+      if ((isStored || isLocated)
           && !location.equals(lastLocation)
           && split.file().length() >= MIN_LARGE_BLOCK_BYTES) {
         largeBlockStarts.set(splitCount);

@@ -190,11 +190,30 @@ final class TaskInputs {
         }
       }
     }
+    if (replicas.isEmpty() && slice instanceof TaskSlice.Splits range) {
+      return findWorkersOnBlockHosts(stage, range);
+    }
     return replicas.stream()
         .map(address -> workers.findAvailable(address.id()))
         .filter(Objects::nonNull)
         .map(WorkerSession::getSlots)
         .toList();
+  }
+
+  private List<WorkerSlots> findWorkersOnBlockHosts(StageExecution stage, TaskSlice.Splits range) {
+    int offset = 0;
+    for (PreparedStage.Scan scan : stage.plan.scans()) {
+      List<WorkerSession> local =
+          scan.splits().findHosts(range.first() - offset, range.end() - offset).stream()
+              .flatMap(host -> workers.getTopology().getHostWorkers(host).stream())
+              .toList();
+      // If every worker is local, a preference would only override the job's affinity.
+      if (!local.isEmpty() && local.size() < workers.getCapacity().workerCount()) {
+        return local.stream().map(WorkerSession::getSlots).toList();
+      }
+      offset += scan.splits().getGroupCount();
+    }
+    return List.of();
   }
 
   private static Stream<Map.Entry<BlockId, List<WorkerAddress>>> getReplicas(

@@ -25,7 +25,7 @@ record WorkerCompilerOptions(long limitBytes, int cores) {
           "io.willow.*::push",
           "io.willow.exec.expression.*::evaluate",
           "io.willow.exec.expression.*::select",
-          "io.willow.format.parquet.read.BatchAssembler::*",
+          "io.willow.format.column.BatchAssembler::*",
           "io.willow.format.parquet.read.LeafReader::*",
           "io.willow.format.parquet.read.PageReader::*",
           "io.willow.memory.arbiter.TaskScheduler::*",

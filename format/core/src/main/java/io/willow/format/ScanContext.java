@@ -3,6 +3,7 @@ package io.willow.format;
 import io.willow.columnar.Batch;
 import io.willow.columnar.Schema;
 import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
 import io.willow.plan.file.ReadSettings;
 import java.util.function.Consumer;
@@ -25,6 +26,14 @@ public record ScanContext(
   public ScanContext withOutput(Schema newColumns, ScanFilter newFilter, Consumer<Batch> newSink) {
     return new ScanContext(
         task, reservation, newColumns, settings, newFilter, InputCursor.createUnlimited(), newSink);
+  }
+
+  /** A safe point inside a batch, unless too little scratch is left for revocation callbacks. */
+  public static void offerSafePoint(TaskContext task) {
+    Scratch scratch = task.scratch();
+    if (scratch.availableBytes() >= scratch.capacityBytes() / 4 * 3) {
+      task.safePoint();
+    }
   }
 
   /** Returns the scratch that the vectors of one batch may take. */

@@ -30,7 +30,7 @@ public final class FileMinimums {
     return WRITE_BASE_BYTES + pageBytes + WRITE_BYTES_PER_LEAF * leafCount;
   }
 
-  static int countLeaves(List<DataType> types) {
+  public static int countLeaves(List<DataType> types) {
     int count = 0;
     for (DataType type : types) {
       count +=

@@ -16,6 +16,7 @@ import io.willow.format.ColumnStatistics;
 import io.willow.format.MalformedDataException;
 import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter;
+import io.willow.format.column.RowMask;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
@@ -28,7 +29,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** A bitmap, in the pool, of the deleted positions within a range of a file's rows. */
-public final class DeletedRows implements AutoCloseable {
+public final class DeletedRows implements RowMask, AutoCloseable {
   private static final Schema DELETE_FILE_COLUMNS =
       Schema.of(new Field("file_path", DataType.VARCHAR), new Field("pos", DataType.BIGINT));
 
@@ -140,11 +141,8 @@ public final class DeletedRows implements AutoCloseable {
     rowGroupPosition = position;
   }
 
-  /**
-   * Removes the deleted rows of a batch that has no selection and starts at {@code firstRow} of the
-   * row group.
-   */
-  Batch removeRows(Batch batch, long firstRow, Scratch scratch) {
+  @Override
+  public Batch removeRows(Batch batch, long firstRow, Scratch scratch) {
     long selection = scratch.allocate(4L * batch.rowCount());
     long firstBit = rowGroupPosition + firstRow - firstPosition;
     int count = 0;

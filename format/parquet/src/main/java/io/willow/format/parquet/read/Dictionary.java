@@ -5,9 +5,10 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
-import io.willow.format.MalformedDataException;
 import io.willow.format.buffer.Buffer;
-import io.willow.memory.Loops;
+import io.willow.format.column.ColumnReader;
+import io.willow.format.column.NullExpander;
+import io.willow.format.column.PagedDictionary;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import java.util.function.IntToLongFunction;
@@ -28,8 +29,8 @@ final class Dictionary {
     long width = type.physicalType().byteWidth();
     long validityBytes = Validity.byteSize(size + 1);
     long values = buffer.ensureCapacity((size + 1L) * width + validityBytes);
-    for (int done = 0; done < size; done += LeafReader.STEP_VALUES) {
-      int count = Math.min(LeafReader.STEP_VALUES, size - done);
+    for (int done = 0; done < size; done += ColumnReader.STEP_VALUES) {
+      int count = Math.min(ColumnReader.STEP_VALUES, size - done);
       long mark = scratch.mark();
       NativeMemory.copy(decoder.applyAsLong(count), values + done * width, count * width);
       scratch.release(mark);
@@ -54,7 +55,7 @@ final class Dictionary {
       return Vector.constant(entries.type(), entries.valueAddress(repeatedIndex));
     }
     long indices = runs.readInts(valueCount, scratch);
-    checkIndices(indices, valueCount, size);
+    PagedDictionary.checkIndices(indices, valueCount, size);
     if (validity != 0) {
       indices = NullExpander.expandInts(indices, validity, rowCount, size, scratch);
     }
@@ -65,17 +66,5 @@ final class Dictionary {
     long values = Vector.allocate(entries.type(), rowCount, scratch).values();
     CopyKernels.gather(entries.physicalType(), entries.values(), indices, rowCount, values);
     return Vector.flat(entries.type(), values, validity);
-  }
-
-  static void checkIndices(long indices, int count, int size) {
-    int maxIndex = size - 1;
-    int signs = 0;
-    for (int position = 0, end = Loops.boundCount(count); position < end; position++) {
-      int index = NativeMemory.getInt(indices + 4L * position);
-      signs |= index | (maxIndex - index);
-    }
-    if (signs < 0) {
-      throw new MalformedDataException("an index is outside a dictionary of " + size + " entries");
-    }
   }
 }

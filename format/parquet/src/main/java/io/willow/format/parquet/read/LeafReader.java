@@ -12,6 +12,9 @@ import io.willow.format.buffer.Buffer;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.ByteWindow;
 import io.willow.format.buffer.PagedBytes;
+import io.willow.format.column.ColumnReader;
+import io.willow.format.column.NullExpander;
+import io.willow.format.column.PagedDictionary;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.memory.Scratch;
 import org.apache.parquet.format.DataPageHeader;
@@ -23,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the pages of a primitive column. Within a nested column, a "row" is a pair of levels. */
 final class LeafReader implements ColumnReader {
-  /** Bounds the scratch that is used while values are discarded or a dictionary is loaded. */
-  static final int STEP_VALUES = 512;
 
   /** Values with the addresses of their levels, which are ints. */
   record Entries(Vector values, long definitionLevels, long repetitionLevels) {}
@@ -230,10 +231,24 @@ final class LeafReader implements ColumnReader {
       return pagedDictionary == null
           ? new DataPage(repetitionLevels, definitionLevels, indices, null)
           : new DataPage(
-              repetitionLevels, definitionLevels, null, pagedDictionary.newDecoder(indices));
+              repetitionLevels, definitionLevels, null, newPagedDecoder(pagedDictionary, indices));
     }
     ValueDecoder values = decoders.newDecoder(encoding, body, pageRemaining);
     return new DataPage(repetitionLevels, definitionLevels, null, values);
+  }
+
+  private static ValueDecoder newPagedDecoder(PagedDictionary entries, RleDecoder runs) {
+    return new ValueDecoder() {
+      @Override
+      public int prepare(int maxCount) {
+        return entries.limitCount(maxCount);
+      }
+
+      @Override
+      public long decode(int count, Scratch scratch) {
+        return entries.copyEntries(runs.readInts(count, scratch), count, scratch);
+      }
+    };
   }
 
   private void readDictionary(int size, Scratch scratch) {
@@ -246,13 +261,17 @@ final class LeafReader implements ColumnReader {
     if (dictionaryStorage != null
         && leaf.storedType() == Type.BYTE_ARRAY
         && !allocator.canAllocate(bytes)) {
-      pagedDictionary = new PagedDictionary(body, size, dictionaryStorage, allocator.newBuffer());
+      pagedDictionary = new PagedDictionary(size, dictionaryStorage, allocator.newBuffer());
+      for (int index = 0; index < size; index++) {
+        pagedDictionary.addEntry(Integer.toUnsignedLong(body.readInt()), body::take);
+      }
       return;
     }
+    ByteWindow entries = body;
     if (type.physicalType() == PhysicalType.VIEW || !body.isFullyBuffered()) {
-      body = new ByteWindow(body.copyTo(allocator.newBuffer(), bytes), bytes);
+      entries = new ByteWindow(body.copyTo(allocator.newBuffer(), bytes), bytes);
     }
-    ValueDecoder decoder = decoders.newDecoder(Encoding.PLAIN, body, size);
+    ValueDecoder decoder = decoders.newDecoder(Encoding.PLAIN, entries, size);
     dictionary =
         new Dictionary(
             type,

@@ -13,6 +13,7 @@ import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.format.MalformedDataException;
 import io.willow.format.buffer.Buffer;
+import io.willow.format.column.ColumnReader;
 import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.ColumnNode.Group;
 import io.willow.format.parquet.ColumnNode.Leaf;

@@ -6,6 +6,7 @@ import io.willow.format.buffer.Buffer;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.ByteSource;
 import io.willow.format.buffer.ByteWindow;
+import io.willow.format.buffer.RangeCopier;
 import io.willow.format.parquet.Decompressor;
 import io.willow.format.parquet.RowGroupMetadata.Chunk;
 import io.willow.format.parquet.Thrift;
@@ -13,8 +14,6 @@ import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.PageCache;
 import io.willow.plan.file.DataFile;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -226,16 +225,6 @@ final class PageReader {
 
   private ByteWindow openRange(long start, long end, Buffer buffer, int windowBytes) {
     return new ByteWindow(
-        ByteSource.startingAt(this::readFile, start), end - start, buffer, windowBytes);
-  }
-
-  private void readFile(long position, long target, long length) {
-    try {
-      if (!file.tryReadCached(position, target, (int) length)) {
-        file.read(position, NativeMemory.asByteBuffer(target, (int) length));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+        ByteSource.startingAt(RangeCopier.ofFile(file), start), end - start, buffer, windowBytes);
   }
 }

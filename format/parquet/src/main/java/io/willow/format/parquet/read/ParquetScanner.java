@@ -4,6 +4,8 @@ import io.willow.filesystem.FileOpener;
 import io.willow.filesystem.InputFile;
 import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
+import io.willow.format.column.RowGroupScanner;
+import io.willow.format.column.RowMask;
 import io.willow.format.parquet.ColumnMapping;
 import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.FieldResolver;
@@ -86,7 +88,11 @@ public final class ParquetScanner implements FooterReader.Visitor {
       Residual filter = context.filter().bindStatistics(mapping.getStatistics(rowGroup));
       if (filter != null) {
         new RowGroupScanner(
-                context, split.file(), file, rowGroup, firstRow, mapping, filter, deleted)
+                context,
+                new ParquetRowGroup(context, split.file(), file, rowGroup, mapping),
+                firstRow,
+                filter,
+                deleted == null ? RowMask.NONE : deleted)
             .scanRows();
       }
       firstRow += rowGroup.rowCount();

@@ -1,12 +1,12 @@
 package io.willow.format.parquet.read;
 
 import io.willow.filesystem.InputFile;
+import io.willow.format.ScanContext;
 import io.willow.format.buffer.Buffer;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.PagedBytes;
 import io.willow.format.parquet.Decompressor;
 import io.willow.format.parquet.RowGroupMetadata;
-import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
 import io.willow.plan.file.DataFile;
 import io.willow.plan.file.ReadSettings;
@@ -51,19 +51,12 @@ record ReadContext(
         task,
         allocator,
         dictionaryStorage,
-        new Decompressor(allocator, () -> offerSafePoint(task)),
+        new Decompressor(allocator, () -> ScanContext.offerSafePoint(task)),
         allocator.newBuffer());
   }
 
   /** A safe point inside a batch, unless too little scratch is left for revocation callbacks. */
   void offerSafePoint() {
-    offerSafePoint(task);
-  }
-
-  private static void offerSafePoint(TaskContext task) {
-    Scratch scratch = task.scratch();
-    if (scratch.availableBytes() >= scratch.capacityBytes() / 4 * 3) {
-      task.safePoint();
-    }
+    ScanContext.offerSafePoint(task);
   }
 }

@@ -1,15 +1,11 @@
 package io.willow.format.parquet.read;
 
 import io.willow.columnar.DataType;
-import io.willow.columnar.Decimals;
-import io.willow.columnar.ErrorCode;
-import io.willow.columnar.Int128;
-import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.StringView;
-import io.willow.columnar.WillowException;
 import io.willow.columnar.row.LongArrays;
-import io.willow.format.MalformedDataException;
+import io.willow.format.ValueConversions;
+import io.willow.format.ValueConversions.ValueStep;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
@@ -29,11 +25,6 @@ final class ValueConverter {
     void convertValues(long source, int count, long target);
   }
 
-  @FunctionalInterface
-  private interface ValueStep {
-    void convertValue(long source, long target);
-  }
-
   private final Leaf leaf;
   private final DataType tableType;
   private final @Nullable Step toFileType;
@@ -47,7 +38,9 @@ final class ValueConverter {
     int tableWidth = tableType.physicalType().byteWidth();
     toFileType = selectDecodingStep(leaf);
     toProlepticCalendar = createLoop(selectRebaseStep(leaf, settings), fileWidth, fileWidth);
-    toTableType = createLoop(selectWideningStep(leaf.type(), tableType), fileWidth, tableWidth);
+    toTableType =
+        createLoop(
+            ValueConversions.selectWideningStep(leaf.type(), tableType), fileWidth, tableWidth);
   }
 
   /** Returns the address of the converted values, which is {@code values} if nothing changes. */
@@ -106,19 +99,23 @@ final class ValueConverter {
               NativeMemory.putLong(target, Integer.toUnsignedLong(NativeMemory.getInt(source)));
       case SIGNED_INT64 ->
           (source, target) ->
-              putInt128(target, NativeMemory.getLong(source) >> 63, NativeMemory.getLong(source));
-      case UNSIGNED_INT64 -> (source, target) -> putInt128(target, 0, NativeMemory.getLong(source));
+              ValueConversions.putInt128(
+                  target, NativeMemory.getLong(source) >> 63, NativeMemory.getLong(source));
+      case UNSIGNED_INT64 ->
+          (source, target) -> ValueConversions.putInt128(target, 0, NativeMemory.getLong(source));
       case INT32_MILLISECONDS ->
           (source, target) ->
-              NativeMemory.putLong(target, convertMillis(NativeMemory.getInt(source)));
+              NativeMemory.putLong(
+                  target, ValueConversions.convertMillis(NativeMemory.getInt(source)));
       case FLOAT16 ->
           (source, target) ->
               NativeMemory.putFloat(target, Float.float16ToFloat(NativeMemory.getShort(source)));
       case BIG_ENDIAN_DECIMAL ->
           isFixedLength
-              ? (source, target) -> convertBigEndian(source, storedWidth, target, width)
+              ? (source, target) ->
+                  ValueConversions.convertBigEndian(source, storedWidth, target, width)
               : (view, target) ->
-                  convertBigEndian(
+                  ValueConversions.convertBigEndian(
                       StringView.dataAddress(view), StringView.length(view), target, width);
       default ->
           isFixedLength ? (source, target) -> StringView.set(target, source, storedWidth) : null;
@@ -133,7 +130,7 @@ final class ValueConverter {
 
   private static void convertMilliseconds(long source, int count, long target) {
     for (int index = 0; index < count; index++) {
-      LongArrays.set(target, index, convertMillis(LongArrays.get(source, index)));
+      LongArrays.set(target, index, ValueConversions.convertMillis(LongArrays.get(source, index)));
     }
   }
 
@@ -177,77 +174,8 @@ final class ValueConverter {
             NativeMemory.putLong(target, rebase.applyAsLong(NativeMemory.getLong(source)));
   }
 
-  private static long convertMillis(long millis) {
-    if (millis > Long.MAX_VALUE / 1000 || millis < Long.MIN_VALUE / 1000) {
-      throw new MalformedDataException("the timestamp " + millis + " ms is out of range");
-    }
-    return millis * 1000;
-  }
-
   private static long readInt96(long source) {
     long epochDay = NativeMemory.getInt(source + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
     return epochDay * MICROS_PER_DAY + NativeMemory.getLong(source) / 1000;
-  }
-
-  private static void convertBigEndian(long source, int length, long target, int width) {
-    long low = length > 0 && NativeMemory.getByte(source) < 0 ? -1 : 0;
-    long high = low;
-    for (int index = 0; index < length; index++) {
-      high = (high << 8) | (low >>> 56);
-      low = (low << 8) | (NativeMemory.getByte(source + index) & 0xFF);
-    }
-    if (width == Long.BYTES) {
-      NativeMemory.putLong(target, low);
-    } else {
-      putInt128(target, high, low);
-    }
-  }
-
-  private static void putInt128(long target, long high, long low) {
-    NativeMemory.putLong(target, low);
-    NativeMemory.putLong(target + Long.BYTES, high);
-  }
-
-  private static @Nullable ValueStep selectWideningStep(DataType fileType, DataType tableType) {
-    PhysicalType physicalType = fileType.physicalType();
-    if (physicalType == tableType.physicalType() && fileType.scale() == tableType.scale()) {
-      return null;
-    }
-    if (physicalType == PhysicalType.FLOAT) {
-      return (source, target) -> NativeMemory.putDouble(target, NativeMemory.getFloat(source));
-    }
-    if (tableType.isFloatingPoint()) {
-      return (source, target) -> {
-        long integer = readInteger(physicalType, source);
-        double widened = (double) integer;
-        if ((long) widened != integer || integer == Long.MAX_VALUE) {
-          throw new WillowException(
-              ErrorCode.SCHEMA_MISMATCH,
-              "A file has the BIGINT %d in a DOUBLE column, which would round it. Give the column one type in all files"
-                  .formatted(integer));
-        }
-        NativeMemory.putDouble(target, widened);
-      };
-    }
-    if (tableType.isInteger()) {
-      return (source, target) -> NativeMemory.putLong(target, NativeMemory.getInt(source));
-    }
-    Int128 value = new Int128();
-    return (source, target) -> {
-      long low = readInteger(physicalType, source);
-      long high =
-          physicalType == PhysicalType.INT128
-              ? NativeMemory.getLong(source + Long.BYTES)
-              : low >> 63;
-      value.set(high, low);
-      if (!Decimals.tryRescale(value, tableType.scale() - fileType.scale())
-          || !Decimals.tryStore(tableType, target, value)) {
-        throw new MalformedDataException("a value exceeds its type " + fileType);
-      }
-    };
-  }
-
-  private static long readInteger(PhysicalType type, long source) {
-    return type == PhysicalType.INT32 ? NativeMemory.getInt(source) : NativeMemory.getLong(source);
   }
 }

@@ -1,28 +1,18 @@
-package io.willow.format.parquet.read;
+package io.willow.format.column;
 
 import io.willow.columnar.DataType;
-import io.willow.filesystem.InputFile;
 import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.GrantRefusedException;
 import io.willow.format.buffer.PagedBytes;
-import io.willow.format.parquet.ColumnMapping;
-import io.willow.format.parquet.ColumnNode;
-import io.willow.format.parquet.ColumnNode.Group;
-import io.willow.format.parquet.ColumnNode.Leaf;
-import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.ScratchExhaustedException;
-import io.willow.plan.file.DataFile;
-import io.willow.plan.file.MetadataColumns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Scans one row group in whatever memory is granted.
@@ -32,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * pages streamed, and finally <em>spools</em> the next rows: it decodes one column at a time into
  * spillable pages and forms batches from those.
  */
-final class RowGroupScanner {
+public final class RowGroupScanner {
   /** zstd is about twice as fast on a whole page as through its ring buffer. */
   private static final int FAST_WHOLE_PAGE_BYTES = 16 << 20;
 
@@ -45,15 +35,6 @@ final class RowGroupScanner {
   /** Each range decodes its way to its first row, so their number is bounded. */
   private static final int MAX_SPOOL_RANGES = 32;
 
-  /** This many columns get the file's preferred read size; more columns share that memory. */
-  private static final int FULL_READ_AHEAD_COLUMNS = 16;
-
-  /** A wide struct is spooled in parts of at least this many leaves. */
-  private static final int MIN_PART_LEAVES = 8;
-
-  /** The windows of this many parts fit in the workspace of a struct that has several. */
-  private static final int MAX_EXTRA_PARTS = 256;
-
   /** The storage for one range of rows, whose columns have {@code partCount} parts in all. */
   private record Spool(
       PagedBytes values,
@@ -65,10 +46,7 @@ final class RowGroupScanner {
   private final ScanContext context;
   private final Reservation reservation;
   private final Scratch scratch;
-  private final DataFile dataFile;
-  private final InputFile file;
-  private final RowGroupMetadata rowGroup;
-  private final ColumnMapping mapping;
+  private final RowGroup rowGroup;
   private final BatchAssembler assembler;
   private final int columnCount;
   private boolean isRevoked;
@@ -76,27 +54,18 @@ final class RowGroupScanner {
   /** The memory that did not suffice for the first batch of the last attempt, or 0. */
   private long refusedAtBytes;
 
-  RowGroupScanner(
-      ScanContext context,
-      DataFile dataFile,
-      InputFile file,
-      RowGroupMetadata rowGroup,
-      long firstRow,
-      ColumnMapping mapping,
-      Residual filter,
-      @Nullable DeletedRows deleted) {
+  /** {@code firstRow} is the index in the split of the row group's first row. */
+  public RowGroupScanner(
+      ScanContext context, RowGroup rowGroup, long firstRow, Residual filter, RowMask mask) {
     this.context = context;
-    this.dataFile = dataFile;
-    this.file = file;
     this.rowGroup = rowGroup;
-    this.mapping = mapping;
     reservation = context.reservation();
     scratch = context.task().scratch();
-    assembler = new BatchAssembler(context, filter, firstRow, rowGroup.rowCount(), deleted);
+    assembler = new BatchAssembler(context, filter, firstRow, rowGroup.getRowCount(), mask);
     columnCount = context.columns().size();
   }
 
-  void scanRows() {
+  public void scanRows() {
     // A batch may be in use downstream, so the buffers are freed after it.
     reservation.setRevocable(
         _ -> isRevoked |= reservation.pinnedBytes() > reservation.minimumBytes());
@@ -107,7 +76,8 @@ final class RowGroupScanner {
               || context.task().estimateGrantableBytes() > 2 * refusedAtBytes;
       if (!mayFit
           || (!tryScanDirectly(getPreferredWholePageBytes())
-              && !(hasLargeChunk() && tryScanDirectly(SMALL_WHOLE_PAGE_BYTES)))) {
+              && !(rowGroup.mayHavePagesAbove(SMALL_WHOLE_PAGE_BYTES)
+                  && tryScanDirectly(SMALL_WHOLE_PAGE_BYTES)))) {
         scanThroughSpool(Math.min(assembler.getEndRow() - assembler.nextRow(), getSpoolRowCount()));
       }
     }
@@ -119,16 +89,10 @@ final class RowGroupScanner {
   }
 
   private long getSpoolRowCount() {
-    long decodedBytes = mapping.getNodes().stream().mapToLong(rowGroup::estimateDecodedBytes).sum();
+    long decodedBytes = rowGroup.estimateDecodedBytes();
     long targetBytes = Math.max(MIN_SPOOL_BYTES, context.task().estimateGrantableBytes() / 3);
     return Math.ceilDiv(
-        rowGroup.rowCount(), Math.clamp(decodedBytes / targetBytes, 1, MAX_SPOOL_RANGES));
-  }
-
-  private boolean hasLargeChunk() {
-    return mapping.getNodes().stream()
-        .flatMap(ColumnNode::streamLeaves)
-        .anyMatch(leaf -> rowGroup.getChunk(leaf).uncompressedBytes() > SMALL_WHOLE_PAGE_BYTES);
+        rowGroup.getRowCount(), Math.clamp(decodedBytes / targetBytes, 1, MAX_SPOOL_RANGES));
   }
 
   /** Returns true at the end of the row group, and false when memory is refused or revoked. */
@@ -136,13 +100,14 @@ final class RowGroupScanner {
     isRevoked = false;
     long firstRow = assembler.nextRow();
     try (BufferAllocator allocator = new BufferAllocator(reservation, null)) {
-      ReadContext readContext = newReadContext(allocator, columnCount, maxWholePageBytes, null);
+      RowGroup.ColumnOpener opener =
+          rowGroup.createOpener(allocator, columnCount, maxWholePageBytes, null);
       ColumnReader[] readers = new ColumnReader[columnCount];
       for (int column = 0; column < columnCount; column++) {
-        readers[column] = openColumn(readContext, column, getType(column));
+        readers[column] = openColumn(opener, column, getType(column));
       }
       while (assembler.nextRow() < assembler.getEndRow() && !isRevoked) {
-        assembler.pushBatch(readers, rowGroup.rowCount());
+        assembler.pushBatch(readers, rowGroup.getRowCount());
         context.task().safePoint();
       }
     } catch (GrantRefusedException _) {
@@ -159,7 +124,7 @@ final class RowGroupScanner {
 
   private void scanThroughSpool(long rowCount) {
     long endRow = assembler.nextRow() + rowCount;
-    List<List<DataType>> partTypes = splitColumnTypes();
+    List<List<DataType>> partTypes = rowGroup.splitColumnTypes();
     int partCount = partTypes.stream().mapToInt(List::size).sum();
     // Refilling a window may load a whole page, so wide tables get small pages.
     int pageBytes = Math.min(2 * getWindowBytes(partCount), context.task().pageBytes());
@@ -180,17 +145,6 @@ final class RowGroupScanner {
         context.task().safePoint();
       }
     }
-  }
-
-  private List<List<DataType>> splitColumnTypes() {
-    long leafCount = mapping.getNodes().stream().flatMap(ColumnNode::streamLeaves).count();
-    long partLeafCount = Math.max(MIN_PART_LEAVES, Math.ceilDiv(leafCount, MAX_EXTRA_PARTS));
-    return IntStream.range(0, columnCount)
-        .mapToObj(
-            column ->
-                StructPartsReader.splitType(
-                    getType(column), mapping.sources().get(column).node(), partLeafCount))
-        .toList();
   }
 
   private Supplier<ColumnReader> spoolColumn(Spool spool, int column, List<DataType> partTypes) {
@@ -217,7 +171,7 @@ final class RowGroupScanner {
     try (BufferAllocator allocator = new BufferAllocator(reservation, overflow)) {
       ColumnReader reader =
           openColumn(
-              newReadContext(allocator, 1, SMALL_WHOLE_PAGE_BYTES, spool.dictionaries),
+              rowGroup.createOpener(allocator, 1, SMALL_WHOLE_PAGE_BYTES, spool.dictionaries),
               column,
               type);
       if (reader instanceof ConstantReader) {
@@ -226,7 +180,8 @@ final class RowGroupScanner {
       long maxBatchBytes = 2 * context.getBatchBytes() / spool.partCount;
       SpooledColumn spooled = new SpooledColumn(spool.values, type, spool.rowCount);
       for (long remainingRows = spool.rowCount; remainingRows > 0; ) {
-        int count = reader.prepare((int) Math.min(remainingRows, LeafReader.STEP_VALUES), scratch);
+        int count =
+            reader.prepare((int) Math.min(remainingRows, ColumnReader.STEP_VALUES), scratch);
         long mark = scratch.mark();
         spooled.appendRows(reader.read(count, scratch), count, scratch);
         scratch.release(mark);
@@ -249,38 +204,8 @@ final class RowGroupScanner {
     return Math.clamp(bytes, Page.MIN_BYTES, context.task().pageBytes());
   }
 
-  private ReadContext newReadContext(
-      BufferAllocator allocator,
-      int openColumnCount,
-      int maxWholePageBytes,
-      @Nullable PagedBytes dictionaryStorage) {
-    int sharingFactor = Math.max(1, Math.ceilDiv(openColumnCount, FULL_READ_AHEAD_COLUMNS));
-    int readAheadBytes =
-        Math.max(
-            Page.MIN_BYTES, Integer.highestOneBit(file.getPreferredReadBytes() / sharingFactor));
-    return new ReadContext(
-        dataFile,
-        file,
-        readAheadBytes,
-        maxWholePageBytes,
-        rowGroup,
-        context.settings(),
-        context.task(),
-        allocator,
-        dictionaryStorage);
-  }
-
-  private ColumnReader openColumn(ReadContext readContext, int column, DataType type) {
-    ColumnMapping.Source source = mapping.sources().get(column);
-    ColumnReader reader =
-        switch (source.node()) {
-          case null ->
-              context.columns().field(column).equals(MetadataColumns.ROW_ID)
-                  ? new RowIdReader(readContext.rowGroup().offset())
-                  : new ConstantReader(type, source.constant());
-          case Leaf leaf -> new LeafReader(readContext, leaf, type);
-          case Group group -> new NestedReader(readContext, group, type);
-        };
+  private ColumnReader openColumn(RowGroup.ColumnOpener opener, int column, DataType type) {
+    ColumnReader reader = opener.openColumn(column, type);
     reader.skip(assembler.nextRow());
     return reader;
   }

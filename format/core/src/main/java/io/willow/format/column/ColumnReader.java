@@ -1,10 +1,13 @@
-package io.willow.format.parquet.read;
+package io.willow.format.column;
 
 import io.willow.columnar.Vector;
 import io.willow.memory.Scratch;
 
 /** A cursor over one column of a row group. */
-interface ColumnReader {
+public interface ColumnReader {
+  /** Bounds the scratch that is used while values are discarded or a dictionary is loaded. */
+  int STEP_VALUES = 512;
+
   /**
    * Invalidates earlier vectors, and returns how many rows the next {@link #read} may ask for, from
    * 1 to {@code maxRows}. At least {@code maxRows} must remain. Leaves nothing in {@code scratch}.

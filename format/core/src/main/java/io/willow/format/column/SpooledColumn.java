@@ -1,4 +1,4 @@
-package io.willow.format.parquet.read;
+package io.willow.format.column;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
@@ -127,7 +127,7 @@ final class SpooledColumn {
     @Override
     public int prepare(int maxRows, Scratch scratch) {
       while (pendingSkipCount > 0) {
-        int count = (int) Math.min(pendingSkipCount, LeafReader.STEP_VALUES);
+        int count = (int) Math.min(pendingSkipCount, ColumnReader.STEP_VALUES);
         values.skip(sumLengths(lengthsWindow.take(4L * count), count));
         pendingSkipCount -= count;
       }

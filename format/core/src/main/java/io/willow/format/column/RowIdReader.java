@@ -1,4 +1,4 @@
-package io.willow.format.parquet.read;
+package io.willow.format.column;
 
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
@@ -8,10 +8,10 @@ import io.willow.plan.file.MetadataColumns;
 /**
  * Produces {@link MetadataColumns#ROW_ID} by counting from a multiple of the row group's offset.
  */
-final class RowIdReader implements ColumnReader {
+public final class RowIdReader implements ColumnReader {
   private long nextId;
 
-  RowIdReader(long rowGroupOffset) {
+  public RowIdReader(long rowGroupOffset) {
     // A row group has more than 16 bytes, and far fewer than 2^28 rows per 16 bytes.
     nextId = rowGroupOffset << 24;
   }

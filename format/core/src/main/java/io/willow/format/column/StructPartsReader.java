@@ -1,4 +1,4 @@
-package io.willow.format.parquet.read;
+package io.willow.format.column;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
@@ -7,28 +7,53 @@ import io.willow.columnar.StringView;
 import io.willow.columnar.TypeKind;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
-import io.willow.format.parquet.ColumnNode;
-import io.willow.format.parquet.ColumnNode.Group;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
+import io.willow.plan.sizing.FileMinimums;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a struct whose fields were decoded a few at a time. The encoding of a struct is the
  * concatenation of its fields' encodings, and so also of the encodings of such parts.
  */
-record StructPartsReader(DataType type, List<ColumnReader> parts) implements ColumnReader {
+public record StructPartsReader(DataType type, List<ColumnReader> parts) implements ColumnReader {
+  /** A wide struct is spooled in parts of at least this many leaves. */
+  private static final int MIN_PART_LEAVES = 8;
+
+  /** The windows of this many parts fit in the workspace of a struct that has several. */
+  private static final int MAX_EXTRA_PARTS = 256;
+
   /**
-   * Divides a struct into structs of consecutive fields, each with about {@code partLeafCount} and
-   * at least one of the leaves of {@code node}. Any other type is a single part.
+   * Divides each struct among {@code columns} into structs of consecutive fields, each with at
+   * least one leaf of the file. Any other type is a single part.
+   *
+   * @param fileTypes the file's type of each column; null if the file lacks the column
    */
-  static List<DataType> splitType(DataType type, @Nullable ColumnNode node, long partLeafCount) {
-    if (type.kind() != TypeKind.STRUCT || !(node instanceof Group group)) {
+  public static List<List<DataType>> splitTypes(
+      Schema columns, List<@Nullable DataType> fileTypes) {
+    long leafCount =
+        fileTypes.stream().filter(Objects::nonNull).mapToLong(StructPartsReader::countLeaves).sum();
+    long partLeafCount = Math.max(MIN_PART_LEAVES, Math.ceilDiv(leafCount, MAX_EXTRA_PARTS));
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            column -> splitType(columns.field(column).type(), fileTypes.get(column), partLeafCount))
+        .toList();
+  }
+
+  private static long countLeaves(DataType type) {
+    return FileMinimums.countLeaves(List.of(type));
+  }
+
+  private static List<DataType> splitType(
+      DataType type, @Nullable DataType fileType, long partLeafCount) {
+    if (type.kind() != TypeKind.STRUCT || fileType == null || !fileType.isNested()) {
       return List.of(type);
     }
-    Schema fileFields = new Schema(group.type().children());
+    Schema fileFields = new Schema(fileType.children());
     List<DataType> types = new ArrayList<>();
     List<Field> fields = new ArrayList<>();
     long leafCount = 0;
@@ -40,7 +65,7 @@ record StructPartsReader(DataType type, List<ColumnReader> parts) implements Col
           fields = new ArrayList<>();
           leafCount = 0;
         }
-        leafCount += group.children().get(fileIndex).streamLeaves().count();
+        leafCount += countLeaves(fileType.childType(fileIndex));
       }
       fields.add(field);
     }

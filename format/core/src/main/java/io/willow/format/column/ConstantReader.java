@@ -1,4 +1,4 @@
-package io.willow.format.parquet.read;
+package io.willow.format.column;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Values;
@@ -7,7 +7,7 @@ import io.willow.memory.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /** A partition column, or a column that the file lacks. */
-record ConstantReader(DataType type, @Nullable Object value) implements ColumnReader {
+public record ConstantReader(DataType type, @Nullable Object value) implements ColumnReader {
   @Override
   public int prepare(int maxRows, Scratch scratch) {
     return maxRows;

@@ -1,11 +1,11 @@
-package io.willow.format.parquet.read;
+package io.willow.format.column;
 
 import io.willow.columnar.Validity;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 
-/** Moves Parquet's densely stored values to their rows, leaving a gap for each NULL. */
-final class NullExpander {
+/** Moves densely stored values to their rows, leaving a gap for each NULL. */
+public final class NullExpander {
   private static final int COPY_STEP_BYTES = 64;
 
   private NullExpander() {}
@@ -14,7 +14,8 @@ final class NullExpander {
    * Returns {@code rowCount} values of {@code width} bytes. Each run between two NULLs is copied in
    * whole steps; the excess is overwritten by the next run.
    */
-  static long expandValues(long values, int width, long validity, int rowCount, Scratch scratch) {
+  public static long expandValues(
+      long values, int width, long validity, int rowCount, Scratch scratch) {
     long target = scratch.allocate((long) rowCount * width + COPY_STEP_BYTES);
     long source = values;
     int runStart = 0;
@@ -32,7 +33,8 @@ final class NullExpander {
   }
 
   /** Like {@link #expandValues} for ints, with {@code nullValue} in each gap. */
-  static long expandInts(long values, long validity, int rowCount, int nullValue, Scratch scratch) {
+  public static long expandInts(
+      long values, long validity, int rowCount, int nullValue, Scratch scratch) {
     long target = expandValues(values, Integer.BYTES, validity, rowCount, scratch);
     for (int base = 0; base < rowCount; base += Long.SIZE) {
       for (long nulls = loadNulls(validity, base, rowCount); nulls != 0; nulls &= nulls - 1) {

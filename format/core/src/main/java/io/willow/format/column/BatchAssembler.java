@@ -1,4 +1,4 @@
-package io.willow.format.parquet.read;
+package io.willow.format.column;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.Selection;
@@ -8,14 +8,13 @@ import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
 import io.willow.memory.Scratch;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Forms batches from column readers: first the filter's columns, then the payload if needed. */
 final class BatchAssembler {
   private final ScanContext context;
   private final Scratch scratch;
   private final Residual filter;
-  private final @Nullable DeletedRows deleted;
+  private final RowMask mask;
   private final int[] filterColumns;
   private final int[] payloadColumns;
   private final Vector[] placeholders;
@@ -26,12 +25,8 @@ final class BatchAssembler {
 
   /** {@code rowOffset} is the index in the split of the row group's first row. */
   BatchAssembler(
-      ScanContext context,
-      Residual filter,
-      long rowOffset,
-      long rowGroupRowCount,
-      @Nullable DeletedRows deleted) {
-    this.deleted = deleted;
+      ScanContext context, Residual filter, long rowOffset, long rowGroupRowCount, RowMask mask) {
+    this.mask = mask;
     this.rowOffset = rowOffset;
     this.rowGroupRowCount = rowGroupRowCount;
     nextRow = Math.max(0, context.cursor().getStartRow() - rowOffset);
@@ -63,10 +58,19 @@ final class BatchAssembler {
    */
   void pushBatch(ColumnReader[] readers, long endRow) {
     long firstRow = nextRow;
+    long rangeStart = mask.findRangeStart(firstRow);
+    if (rangeStart > firstRow) {
+      nextRow = Math.min(rangeStart, Math.min(endRow, getEndRow()));
+      for (ColumnReader reader : readers) {
+        reader.skip(nextRow - firstRow);
+      }
+      return;
+    }
     int maxRows = context.cursor().claimRows(rowOffset + firstRow);
     if (maxRows > 0) {
       long startNanos = System.nanoTime();
-      pushRows(readers, Math.min(endRow, firstRow + maxRows));
+      pushRows(
+          readers, Math.min(Math.min(endRow, mask.findRangeEnd(firstRow)), firstRow + maxRows));
       context.cursor().finishStep(nextRow - firstRow, startNanos);
     }
   }
@@ -77,11 +81,8 @@ final class BatchAssembler {
       Vector[] vectors = placeholders.clone();
       int maxRows = (int) Math.min(maxBatchRows, endRow - nextRow);
       int rowCount = readColumns(readers, filterColumns, maxRows, vectors);
-      Batch rows = new Batch(vectors, rowCount);
-      if (deleted != null) {
-        // First, so that a deleted row cannot make a filter fail.
-        rows = deleted.removeRows(rows, nextRow, scratch);
-      }
+      // First, so that a deleted row cannot make a filter fail.
+      Batch rows = mask.removeRows(new Batch(vectors, rowCount), nextRow, scratch);
       Batch allMatches = rows.rowCount() == 0 ? rows : filter.selector().apply(rows);
       long filterMark = scratch.mark();
       long firstRow = nextRow;

@@ -20,6 +20,8 @@
     <module>format/core</module>
     <module>format/parquet</module>
     <module>format/text</module>
+    <module>format/orc</module>
+    <module>format/avro</module>
     <module>format/bundle</module>
     <module>filesystem/hdfs</module>
     <module>filesystem/hadoop</module>

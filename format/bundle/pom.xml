@@ -18,6 +18,16 @@
     </dependency>
     <dependency>
       <groupId>io.willow</groupId>
+      <artifactId>willow-format-orc</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.willow</groupId>
+      <artifactId>willow-format-avro</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.willow</groupId>
       <artifactId>willow-format-text</artifactId>
       <version>${project.version}</version>
     </dependency>

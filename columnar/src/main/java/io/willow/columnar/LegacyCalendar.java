@@ -39,6 +39,13 @@ public final class LegacyCalendar {
         : getLocalTime(day * MILLIS_PER_DAY).toLocalDate().toEpochDay();
   }
 
+  /** The zone must be UTC. A day that the legacy calendar lacks becomes a later one. */
+  public long toLegacyDay(long day) {
+    return day >= FIRST_COMMON_DAY
+        ? day
+        : toLegacyMillis(day * MILLIS_PER_DAY / 1000) / MILLIS_PER_DAY;
+  }
+
   public long toProlepticMicros(long micros) {
     if (micros >= FIRST_COMMON_MICROS) {
       return micros;
@@ -52,8 +59,12 @@ public final class LegacyCalendar {
     if (micros >= FIRST_COMMON_MICROS) {
       return micros;
     }
-    ZonedDateTime time =
-        Instant.ofEpochSecond(Math.floorDiv(micros, MICROS_PER_SECOND)).atZone(zone);
+    return 1000 * toLegacyMillis(Math.floorDiv(micros, MICROS_PER_SECOND))
+        + Math.floorMod(micros, MICROS_PER_SECOND);
+  }
+
+  private long toLegacyMillis(long epochSecond) {
+    ZonedDateTime time = Instant.ofEpochSecond(epochSecond).atZone(zone);
     // As in Spark, the ten days that the legacy calendar lacks become the day after them.
     long daysBeforeCutover = FIRST_COMMON_DAY - time.toLocalDate().toEpochDay();
     boolean isSkippedDay = daysBeforeCutover > 0 && daysBeforeCutover <= SKIPPED_DAY_COUNT;
@@ -65,7 +76,7 @@ public final class LegacyCalendar {
         time.getHour(),
         time.getMinute(),
         time.getSecond());
-    return 1000 * calendar.getTimeInMillis() + Math.floorMod(micros, MICROS_PER_SECOND);
+    return calendar.getTimeInMillis();
   }
 
   /** A Julian leap day that the Gregorian calendar lacks becomes March 1. */

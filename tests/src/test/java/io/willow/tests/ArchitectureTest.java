@@ -86,6 +86,20 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyAFormatsOwnModuleKnowsItsClasses() {
+    for (String format : List.of("parquet", "orc", "avro")) {
+      String packages = "io.willow.format." + format + "..";
+      noClasses()
+          .that()
+          .resideOutsideOfPackages(packages, "io.willow.bench..")
+          .should()
+          .dependOnClassesThat()
+          .resideInAPackage(packages)
+          .check(CLASSES);
+    }
+  }
+
+  @Test
   void packagesFormNoCycle() {
     slices().matching("io.willow.(**)").should().beFreeOfCycles().check(CLASSES);
   }

@@ -3,6 +3,7 @@ package io.willow.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.columnar.Batch;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Hashing;
 import io.willow.columnar.WillowException;
 import io.willow.format.TestTables.Memory;
@@ -18,8 +19,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * Mutates a file and reads it. Each read must succeed, fail with a user error, or ask for a larger
- * scratch. The harness checks for leaks and for allocations beyond the grant.
+ * Mutates a file and reads it. Each read must succeed, fail with a user error that names the file,
+ * or ask for a larger scratch. The harness checks for leaks and for allocations beyond the grant.
  */
 public final class FileFuzzer {
   private static final int SEED_COUNT = Integer.getInteger("willow.fuzz.seeds", 200);
@@ -50,7 +51,10 @@ public final class FileFuzzer {
       Table table = TestTables.openTable(file);
       table.scan(task, ScanFilter.ALL_ROWS, batch -> touchValues(batch, task.scratch()));
       return false;
-    } catch (WillowException | ScratchExhaustedException _) {
+    } catch (WillowException | ScratchExhaustedException e) {
+      if (e instanceof WillowException error && error.code() == ErrorCode.CORRUPT_FILE) {
+        assertThat(error).as("seed=" + seed).hasMessageContaining(file.toString());
+      }
       task.scratch().release(0);
       return true;
     } catch (IOException | RuntimeException e) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scans local files as if they were remote. */
 class SplitOpenerTest {
@@ -56,12 +57,24 @@ class SplitOpenerTest {
     DuckDb.execute(
         "COPY (SELECT i, i AS p FROM range(40) t(i)) TO '%s/tiny' (FORMAT parquet, PARTITION_BY p)"
             .formatted(directory));
+    Table wide = TestTables.openTable(directory.resolve("wide.parquet"));
+    for (String format : List.of("orc", "avro")) {
+      TestTables.writeRows(
+          directory.resolve(format),
+          Map.of("format", format),
+          wide.schema(),
+          wide.readRows(),
+          Memory.AMPLE);
+      Files.move(
+          directory.resolve(format).resolve("part-00000.parquet"),
+          directory.resolve("wide." + format));
+    }
   }
 
   @ParameterizedTest
   @EnumSource
   void readsTheSameRowsInAnyMemory(Memory memory) throws IOException {
-    for (String name : List.of("wide.parquet", "text.csv", "tiny")) {
+    for (String name : List.of("wide.parquet", "wide.orc", "wide.avro", "text.csv", "tiny")) {
       Table table = TestTables.openTable(directory.resolve(name));
 
       assertThat(scanRemotely(table, memory)).as(name).isEqualTo(table.readRows());
@@ -69,9 +82,10 @@ class SplitOpenerTest {
     }
   }
 
-  @Test
-  void coalescesTheChunksOfNeighboringColumns() throws IOException {
-    scanRemotely(TestTables.openTable(directory.resolve("wide.parquet")), Memory.AMPLE);
+  @ParameterizedTest
+  @ValueSource(strings = {"wide.parquet", "wide.orc", "wide.avro"})
+  void coalescesTheChunksOfNeighboringColumns(String name) throws IOException {
+    scanRemotely(TestTables.openTable(directory.resolve(name)), Memory.AMPLE);
 
     assertThat(requestCount).as("requests for 120 chunks").hasValueLessThan(10);
   }

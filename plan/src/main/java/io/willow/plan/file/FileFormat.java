@@ -46,6 +46,31 @@ public sealed interface FileFormat extends FormatTraits {
   /** A Roaring bitmap in a Puffin file. */
   record DeletionVector(DataFile file, long offset, long length) implements PositionDeletes {}
 
+  /**
+   * A format whose files state their columns, and that needs no more than options.
+   *
+   * @param options those that decoding needs
+   * @param fieldIndexes for each scanned column its position among the table's data columns, or -1;
+   *     empty if the format matches only by name
+   */
+  record Described(
+      String name,
+      Map<String, String> options,
+      List<Integer> fieldIndexes,
+      boolean hasMeasuredSplits,
+      int heapBytes)
+      implements FileFormat {
+    @Override
+    public String getName() {
+      return name;
+    }
+
+    @Override
+    public long getHeapBytes() {
+      return heapBytes;
+    }
+  }
+
   /** No bytes at all: the rows of a {@link RangeTable}. */
   record Range() implements FileFormat {
     @Override

@@ -6,14 +6,20 @@ package io.willow.plan.file;
  * @param timeZone the zone of timestamps whose file does not state one
  * @param datetimeMode applies to DATE and INT64 timestamp columns of Parquet files
  * @param int96Mode applies to INT96 columns
+ * @param avroMode applies to the dates and timestamps of Avro files
  * @param usesLegacyPatterns whether the dates of CSV and JSON files are parsed as in Spark 2
  */
 public record ReadSettings(
-    String timeZone, RebaseMode datetimeMode, RebaseMode int96Mode, boolean usesLegacyPatterns) {
+    String timeZone,
+    RebaseMode datetimeMode,
+    RebaseMode int96Mode,
+    RebaseMode avroMode,
+    boolean usesLegacyPatterns) {
   public static final ReadSettings DEFAULT =
-      new ReadSettings("Z", RebaseMode.CORRECTED, RebaseMode.CORRECTED, false);
+      new ReadSettings(
+          "Z", RebaseMode.CORRECTED, RebaseMode.CORRECTED, RebaseMode.CORRECTED, false);
 
-  /** The calendar that is assumed for a Parquet file whose metadata does not state one. */
+  /** The calendar that is assumed for a file whose metadata does not state one. */
   public enum RebaseMode {
     /** Proleptic Gregorian. */
     CORRECTED,

@@ -41,6 +41,11 @@ public record ScanSplit(
         MAX_WORKSPACE_BYTES);
   }
 
+  public ScanSplit withWorkspaceBytes(long bytes) {
+    return new ScanSplit(
+        file, format, offset, length, partitionValues, estimatedRowCount, estimatedBytes, bytes);
+  }
+
   /** Returns what {@code splits} add to the minimum reservation of the scan that reads them. */
   public static long getMinimumBytes(List<ScanSplit> splits) {
     return splits.stream().mapToLong(ScanSplit::workspaceBytes).max().orElse(0);

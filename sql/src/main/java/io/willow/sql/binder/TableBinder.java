@@ -105,7 +105,7 @@ record TableBinder(Environment environment) {
   }
 
   BoundQuery bindFiles(TableSpec files) {
-    if (!files.format().matches("parquet|csv|json|text(file)?|")) {
+    if (!files.format().matches("parquet|orc|avro|csv|json|text(file)?|")) {
       throw Errors.createUnsupported("Reading a path in the format " + files.format());
     }
     Map<String, String> options = new TreeMap<>(environment.getSettings().listFileOptions());

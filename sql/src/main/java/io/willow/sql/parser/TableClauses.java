@@ -129,6 +129,9 @@ final class TableClauses {
             context.settings.findValue("hive.default.fileformat").orElse("textfile"));
       }
     }
+    if (isHiveTable && clauses.format.equals("avro") && clauses.location != null) {
+      clauses.properties.putIfAbsent("avro.hive-serde", "true");
+    }
     // Spark's Hive tables keep the partitions that receive no rows, whatever the session's mode.
     if (isHiveTable
         && (!clauses.partitionFields.isEmpty()

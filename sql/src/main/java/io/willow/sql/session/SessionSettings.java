@@ -38,6 +38,7 @@ public record SessionSettings(
   private static final String SIZE_OF_NULL = "spark.sql.legacy.sizeOfNull";
   private static final String TIMESTAMP_TYPE = "spark.sql.timestampType";
   public static final String TIME_PARSER_POLICY = "spark.sql.legacy.timeParserPolicy";
+  private static final String AVRO_REBASE_MODE = "spark.sql.avro.datetimeRebaseModeInRead";
   private static final String DATETIME_REBASE_MODE = "spark.sql.parquet.datetimeRebaseModeInRead";
   private static final String INT96_REBASE_MODE = "spark.sql.parquet.int96RebaseModeInRead";
   public static final String OVERWRITE_MODE = "spark.sql.sources.partitionOverwriteMode";
@@ -141,7 +142,8 @@ public record SessionSettings(
     return switch (name) {
       case TIMESTAMP_TYPE -> "timestamp_[ln]tz";
       case TIME_PARSER_POLICY -> "corrected|legacy|exception";
-      case DATETIME_REBASE_MODE, INT96_REBASE_MODE -> "corrected|legacy|exception";
+      case AVRO_REBASE_MODE, DATETIME_REBASE_MODE, INT96_REBASE_MODE ->
+          "corrected|legacy|exception";
       // A statement that the strict policy accepts has the same result under the ANSI one.
       case ASSIGNMENT_POLICY -> "ansi|strict|legacy";
       case "spark.sql.parquet.outputTimestampType" -> "int96|timestamp_micros";
@@ -270,6 +272,7 @@ public record SessionSettings(
             timeZone,
             getRebaseMode(DATETIME_REBASE_MODE),
             getRebaseMode(INT96_REBASE_MODE),
+            getRebaseMode(AVRO_REBASE_MODE),
             hasValue(TIME_PARSER_POLICY, "legacy")));
   }
 

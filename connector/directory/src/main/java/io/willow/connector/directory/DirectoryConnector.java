@@ -1,6 +1,7 @@
 package io.willow.connector.directory;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
@@ -74,9 +75,14 @@ public final class DirectoryConnector implements FileConnector {
 
   private TableInference.Result inferTable(
       DirectoryDefinition given, TableSample.Budget budget, DirectorySnapshot snapshot) {
+    DirectoryDefinition table =
+        requireNonNullElse(
+            ResolvedOptions.findStatedDefinition(
+                given, ResolvedOptions.resolveOptions(given.options(), store)),
+            given);
     TableInference.Result result =
         ConcurrentIo.callUnchecked(
-            () -> new TableInference(store, catalog, budget, snapshot).inferTable(given));
+            () -> new TableInference(store, catalog, budget, snapshot).inferTable(table));
     FileOptions options = result.definition().options();
     options.getFileFormat().checkTable(options, result.definition().getDataColumns());
     return result;

@@ -1,5 +1,7 @@
 package io.willow.connector.directory;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
@@ -64,6 +66,9 @@ final class DirectoryTable implements TableSnapshot {
   /** The definition's options, with the dialect that an earlier release did not record. */
   private final FileOptions readOptions;
 
+  /** Fails only scans, so that ALTER TABLE can correct the options. */
+  private @Nullable WillowException optionsError;
+
   private final TableDirectory directory;
   private final long sizeBytes;
   private final long fileCount;
@@ -96,16 +101,23 @@ final class DirectoryTable implements TableSnapshot {
             Stream.concat(directory.getRoots().stream(), selector.streamAddedPartitions()).toList(),
             selector::isTableData,
             TableSample.Budget.REFRESH);
+    FileOptions resolved = fixed.options();
+    try {
+      resolved = ResolvedOptions.resolveOptions(resolved, store);
+    } catch (WillowException e) {
+      optionsError = e;
+    }
     readOptions =
         CsvTableDialect.isFromEarlierRelease(fixed.options())
             ? catalog.addProvenOptions(
                 sample.getDataFiles(),
                 CsvTableDialect.markEarlierRelease(fixed.options(), fixed.getDataColumns()))
-            : fixed.options();
+            : resolved;
     inspectFiles(fixed, sample);
+    DirectoryDefinition stated = ResolvedOptions.findStatedDefinition(fixed, readOptions);
     definition =
-        fixed.hasFixedColumns()
-            ? fixed
+        stated != null || fixed.hasFixedColumns()
+            ? requireNonNullElse(stated, fixed)
             : fixed.withSchema(
                 TableInference.evolveSchema(
                     fixed,
@@ -226,16 +238,16 @@ final class DirectoryTable implements TableSnapshot {
   }
 
   /** A column that a file lacks is constant in it, like a partition column. */
-  private Stream<TableFile> addMissingColumns(Stream<TableFile> files, List<String> names) {
+  private Stream<TableFile> addMissingColumns(
+      Stream<TableFile> files, Schema scanned, List<String> names) {
     return names.isEmpty()
         ? files
         : ConcurrentIo.map(
             files,
             file -> {
-              Schema schema = catalog.inspectFile(file.file(), definition.options()).schema();
               Map<String, String> constants = new LinkedHashMap<>(file.partitionValues());
               for (String name : names) {
-                if (schema.indexOf(name) < 0) {
+                if (!catalog.hasColumn(file, scanned, name)) {
                   if (!(findInitialValue(name) instanceof String value)) {
                     throw FileOptions.newMissingDefaultError(name);
                   }
@@ -248,6 +260,9 @@ final class DirectoryTable implements TableSnapshot {
 
   @Override
   public Stream<ScanSplit> openSplits(ScanRequest request) {
+    if (optionsError != null) {
+      throw optionsError;
+    }
     PartitionSelector selector = new PartitionSelector(definition, zone);
     DroppedPartitions dropped = new DroppedPartitions(definition);
     Predicate<List<PartitionNames.Segment>> mayMatch =
@@ -285,7 +300,10 @@ final class DirectoryTable implements TableSnapshot {
     if (!(definition.options().getFileFormat() instanceof SampledFormat format)) {
       return splitPlanner.planSplits(
           UnsampledColumns.checkFiles(
-              addMissingColumns(files, columnsWithDefault), definition, request.columns(), catalog),
+              addMissingColumns(files, request.columns(), columnsWithDefault),
+              definition,
+              request.columns(),
+              catalog),
           request.columns(),
           request.filters(),
           request.targetSplitBytes());
@@ -364,6 +382,9 @@ final class DirectoryTable implements TableSnapshot {
         change instanceof TableChange.DropPartitions drop
             ? new DroppedPartitions(definition).dropPartitions(drop.filter(), directory, zone)
             : DefinitionChanges.applyChange(store, definition, change, zone);
+    if (!changed.options().equals(definition.options())) {
+      var _ = ResolvedOptions.resolveOptions(changed.options(), store);
+    }
     return new RecordSwap(changed.toRecord(getMetadata().rowCount(), sizeBytes, fileCount));
   }
 }

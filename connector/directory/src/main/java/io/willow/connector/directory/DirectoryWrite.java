@@ -314,7 +314,11 @@ final class DirectoryWrite implements ExternalTransaction {
             kind == Kind.EXPORT ? null : createPublication()),
         true,
         List.of(),
-        table.options().getFileFormat().createEncoding(table.options(), table.getDataColumns()));
+        table
+            .options()
+            .getFileFormat()
+            .createEncoding(
+                ResolvedOptions.resolveWriteOptions(table, store), table.getDataColumns()));
   }
 
   private TableTarget.Publication createPublication() {
@@ -397,7 +401,10 @@ final class DirectoryWrite implements ExternalTransaction {
       Schema fileColumns =
           table.options().isSelfDescribing() ? table.schema() : table.getDataColumns();
       byte[] content =
-          table.options().getFileFormat().encodeEmptyFile(table.options(), fileColumns);
+          table
+              .options()
+              .getFileFormat()
+              .encodeEmptyFile(ResolvedOptions.resolveWriteOptions(table, store), fileColumns);
       String path = pattern.formatted(0);
       paths.put(path, store.writeStagedFile(location, table.location() + "/" + path, content));
     }

@@ -39,15 +39,22 @@ public final class Buffer {
   /** Returns the address of at least {@code bytes}, keeping the first {@code retainedBytes}. */
   public long ensureCapacity(long bytes, long retainedBytes) {
     if (bytes > capacity || address == 0) {
-      long newBytes = Math.max(bytes, capacity * 2);
-      Page newPage = allocator.tryAllocatePage(newBytes);
-      long newAddress = newPage == null ? allocator.allocateOverflow(newBytes) : newPage.address();
-      NativeMemory.copy(address, newAddress, retainedBytes);
-      free();
-      page = newPage;
-      address = newAddress;
-      capacity = newPage == null ? newBytes : newPage.sizeBytes();
+      resize(Math.max(bytes, capacity * 2), retainedBytes);
     }
+    return address;
+  }
+
+  /**
+   * Moves the first {@code retainedBytes} to new memory of {@code bytes}, and returns its address.
+   */
+  public long resize(long bytes, long retainedBytes) {
+    Page newPage = allocator.tryAllocatePage(bytes);
+    long newAddress = newPage == null ? allocator.allocateOverflow(bytes) : newPage.address();
+    NativeMemory.copy(address, newAddress, retainedBytes);
+    free();
+    page = newPage;
+    address = newAddress;
+    capacity = newPage == null ? bytes : newPage.sizeBytes();
     return address;
   }
 

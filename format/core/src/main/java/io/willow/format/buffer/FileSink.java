@@ -1,11 +1,13 @@
 package io.willow.format.buffer;
 
 import io.willow.filesystem.OutputFile;
+import io.willow.filesystem.OutputFileFactory;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.TaskContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
 
 /** Collects a file's bytes into large aligned writes, during which the task gives up its core. */
 public final class FileSink implements AutoCloseable {
@@ -26,6 +28,16 @@ public final class FileSink implements AutoCloseable {
     this.file = file;
     this.fixedBuffer = buffer;
     this.buffer = buffer;
+  }
+
+  /** Creates the next file of a partition. */
+  public static FileSink create(
+      TaskContext task, OutputFileFactory files, Map<String, String> partitionValues, Page buffer) {
+    try {
+      return new FileSink(task, task.callBlocking(() -> files.create(partitionValues)), buffer);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public long getPosition() {
@@ -54,6 +66,10 @@ public final class FileSink implements AutoCloseable {
 
   public void write(PagedBytes source, long offset, long bytes) {
     writeRange(bytes, (done, target, count) -> source.read(offset + done, target, count));
+  }
+
+  public void write(long address, long bytes) {
+    writeRange(bytes, (done, target, count) -> NativeMemory.copy(address + done, target, count));
   }
 
   public void write(byte[] source) {

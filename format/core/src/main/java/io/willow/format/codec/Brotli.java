@@ -27,6 +27,14 @@ public final class Brotli {
     }
   }
 
+  /** Returns the decompressed length. */
+  static int decompressAtMost(ByteWindow input, long target, int capacity) {
+    try (HeapLease lease = new HeapLease()) {
+      lease.ensureBytes(checkWindowBytes(input, capacity));
+      return InputStreamSource.readAll(BrotliInputStream::new, input, target, capacity);
+    }
+  }
+
   /** A stream outlives safe points, so it cannot have a lease. Pool memory limits their number. */
   public static ByteSource openStream(ByteWindow input, int totalBytes, Buffer workspace) {
     workspace.ensureCapacity(POOL_BYTES_PER_HEAP_BYTE * checkWindowBytes(input, totalBytes));

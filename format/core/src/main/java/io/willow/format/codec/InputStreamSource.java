@@ -55,6 +55,26 @@ public final class InputStreamSource implements ByteSource {
     }
   }
 
+  /**
+   * Decompresses all of {@code input}, and returns the length, which is at most {@code capacity}.
+   */
+  public static int readAll(StreamCodec codec, ByteWindow input, long target, int capacity) {
+    byte[] transfer = new byte[TRANSFER_BYTES];
+    int length = 0;
+    try (InputStream stream = codec.open(input.asInputStream())) {
+      for (int count; (count = stream.read(transfer)) > 0; length += count) {
+        if (count > capacity - length) {
+          throw new MalformedDataException(
+              "a block decompresses to more than the limit of " + capacity + " bytes");
+        }
+        NativeMemory.copyFromArray(transfer, 0, target + length, count);
+      }
+    } catch (IOException e) {
+      throw newCodecError(e);
+    }
+    return length;
+  }
+
   /** Failures of the file itself are unchecked, so a checked one comes from the codec. */
   private static MalformedDataException newCodecError(IOException cause) {
     return new MalformedDataException("cannot decompress a page: " + cause.getMessage(), cause);

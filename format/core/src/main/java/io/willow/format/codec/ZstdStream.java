@@ -24,7 +24,18 @@ public final class ZstdStream implements ByteSource {
 
   @Override
   public void readFully(long target, int length) {
-    for (long done = 0; done < length; ) {
+    for (int done = 0; done < length; ) {
+      int count = read(target + done, length - done);
+      if (count == 0) {
+        throw new MalformedDataException("zstd: the frame is truncated");
+      }
+      done += count;
+    }
+  }
+
+  /** Writes 1 to {@code maxBytes} bytes and returns their count, or 0 after the last frame. */
+  public int read(long target, int maxBytes) {
+    while (context != 0 || input.getRemainingBytes() > 0) {
       if (context == 0) {
         input.fill(MAX_FRAME_HEADER_BYTES);
         long bytes =
@@ -35,18 +46,21 @@ public final class ZstdStream implements ByteSource {
       input.fill(1);
       long positions = workspace.getAddress();
       NativeMemory.putLong(positions, 0);
-      NativeMemory.putLong(positions + Long.BYTES, done);
+      NativeMemory.putLong(positions + Long.BYTES, 0);
       if (Zstd.decompressStream(
-          context, input.getPosition(), input.getBufferedBytes(), target, length, positions)) {
+          context, input.getPosition(), input.getBufferedBytes(), target, maxBytes, positions)) {
         context = 0;
       }
       long consumedBytes = NativeMemory.getLong(positions);
-      long producedBytes = NativeMemory.getLong(positions + Long.BYTES) - done;
+      long producedBytes = NativeMemory.getLong(positions + Long.BYTES);
       if (consumedBytes == 0 && producedBytes == 0) {
         throw new MalformedDataException("zstd: the frame is truncated");
       }
       input.take(consumedBytes);
-      done += producedBytes;
+      if (producedBytes > 0) {
+        return (int) producedBytes;
+      }
     }
+    return 0;
   }
 }

@@ -126,6 +126,11 @@ public final class FileCatalog {
         : options;
   }
 
+  /** See {@link FileMetadata#hasColumn}. The file's format is self-describing. */
+  public boolean hasColumn(TableFile file, Schema scanned, String name) {
+    return getFooter(file).hasColumn(file, scanned, name);
+  }
+
   private SampledFormat.Sampler getSampler(SampledFormat format) {
     return samplers.computeIfAbsent(format, _ -> format.createSampler(opener));
   }

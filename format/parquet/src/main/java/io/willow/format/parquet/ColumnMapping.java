@@ -6,6 +6,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
 import io.willow.format.ColumnStatistics;
+import io.willow.format.FieldIndex;
 import io.willow.format.HivePartitions;
 import io.willow.format.TypeMerger;
 import io.willow.plan.file.DataFile;
@@ -55,14 +56,7 @@ public record ColumnMapping(List<Source> sources) {
       } else if (TypeMerger.canReadAs(node.type(), column.type())) {
         sources.add(new Source(node, null));
       } else {
-        throw new WillowException(
-            ErrorCode.SCHEMA_MISMATCH,
-            "Column %s is %s in %s, but %s in the table"
-                .formatted(
-                    FieldMapping.formatPath(column.name()),
-                    node.type(),
-                    file.location(),
-                    column.type()));
+        throw FieldIndex.newTypeError(column, node.type(), file);
       }
     }
     return new ColumnMapping(sources);

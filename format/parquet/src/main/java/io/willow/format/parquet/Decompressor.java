@@ -1,6 +1,5 @@
 package io.willow.format.parquet;
 
-import io.airlift.compress.v3.MalformedInputException;
 import io.airlift.compress.v3.lz4.Lz4NativeDecompressor;
 import io.airlift.compress.v3.snappy.SnappyNativeDecompressor;
 import io.willow.format.MalformedDataException;
@@ -8,6 +7,7 @@ import io.willow.format.buffer.Buffer;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.ByteSource;
 import io.willow.format.buffer.ByteWindow;
+import io.willow.format.codec.BlockDecompressor;
 import io.willow.format.codec.Brotli;
 import io.willow.format.codec.InputStreamSource;
 import io.willow.format.codec.Lz4Stream;
@@ -26,14 +26,13 @@ public final class Decompressor {
   /** About a millisecond of decompression. */
   private static final int MAX_UNINTERRUPTED_BYTES = 1 << 20;
 
-  private final Buffer zstdWorkspace;
+  private final BlockDecompressor blocks;
   private final Runnable safePoint;
-  private long zstdContext;
 
   /** {@code safePoint} runs between the blocks of a large zstd page. */
   public Decompressor(BufferAllocator allocator, Runnable safePoint) {
     this.safePoint = safePoint;
-    zstdWorkspace = allocator.newBuffer();
+    blocks = new BlockDecompressor(allocator);
   }
 
   /** Returns whether a large page of {@code pageBytes} takes less memory as a stream. */
@@ -74,13 +73,15 @@ public final class Decompressor {
         switch (codec) {
           case ZSTD ->
               targetBytes > MAX_UNINTERRUPTED_BYTES
-                  ? Zstd.decompressBlocks(getZstdContext(), input, target, targetBytes, safePoint)
-                  : Zstd.decompress(getZstdContext(), source, sourceBytes, target, targetBytes);
+                  ? Zstd.decompressBlocks(
+                      blocks.getZstdContext(), input, target, targetBytes, safePoint)
+                  : Zstd.decompress(
+                      blocks.getZstdContext(), source, sourceBytes, target, targetBytes);
           case SNAPPY ->
-              decompressBlock(
+              BlockDecompressor.decompress(
                   new SnappyNativeDecompressor(), source, sourceBytes, target, targetBytes);
           case LZ4_RAW ->
-              decompressBlock(
+              BlockDecompressor.decompress(
                   new Lz4NativeDecompressor(), source, sourceBytes, target, targetBytes);
           case LZ4 -> decompressLegacyLz4(input, target, targetBytes);
           case BROTLI -> {
@@ -97,31 +98,8 @@ public final class Decompressor {
     MalformedDataException.checkDecompressedLength(actualBytes, targetBytes);
   }
 
-  private long getZstdContext() {
-    if (zstdContext == 0) {
-      long bytes = Zstd.DECOMPRESSION_WORKSPACE_BYTES;
-      zstdContext = Zstd.initDecompressor(zstdWorkspace.ensureCapacity(bytes), bytes);
-    }
-    return zstdContext;
-  }
-
   private static InputStream openGzip(InputStream compressed) throws IOException {
     return new GZIPInputStream(compressed, InputStreamSource.TRANSFER_BYTES);
-  }
-
-  /** Returns the decompressed length. */
-  private static int decompressBlock(
-      io.airlift.compress.v3.Decompressor codec,
-      long source,
-      int sourceBytes,
-      long target,
-      int capacity) {
-    try {
-      return codec.decompress(
-          NativeMemory.asSegment(source, sourceBytes), NativeMemory.asSegment(target, capacity));
-    } catch (MalformedInputException | IllegalArgumentException e) {
-      throw new MalformedDataException("cannot decompress a page: " + e.getMessage(), e);
-    }
   }
 
   /**
@@ -131,7 +109,7 @@ public final class Decompressor {
   private static int decompressLegacyLz4(ByteWindow input, long target, int capacity) {
     Lz4NativeDecompressor codec = new Lz4NativeDecompressor();
     if (!isHadoopFrame(input)) {
-      return decompressBlock(
+      return BlockDecompressor.decompress(
           codec, input.getPosition(), (int) input.getRemainingBytes(), target, capacity);
     }
     int done = 0;
@@ -139,7 +117,9 @@ public final class Decompressor {
       long frameEnd = (long) done + Integer.reverseBytes(input.readInt());
       while (done < frameEnd) {
         int bytes = Integer.reverseBytes(input.readInt());
-        done += decompressBlock(codec, input.take(bytes), bytes, target + done, capacity - done);
+        done +=
+            BlockDecompressor.decompress(
+                codec, input.take(bytes), bytes, target + done, capacity - done);
       }
     }
     return done;

@@ -9,9 +9,9 @@ import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
-import io.willow.columnar.IntervalField;
 import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
+import io.willow.format.SparkTypeNames;
 import io.willow.format.parquet.ColumnNode.Group;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.plan.file.ReadSettings.RebaseMode;
@@ -23,8 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.parquet.format.KeyValue;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +37,7 @@ public record SparkMetadata(Map<String, String> properties) {
   private static final String VERSION = KEY_PREFIX + "version";
   private static final String SCHEMA = KEY_PREFIX + "sql.parquet.row.metadata";
   private static final String CHAR_TYPE_KEY = "__CHAR_VARCHAR_TYPE_STRING";
-  private static final Pattern INTERVAL =
-      Pattern.compile(
-          "INTERVAL (YEAR|MONTH|DAY|HOUR|MINUTE|SECOND)(?: TO (MONTH|HOUR|MINUTE|SECOND))?");
+
   private static final JsonFactory JSON = new JsonFactory();
 
   /**
@@ -207,13 +203,9 @@ public record SparkMetadata(Map<String, String> properties) {
   }
 
   private static @Nullable DataType findType(String name) {
-    Matcher interval = INTERVAL.matcher(name.toUpperCase(Locale.ROOT));
-    if (interval.matches()) {
-      return DataType.interval(
-          IntervalField.valueOf(interval.group(1)),
-          IntervalField.valueOf(interval.group(interval.group(2) == null ? 1 : 2)));
-    }
-    return name.equals("variant") ? DataType.unreadable("VARIANT") : null;
+    return name.equals("variant")
+        ? DataType.unreadable("VARIANT")
+        : SparkTypeNames.findIntervalType(name);
   }
 
   private static List<Integer> getPath(JsonStreamContext innermost) {

@@ -107,8 +107,7 @@ public final class TextWriter implements RowWriter {
   }
 
   private OpenFile createFile() throws IOException {
-    FileSink sink =
-        new FileSink(task, task.callBlocking(() -> files.create(partitionValues)), outputBuffer);
+    FileSink sink = FileSink.create(task, files, partitionValues, outputBuffer);
     OutputStream bytes =
         new OutputStream() {
           @Override

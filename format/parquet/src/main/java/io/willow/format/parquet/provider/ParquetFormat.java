@@ -68,18 +68,9 @@ public final class ParquetFormat implements SelfDescribingFormat {
 
   @Override
   public ScanSplit addWorkspace(ScanSplit split) {
-    if (!split.format().hasDeletes()) {
-      return split;
-    }
-    return new ScanSplit(
-        split.file(),
-        split.format(),
-        split.offset(),
-        split.length(),
-        split.partitionValues(),
-        split.estimatedRowCount(),
-        split.estimatedBytes(),
-        DeletedRows.estimateWorkspaceBytes(split));
+    return split.format().hasDeletes()
+        ? split.withWorkspaceBytes(DeletedRows.estimateWorkspaceBytes(split))
+        : split;
   }
 
   @Override

@@ -168,7 +168,8 @@ final class PageReader {
     int bufferedBytes = (int) input.getBufferedBytes();
     long body = target.ensureCapacity(bytes);
     NativeMemory.copy(input.take(bufferedBytes), body, bufferedBytes);
-    readFile(getInputOffset(), body + bufferedBytes, bytes - bufferedBytes);
+    RangeCopier.ofFile(file)
+        .copyRange(getInputOffset(), body + bufferedBytes, bytes - bufferedBytes);
     return body;
   }
 
@@ -179,7 +180,8 @@ final class PageReader {
     isInputValid = false;
     verifyChecksum(openRange(bodyOffset, end, inputBuffer, STREAM_READ_BYTES));
     if (prefixBytes > 0) {
-      readFile(bodyOffset, prefix.ensureCapacity(prefixBytes), prefixBytes);
+      RangeCopier.ofFile(file)
+          .copyRange(bodyOffset, prefix.ensureCapacity(prefixBytes), prefixBytes);
     }
     if (isRaw) {
       return openRange(start, end, pageBuffer, WINDOW_BYTES);

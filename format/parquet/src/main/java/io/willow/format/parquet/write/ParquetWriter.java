@@ -21,8 +21,6 @@ import io.willow.plan.file.ColumnMetrics;
 import io.willow.plan.file.FieldMapping;
 import io.willow.plan.sizing.FileMinimums;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -167,13 +165,7 @@ public final class ParquetWriter implements RowWriter {
 
   private FileSink getOrCreateFile() {
     if (file == null) {
-      try {
-        file =
-            new FileSink(
-                task, task.callBlocking(() -> files.create(partitionValues)), outputBuffer);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      file = FileSink.create(task, files, partitionValues, outputBuffer);
       file.write(FooterWriter.encodeMagic());
     }
     return file;

@@ -6,5 +6,5 @@ Found by a model that read the code.
 - **Cause:** A coordinator repeats its log entry until it is applied, and a cancellation without a run wrote no fence.
 - **Fix:** It changes the register that submissions expect, and then looks for the run again. For a generated id it is final: JDBC repeats its
   cancellation every 100 ms, and would otherwise make a slow submission start over each time.
-- **Test:** `JobSubmitterTest`.
+- **Test:** `SubmissionTest`.
 - **Cost:** One more log entry for such a cancellation.

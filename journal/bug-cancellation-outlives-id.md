@@ -9,4 +9,4 @@ Found by a model that did not write the code, by reading. A test of the submitte
   the last log entry. Only submitters interpret the value, so neither the snapshot format nor any replay changes. Values of earlier releases are negative and never expire.
 - **Considered:** Ignoring the register of an unknown id is wrong: a script that is cancelled before its first write has no run either.
 - **Unchanged:** A register still leaves after 100,000 later ones.
-- **Test:** `JobSubmitterTest.idOfACancelledRunIsUsableAfterItsRetention`
+- **Test:** `SubmissionTest.idOfACancelledRunIsUsableAfterItsRetention`

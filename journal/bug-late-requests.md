@@ -4,5 +4,5 @@ Found by a model that did not write the code (history-11, clients-12, 20 to 23, 
 
 - Cause: The log recorded neither a call's outcome nor a script's cancellation.
 - Fix: Changes are conditional on the registers of `FenceTable` (format 7). A failed request costs one more log entry.
-- Test: `RestRequestTest`. `JobSubmitterTest.repetitionOfAnExpiredRunHasAnUnknownOutcome` (clients-22) and `scriptThatAnEarlierReleaseCommittedDoesNotRunAgain` (operator-10).
+- Test: `RestRequestTest`. `SubmissionTest.repetitionOfAnExpiredRunHasAnUnknownOutcome` (clients-22) and `scriptThatAnEarlierReleaseCommittedDoesNotRunAgain` (operator-10).
   `FailoverTransportTest.timeInServiceDoesNotCountAsAnOutage` (clients-23). No test is known for tcore-4, whose report was not kept.

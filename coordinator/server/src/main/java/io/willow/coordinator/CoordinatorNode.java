@@ -16,6 +16,7 @@ import io.willow.coordinator.planning.PlanningCrashes;
 import io.willow.coordinator.planning.SqlJobPreparer;
 import io.willow.coordinator.raft.LogConsumer;
 import io.willow.coordinator.raft.RaftNode;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.ReplicatedLog;
 import io.willow.coordinator.runtime.StateCodec;
@@ -24,10 +25,7 @@ import io.willow.coordinator.service.BlockFile;
 import io.willow.coordinator.service.CheckService;
 import io.willow.coordinator.service.ClusterReporter;
 import io.willow.coordinator.service.CoordinatorService;
-import io.willow.coordinator.service.DefinitionLoader;
-import io.willow.coordinator.service.EventLoopClient;
 import io.willow.coordinator.service.HistoryRecorder;
-import io.willow.coordinator.service.JobSubmitter;
 import io.willow.coordinator.service.SubquerySession;
 import io.willow.coordinator.service.TaskInspector;
 import io.willow.coordinator.service.WorkerTelemetry;
@@ -37,6 +35,10 @@ import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.migration.FirstReleaseViewMarker;
+import io.willow.coordinator.submission.DefinitionLoader;
+import io.willow.coordinator.submission.QuerySubmitter;
+import io.willow.coordinator.submission.RequestDeduplicator;
+import io.willow.coordinator.submission.RunSubmitter;
 import io.willow.filesystem.CredentialRefresher;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.InputFile;
@@ -67,6 +69,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -102,7 +105,8 @@ public final class CoordinatorNode implements AutoCloseable {
   private final RaftNode raft;
   private final ControlPlane controlPlane;
   private final EventLoopClient access;
-  private final JobSubmitter submitter;
+  private final RunSubmitter runSubmitter;
+  private final QuerySubmitter submitter;
   private final WorkerTelemetry telemetry;
   private final HistoryStore history;
   private final HistoryWriter historyWriter;
@@ -222,15 +226,21 @@ public final class CoordinatorNode implements AutoCloseable {
                 config.getLong("scheduler.history-nights", 1) > 0,
                 config.getLong("scheduler.prediction-percent", 100) / 100.0));
     access = new EventLoopClient(loop, controlPlane.getProposer(), controlPlane::findLeaderId);
+    RequestDeduplicator requests =
+        new RequestDeduplicator(access, controlPlane.getState(), unshardedJobCount);
+    DefinitionLoader definitions = new DefinitionLoader(access, controlPlane.getState(), catalogs);
+    Map<String, String> sparkDefaults = PlannerSettings.readConfig(config).sparkDefaults();
+    runSubmitter =
+        new RunSubmitter(access, controlPlane.getState(), requests, definitions, sparkDefaults);
     submitter =
-        new JobSubmitter(
+        new QuerySubmitter(
             access,
             sessionId,
             controlPlane.getState(),
             controlPlane.getProposer(),
-            new DefinitionLoader(access, controlPlane.getState(), catalogs),
-            unshardedJobCount,
-            PlannerSettings.readConfig(config).sparkDefaults());
+            requests,
+            definitions,
+            sparkDefaults);
     inspector = new TaskInspector(access, loop, controlPlane.getWorkers());
     recorder =
         new HistoryRecorder(
@@ -279,6 +289,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 config,
                 this::getReadiness),
             access,
+            runSubmitter,
             submitter,
             new CheckService(
                 access,

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CommitCrashTest {
   private static final List<String> STEPS =
       List.of(
-          "coordinator.service.JobSubmitter#submitJobs",
+          "coordinator.submission.RequestDeduplicator#submitJobs",
           "coordinator.state.JobTable#assignDriver",
           "coordinator.state.JobExecutions#fixLayout",
           "worker.store.BlockFileWriter#sync",

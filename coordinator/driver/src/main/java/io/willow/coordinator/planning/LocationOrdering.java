@@ -2,15 +2,13 @@ package io.willow.coordinator.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.coordinator.dependency.DependencyGraph;
 import io.willow.coordinator.dependency.LocationIndex;
 import io.willow.coordinator.dependency.LocationLock;
-import io.willow.coordinator.planning.JobOrdering.Node;
 import io.willow.spi.FileConnector;
 import io.willow.spi.RowScope;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +32,12 @@ import org.jspecify.annotations.Nullable;
 final class LocationOrdering {
   private LocationOrdering() {}
 
-  /** Fills {@link Node#writtenInputs} and {@link Node#fixedInputs}. Returns whether any exist. */
-  static boolean markWrittenInputs(List<Node> nodes) {
+  /**
+   * Fills {@link JobNode#writtenInputs} and {@link JobNode#fixedInputs}. Returns whether any exist.
+   */
+  static boolean markWrittenInputs(List<JobNode> nodes) {
     LocationWriters writers = new LocationWriters(nodes);
-    for (Node node : nodes) {
+    for (JobNode node : nodes) {
       for (LocationLock lock : node.locationLocks) {
         if (lock.isWrite() || node.redefinedInputs.contains(lock.name())) {
           continue;
@@ -59,9 +59,9 @@ final class LocationOrdering {
   }
 
   /** The jobs that write one location under one name, which orders them, by index. */
-  private record WriterQueue(LocationLock lock, NavigableMap<Integer, Node> nodes) {
+  private record WriterQueue(LocationLock lock, NavigableMap<Integer, JobNode> nodes) {
     /** Returns the jobs that may write {@code rows} at the first location of {@code overlap}. */
-    NavigableMap<Integer, Node> selectWriters(
+    NavigableMap<Integer, JobNode> selectWriters(
         LocationLock.@Nullable Overlap overlap, RowScope rows) {
       if (overlap == null || !overlap.ownRows().mayOverlap(rows)) {
         return Collections.emptyNavigableMap();
@@ -69,14 +69,14 @@ final class LocationOrdering {
       if (overlap.otherRows().equals(RowScope.ALL)) {
         return nodes;
       }
-      NavigableMap<Integer, Node> selected = new TreeMap<>();
+      NavigableMap<Integer, JobNode> selected = new TreeMap<>();
       nodes.values().stream()
           .filter(node -> overlap.otherRows().mayOverlap(node.summary.writeScope()))
           .forEach(node -> selected.put(node.index, node));
       return selected;
     }
 
-    NavigableMap<Integer, Node> selectInputWriters(Node reader, LocationLock read) {
+    NavigableMap<Integer, JobNode> selectInputWriters(JobNode reader, LocationLock read) {
       return selectWriters(read.findOverlap(lock), reader.getReadScope(read.name()));
     }
 
@@ -84,14 +84,14 @@ final class LocationOrdering {
      * Returns the jobs that write the same table as {@code writer} does at the first location of
      * {@code overlap}.
      */
-    NavigableMap<Integer, Node> selectTableWriters(
-        Node writer, LocationLock.@Nullable Overlap overlap) {
+    NavigableMap<Integer, JobNode> selectTableWriters(
+        JobNode writer, LocationLock.@Nullable Overlap overlap) {
       return selectWriters(
           overlap != null && overlap.isOneTable() ? overlap : null, writer.summary.writeScope());
     }
 
     /** Returns the jobs that delete the files at {@code inner}, which is a plain subdirectory. */
-    Stream<Node> selectDeleters(LocationLock inner) {
+    Stream<JobNode> selectDeleters(LocationLock inner) {
       boolean isUnionOutput = inner.location().contains("/" + FileConnector.UNION_DIRECTORY_PREFIX);
       // No table name has a slash.
       return inner.findOverlap(lock) instanceof LocationLock.Overlap overlap
@@ -110,11 +110,11 @@ final class LocationOrdering {
     final LocationIndex<WriterQueue> index = new LocationIndex<>();
     private final Map<LocationLock, BitSet> tableWriters = new HashMap<>();
 
-    private final List<Node> nodes;
+    private final List<JobNode> nodes;
 
-    LocationWriters(List<Node> nodes) {
+    LocationWriters(List<JobNode> nodes) {
       this.nodes = nodes;
-      for (Node node : nodes) {
+      for (JobNode node : nodes) {
         for (LocationLock lock : node.locationLocks) {
           if (lock.isWrite()) {
             index
@@ -127,27 +127,27 @@ final class LocationOrdering {
     }
 
     /** Returns the writers of the files of {@code read} before {@code reader} or in its file. */
-    BitSet findEarlierWriters(Node reader, LocationLock read) {
+    BitSet findEarlierWriters(JobNode reader, LocationLock read) {
       BitSet indexes = new BitSet();
       for (WriterQueue queue : index.findOverlapping(read, _ -> true)) {
         queue.selectInputWriters(reader, read).values().stream()
-            .takeWhile(writer -> JobOrdering.isEarlierOrInSameFile(writer, reader))
+            .takeWhile(writer -> NameOrdering.isEarlierOrInSameFile(writer, reader))
             .forEach(writer -> indexes.set(writer.index));
       }
       return indexes;
     }
 
     /** Returns whether {@code queue} deletes a subdirectory that is written for {@code reader}. */
-    boolean deletesEarlierOutput(WriterQueue queue, Node reader, LocationLock read) {
+    boolean deletesEarlierOutput(WriterQueue queue, JobNode reader, LocationLock read) {
       return queue.selectDeleters(read).findAny().isPresent()
           && index.findOverlapping(read, _ -> true).stream()
-              .filter(inner -> JobOrdering.keepsPosition(reader, inner.nodes()))
+              .filter(inner -> NameOrdering.keepsPosition(reader, inner.nodes()))
               .anyMatch(inner -> queue.selectDeleters(inner.lock()).findAny().isPresent());
     }
 
     /** The writers of one table keep their order even if their partitions differ. */
-    boolean hasEarlierTableWriter(WriterQueue queue, Node reader) {
-      return JobOrdering.isEarlierOrInSameFile(
+    boolean hasEarlierTableWriter(WriterQueue queue, JobNode reader) {
+      return NameOrdering.isEarlierOrInSameFile(
           nodes.get(findTableWriters(queue).nextSetBit(0)), reader);
     }
 
@@ -172,9 +172,9 @@ final class LocationOrdering {
   }
 
   /** Requires the edges by name. */
-  static void addLocationEdges(List<Node> nodes) {
+  static void addLocationEdges(List<JobNode> nodes) {
     LocationWriters writers = new LocationWriters(nodes);
-    for (Node node : nodes) {
+    for (JobNode node : nodes) {
       for (LocationLock lock : node.locationLocks) {
         if (lock.isWrite()) {
           addLocationWriter(node, lock, writers);
@@ -187,11 +187,12 @@ final class LocationOrdering {
     nodes.forEach(node -> addAcyclicEdges(node, node.unrelatedWriters));
   }
 
-  private static void addLocationWriter(Node writer, LocationLock lock, LocationWriters writers) {
+  private static void addLocationWriter(
+      JobNode writer, LocationLock lock, LocationWriters writers) {
     for (WriterQueue alias : writers.index.findAliases(lock)) {
-      NavigableMap<Integer, Node> selected =
+      NavigableMap<Integer, JobNode> selected =
           alias.selectTableWriters(writer, lock.findOverlap(alias.lock()));
-      JobOrdering.insertAmongWriters(writer, writer.index, selected);
+      NameOrdering.insertAmongWriters(writer, writer.index, selected);
       alias
           .selectDeleters(lock)
           .filter(deleter -> deleter.index < writer.index && !readsDirectory(deleter, lock))
@@ -202,26 +203,27 @@ final class LocationOrdering {
     }
   }
 
-  private static void addLocationReader(Node reader, LocationLock lock, LocationWriters writers) {
+  private static void addLocationReader(
+      JobNode reader, LocationLock lock, LocationWriters writers) {
     BitSet earlierWriters = writers.findEarlierWriters(reader, lock);
     for (WriterQueue alias : writers.index.findAliases(lock)) {
-      NavigableMap<Integer, Node> selected = alias.selectInputWriters(reader, lock);
+      NavigableMap<Integer, JobNode> selected = alias.selectInputWriters(reader, lock);
       if (selected.isEmpty()) {
         reader.unrelatedWriters.add(
-            alias.nodes().headMap(JobOrdering.findPosition(reader, alias.nodes()), true));
-      } else if (JobOrdering.keepsPosition(reader, selected)
+            alias.nodes().headMap(NameOrdering.findPosition(reader, alias.nodes()), true));
+      } else if (NameOrdering.keepsPosition(reader, selected)
           || writers.deletesEarlierOutput(alias, reader, lock)
           || (!reader.redefinedInputs.contains(lock.name())
               && writers.findTableWriters(alias).intersects(earlierWriters))) {
-        JobOrdering.insertAmongWriters(reader, reader.index, selected);
+        NameOrdering.insertAmongWriters(reader, reader.index, selected);
       } else if (earlierWriters.isEmpty()
           && !writers.hasEarlierTableWriter(alias, reader)
           && isFirstLocation(reader, lock)
           && isFirstLocation(selected.firstEntry().getValue(), alias.lock())
           && requireNonNull(lock.findOverlap(alias.lock())).isExact()
-          && JobOrdering.mayWriteRows(selected.values(), reader.getReadScope(lock.name()))) {
-        JobOrdering.insertAmongWriters(
-            reader, JobOrdering.findPosition(reader, selected), selected);
+          && NameOrdering.mayWriteRows(selected.values(), reader.getReadScope(lock.name()))) {
+        NameOrdering.insertAmongWriters(
+            reader, NameOrdering.findPosition(reader, selected), selected);
       } else {
         reader.optionalWriters.add(selected);
       }
@@ -231,19 +233,12 @@ final class LocationOrdering {
   /**
    * Makes {@code node} follow the last job of each of {@code queues} that does not depend on it.
    */
-  private static void addAcyclicEdges(Node node, List<NavigableMap<Integer, Node>> queues) {
+  private static void addAcyclicEdges(JobNode node, List<NavigableMap<Integer, JobNode>> queues) {
     if (queues.isEmpty()) {
       return;
     }
-    BitSet dependents = new BitSet();
-    Deque<Node> pending = new ArrayDeque<>(List.of(node));
-    while (pending.poll() instanceof Node next) {
-      if (!dependents.get(next.index)) {
-        dependents.set(next.index);
-        pending.addAll(next.successors);
-      }
-    }
-    for (NavigableMap<Integer, Node> queue : queues) {
+    BitSet dependents = DependencyGraph.findDependents(node);
+    for (NavigableMap<Integer, JobNode> queue : queues) {
       queue.descendingMap().values().stream()
           .filter(writer -> !dependents.get(writer.index))
           .findFirst()
@@ -252,7 +247,7 @@ final class LocationOrdering {
   }
 
   /** The other locations of a name hold single partitions, which the job may not use. */
-  private static boolean isFirstLocation(Node node, LocationLock lock) {
+  private static boolean isFirstLocation(JobNode node, LocationLock lock) {
     return node.locationLocks.stream()
         .filter(other -> other.name().equals(lock.name()) && other.isWrite() == lock.isWrite())
         .limit(1)
@@ -260,7 +255,7 @@ final class LocationOrdering {
   }
 
   /** An overwrite that loads a subdirectory follows its writer, like any reader. */
-  private static boolean readsDirectory(Node node, LocationLock directory) {
+  private static boolean readsDirectory(JobNode node, LocationLock directory) {
     return node.locationLocks.stream()
         .anyMatch(
             lock ->

@@ -9,7 +9,7 @@ import io.willow.api.ApiException.Kind;
 import io.willow.api.CoordinatorApi;
 import io.willow.api.Json;
 import io.willow.api.QueryResult;
-import io.willow.coordinator.service.Caller;
+import io.willow.coordinator.request.Caller;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;

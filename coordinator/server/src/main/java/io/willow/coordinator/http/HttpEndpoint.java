@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.willow.api.ApiException;
 import io.willow.api.ApiException.Kind;
 import io.willow.api.CoordinatorApi;
-import io.willow.coordinator.service.Caller;
+import io.willow.coordinator.request.Caller;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;

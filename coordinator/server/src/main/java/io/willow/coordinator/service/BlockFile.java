@@ -3,6 +3,7 @@ package io.willow.coordinator.service;
 import io.willow.coordinator.driver.preparation.JobPreparer;
 import io.willow.coordinator.membership.BlockLocator;
 import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.filesystem.InputFile;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.data.DataClient;

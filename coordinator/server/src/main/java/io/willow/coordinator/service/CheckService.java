@@ -12,11 +12,14 @@ import io.willow.coordinator.planning.JobOrdering;
 import io.willow.coordinator.planning.JobTextLimit;
 import io.willow.coordinator.planning.PlannerSettings;
 import io.willow.coordinator.planning.RunChecker;
+import io.willow.coordinator.planning.RunParser;
 import io.willow.coordinator.planning.SplitRun;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.coordinator.submission.DefinitionLoader;
 import io.willow.sql.session.Variables;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -62,7 +65,7 @@ public record CheckService(
     Map<String, String> namesByKey = new LinkedHashMap<>();
     for (int index = 0; index < sources.size(); index++) {
       namesByKey.put(
-          JobOrdering.formatFileKey(indexedSources.get(index).name()), sources.get(index).name());
+          RunParser.formatFileKey(indexedSources.get(index).name()), sources.get(index).name());
     }
     return CheckReport.summarizeFiles(
         namesByKey.entrySet().stream()

@@ -9,6 +9,7 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.peer.PeerReply;
 import io.willow.coordinator.peer.PeerRequest;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Members;
 import io.willow.rpc.CoordinatorAddress;

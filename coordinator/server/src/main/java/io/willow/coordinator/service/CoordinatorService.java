@@ -33,12 +33,17 @@ import io.willow.coordinator.history.TimelineHistory;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.peer.PeerNetwork;
+import io.willow.coordinator.request.EventLoopClient;
+import io.willow.coordinator.request.RequestFence;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.coordinator.submission.QuerySubmitter;
+import io.willow.coordinator.submission.RunSubmitter;
+import io.willow.coordinator.submission.SubmissionLimits;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.DataClient;
 import io.willow.spi.FileConnector;
@@ -70,7 +75,8 @@ public final class CoordinatorService implements CoordinatorApi {
   private final WorkerRegistry workers;
   private final WorkerTelemetry telemetry;
   private final FileConnector files;
-  private final JobSubmitter submitter;
+  private final RunSubmitter runSubmitter;
+  private final QuerySubmitter submitter;
   private final CheckService checker;
   private final JobReporter jobReporter;
   private final RunReporter runReporter;
@@ -81,7 +87,8 @@ public final class CoordinatorService implements CoordinatorApi {
   public CoordinatorService(
       ClusterReporter clusterReporter,
       EventLoopClient access,
-      JobSubmitter submitter,
+      RunSubmitter runSubmitter,
+      QuerySubmitter submitter,
       CheckService checker,
       ClusterState state,
       Proposer proposer,
@@ -98,6 +105,7 @@ public final class CoordinatorService implements CoordinatorApi {
     this.files = files;
     this.access = access;
     this.telemetry = telemetry;
+    this.runSubmitter = runSubmitter;
     this.submitter = submitter;
     this.checker = checker;
     ProgressCollector collector = new ProgressCollector(access, state, workers, drivers, peers);
@@ -204,7 +212,7 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public void submitRun(RunRequest request) {
-    submitter.submitRun(RequestVariables.mergeVariables(request));
+    runSubmitter.submitRun(RequestVariables.mergeVariables(request));
   }
 
   @Override
@@ -229,7 +237,7 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public void cancelRun(String runId) {
-    submitter.cancelRun(runId);
+    runSubmitter.cancelRun(runId);
   }
 
   @Override
@@ -377,11 +385,11 @@ public final class CoordinatorService implements CoordinatorApi {
     }
     JobSpec.Statement statement =
         new JobSpec.AddFiles(source.path(), source.options(), isImport, source.replace());
-    JobSubmitter.checkId(source.id());
+    SubmissionLimits.checkId(source.id());
     JobSpec job = new JobSpec(name, statement, name, List.of(), 0);
     String options = source.options().isEmpty() ? "" : new TreeMap<>(source.options()).toString();
     submitter.executeJob(
-        submitter.openFence(source.id()),
+        submitter.getRequests().openFence(source.id()),
         source.id(),
         job.describeStatement() + options,
         job,
@@ -424,7 +432,7 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public void exportTable(ExportRequest request) {
-    JobSubmitter.checkId(request.id());
+    SubmissionLimits.checkId(request.id());
     String name = resolveName(request.name());
     Map<String, String> parameters =
         new HashMap<>(Map.of(JobSpec.Export.DIRECTORY, request.directory()));
@@ -439,7 +447,7 @@ public final class CoordinatorService implements CoordinatorApi {
             List.of(name),
             0);
     submitter.executeJob(
-        submitter.openFence(request.id()),
+        submitter.getRequests().openFence(request.id()),
         request.id(),
         job.describeStatement(),
         job,

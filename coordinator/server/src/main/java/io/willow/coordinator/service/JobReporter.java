@@ -11,6 +11,9 @@ import io.willow.coordinator.history.JobHistory;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.peer.PeerReply;
 import io.willow.coordinator.peer.PeerRequest;
+import io.willow.coordinator.request.EventLoopClient;
+import io.willow.coordinator.request.JobErrors;
+import io.willow.coordinator.request.RequestFence;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobTable;
@@ -118,7 +121,7 @@ final class JobReporter {
 
   JobStatus cancelJob(String idOrName) {
     return applyJobCommand(
-        idOrName, jobId -> new Command.CancelJob(jobId, JobSubmitter.CANCELLATION_REASON));
+        idOrName, jobId -> new Command.CancelJob(jobId, JobErrors.CANCELLATION_REASON));
   }
 
   JobStatus resumeJob(String idOrName) {

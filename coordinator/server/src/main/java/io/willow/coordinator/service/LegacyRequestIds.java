@@ -1,6 +1,7 @@
 package io.willow.coordinator.service;
 
 import io.willow.api.ApiException;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.JobTable;
 import io.willow.coordinator.state.Run;

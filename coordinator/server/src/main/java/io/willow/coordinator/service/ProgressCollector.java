@@ -6,6 +6,7 @@ import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.peer.PeerReply;
 import io.willow.coordinator.peer.PeerRequest;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.state.ClusterState;
 import java.util.HashMap;
 import java.util.Map;

@@ -15,11 +15,15 @@ import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.preparation.PreparedJob;
 import io.willow.coordinator.planning.BranchOrder;
-import io.willow.coordinator.planning.JobOrdering;
+import io.willow.coordinator.request.EventLoopClient;
+import io.willow.coordinator.request.JobErrors;
+import io.willow.coordinator.request.RequestFence;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.RunSpec;
+import io.willow.coordinator.submission.QuerySubmitter;
+import io.willow.coordinator.submission.SubmissionLimits;
 import io.willow.rpc.data.DataClient;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.script.Script;
@@ -32,7 +36,6 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -48,7 +51,7 @@ final class QueryRunner {
   private final ClusterState state;
   private final Proposer proposer;
   private final DriverManager drivers;
-  private final JobSubmitter submitter;
+  private final QuerySubmitter submitter;
   private final DataClient dataClient;
   private final SessionResolver sessions;
 
@@ -57,7 +60,7 @@ final class QueryRunner {
       ClusterState state,
       Proposer proposer,
       DriverManager drivers,
-      JobSubmitter submitter,
+      QuerySubmitter submitter,
       DataClient dataClient) {
     this.state = state;
     this.proposer = proposer;
@@ -73,8 +76,8 @@ final class QueryRunner {
    * statement that writes takes the request's id, so another script under that id has no effect.
    */
   QueryResult executeQuery(QueryRequest request) {
-    JobSubmitter.checkId(request.id());
-    RequestFence fence = submitter.openFence(request.id());
+    SubmissionLimits.checkId(request.id());
+    RequestFence fence = submitter.getRequests().openFence(request.id());
     Script script = sessions.splitScript(request);
     if (script.jobs().size() > 1) {
       LegacyRequestIds.rejectIfUsed(access, state, request.id(), script.jobs().size());
@@ -91,7 +94,7 @@ final class QueryRunner {
   }
 
   SessionState resolveSession(QueryRequest request) {
-    RequestFence fence = submitter.openFence(request.id());
+    RequestFence fence = submitter.getRequests().openFence(request.id());
     return sessions.resolveSession(
         request, createPins(fence, request, submitter.getCurrentDefaults()));
   }
@@ -103,7 +106,7 @@ final class QueryRunner {
             executeSelect(
                 fence,
                 request,
-                createJob(sql, summarizeStatement(sql, request.parameters())),
+                QuerySubmitter.createJob(sql, summarizeStatement(sql, request.parameters())),
                 defaults,
                 1,
                 () -> {}));
@@ -135,7 +138,7 @@ final class QueryRunner {
       // In a repeated request, a later statement may already have changed the views' tables.
       if (!isLast
           && !statements.get(index).getUnpinnedViews().isEmpty()
-          && !submitter.isSubmitted(writeId)) {
+          && !submitter.getRequests().isSubmitted(writeId)) {
         pins.pinViews(statements.get(index));
       }
       String sql =
@@ -143,7 +146,7 @@ final class QueryRunner {
               statements.get(index),
               Script.inheritStartTime(jobFormatter.apply(index), index, writes));
       StatementSummary summary = summarizeStatement(sql, request.parameters());
-      JobSpec job = createJob(sql, summary);
+      JobSpec job = QuerySubmitter.createJob(sql, summary);
       if (CacheOwner.isCacheTable(job.target())
           && statements.get(index).getCachedViews().findTarget() != null) {
         submitter.executeJob(
@@ -227,30 +230,17 @@ final class QueryRunner {
       // A repeated request runs its queries again, on tables that its later statements may have
       // changed or dropped. A submitted later statement proves that the query once succeeded.
       if (e.getKind() == ApiException.Kind.UNAVAILABLE
-          || submitter.tryFailBefore(fence, nextWriteId)) {
+          || submitter.getRequests().tryFailBefore(fence, nextWriteId)) {
         throw e;
       }
     }
-  }
-
-  static JobSpec createJob(String sql, StatementSummary summary) {
-    return new JobSpec(
-        CacheOwner.isCacheTable(summary.target())
-            ? "cache"
-            : Objects.requireNonNullElse(summary.target(), "query"),
-        new JobSpec.Sql(sql),
-        summary.target(),
-        summary.inputs(),
-        0,
-        JobOrdering.createLocks(summary),
-        new JobSpec.Origin("", 0, 0));
   }
 
   private static StatementSummary summarizeStatement(String sql, Map<String, String> parameters) {
     try {
       return SqlPlanner.summarizeStatement(sql, parameters);
     } catch (WillowException e) {
-      throw JobSubmitter.toException(e);
+      throw JobErrors.toException(e);
     }
   }
 

@@ -8,6 +8,8 @@ import io.willow.columnar.ErrorCode;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobDriver;
 import io.willow.coordinator.driver.job.QueryOutput;
+import io.willow.coordinator.request.EventLoopClient;
+import io.willow.coordinator.request.JobErrors;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
@@ -57,7 +59,7 @@ final class QuerySession implements AutoCloseable {
         () -> {
           Job job = state.getJobs().getJob(jobId);
           if (job.outcome() instanceof JobOutcome outcome) {
-            throw JobSubmitter.toException(outcome);
+            throw JobErrors.toException(outcome);
           }
           if (job.spec().statement() instanceof JobSpec.Subquery subquery
               && drivers.findDriver(subquery.parentId()) == null) {

@@ -8,6 +8,7 @@ import io.willow.api.RunReport;
 import io.willow.api.RunSummary;
 import io.willow.coordinator.history.RunHistory;
 import io.willow.coordinator.history.RunRecord;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobTable;

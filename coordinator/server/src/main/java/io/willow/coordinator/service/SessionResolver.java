@@ -7,10 +7,12 @@ import io.willow.api.SessionState;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.leader.CacheExpiry;
 import io.willow.coordinator.planning.SplitRun;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.TextHash;
+import io.willow.coordinator.submission.QuerySubmitter;
 import io.willow.sql.script.CacheScope;
 import io.willow.sql.script.Script;
 import io.willow.sql.script.SessionText;
@@ -24,7 +26,7 @@ import java.util.List;
  * caches. The client keeps the session, and starts its next script with it.
  */
 record SessionResolver(
-    EventLoopClient access, ClusterState state, Proposer proposer, JobSubmitter submitter) {
+    EventLoopClient access, ClusterState state, Proposer proposer, QuerySubmitter submitter) {
   private static final String FINAL_QUERY = "SELECT 'end of script'";
 
   Script splitScript(QueryRequest request) {

@@ -10,11 +10,13 @@ import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.preparation.JobPreparer;
 import io.willow.coordinator.planning.SubqueryRunner;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.submission.QuerySubmitter;
 import io.willow.rpc.data.DataClient;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -34,7 +36,7 @@ public final class SubquerySession implements SubqueryRunner {
   private static final int MAX_ROW_COUNT = 1_000_000;
 
   private final EventLoopClient access;
-  private final JobSubmitter submitter;
+  private final QuerySubmitter submitter;
   private final ClusterState state;
   private final Proposer proposer;
   private final DriverManager drivers;
@@ -42,7 +44,7 @@ public final class SubquerySession implements SubqueryRunner {
 
   public SubquerySession(
       EventLoopClient access,
-      JobSubmitter submitter,
+      QuerySubmitter submitter,
       ClusterState state,
       Proposer proposer,
       DriverManager drivers,

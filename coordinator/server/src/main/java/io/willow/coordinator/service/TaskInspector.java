@@ -4,6 +4,7 @@ import io.willow.api.StageStatus;
 import io.willow.coordinator.driver.JobProgress;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;

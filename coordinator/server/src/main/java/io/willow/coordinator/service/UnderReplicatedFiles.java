@@ -4,6 +4,7 @@ import io.willow.coordinator.leader.DiskSeparation;
 import io.willow.coordinator.leader.DomainCounter;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.ManifestCursor;

@@ -1,4 +1,4 @@
-package io.willow.coordinator.service;
+package io.willow.coordinator.request;
 
 import io.willow.api.ApiException;
 import java.util.function.BooleanSupplier;

@@ -9,6 +9,7 @@ import io.willow.api.JobState;
 import io.willow.api.QueryRequest;
 import io.willow.api.RunRequest;
 import io.willow.coordinator.ConnectorWiring;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.runtime.ReplicatedLog;
@@ -22,6 +23,10 @@ import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.RunRetention;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.StateListener;
+import io.willow.coordinator.submission.DefinitionLoader;
+import io.willow.coordinator.submission.QuerySubmitter;
+import io.willow.coordinator.submission.RequestDeduplicator;
+import io.willow.coordinator.submission.RunSubmitter;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.format.table.FileCatalog;
 import io.willow.sql.script.Script;
@@ -38,7 +43,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class JobSubmitterTest {
+class SubmissionTest {
   private static final long OTHER_SESSION_ID = 9;
 
   /** Exceeds the finished runs that the state keeps by a whole segment of expired ids. */
@@ -54,7 +59,9 @@ class JobSubmitterTest {
     final boolean isPartitioned;
     final Proposer proposer;
     final EventLoopClient access;
-    final JobSubmitter submitter;
+    final RequestDeduplicator requests;
+    final RunSubmitter submitter;
+    final QuerySubmitter querySubmitter;
 
     Coordinator(long sessionId, boolean isPartitioned) {
       this.isPartitioned = isPartitioned;
@@ -69,7 +76,10 @@ class JobSubmitterTest {
                   new FileCatalog(new ExternalStorage(new Properties())),
                   Map.of(),
                   Set::of));
-      submitter = new JobSubmitter(access, sessionId, state, proposer, definitions, 0);
+      requests = new RequestDeduplicator(access, state, 0);
+      submitter = new RunSubmitter(access, state, requests, definitions, Map.of());
+      querySubmitter =
+          new QuerySubmitter(access, sessionId, state, proposer, requests, definitions, Map.of());
     }
 
     @Override
@@ -111,7 +121,7 @@ class JobSubmitterTest {
 
   @Test
   void chosenIdStaysUsableAfterACancellationFoundNoRun() {
-    JobSubmitter submitter = new Coordinator(1, false).submitter;
+    RunSubmitter submitter = new Coordinator(1, false).submitter;
     assertThatThrownBy(() -> submitter.cancelRun("night")).hasMessageContaining("does not exist");
     submitter.submitRun(createRequest("night"));
     assertThat(loop.call(state.getJobs()::getRuns)).hasSize(1);
@@ -120,7 +130,7 @@ class JobSubmitterTest {
   /** JDBC takes the kind {@code CONFLICT} for a cancellation, which has committed nothing. */
   @Test
   void repetitionOfAnExpiredRunHasAnUnknownOutcome() {
-    JobSubmitter submitter = new Coordinator(1, false).submitter;
+    RunSubmitter submitter = new Coordinator(1, false).submitter;
     submitter.submitRun(createRequest("night"));
     applyCommands(Duration.ZERO, new Command.CancelRun("night", 1, "cancelled"));
     executeOtherRuns("today", DISPLACING_RUN_COUNT, Duration.ZERO);
@@ -133,15 +143,16 @@ class JobSubmitterTest {
 
   @Test
   void idOfACancelledRunIsUsableAfterItsRetention() {
-    JobSubmitter submitter = new Coordinator(1, false).submitter;
+    Coordinator coordinator = new Coordinator(1, false);
+    RunSubmitter submitter = coordinator.submitter;
     submitter.submitRun(createRequest("night"));
     submitter.cancelRun("night");
     executeOtherRuns("today", DISPLACING_RUN_COUNT, Duration.ZERO);
     executeOtherRuns("next-month", 1, RunRetention.CHOSEN_ID_RETENTION.plusDays(2));
-    assertThat(submitter.isSubmitted("night")).isFalse();
+    assertThat(coordinator.requests.isSubmitted("night")).isFalse();
 
     submitter.submitRun(createRequest("night"));
-    assertThat(submitter.isSubmitted("night")).isTrue();
+    assertThat(coordinator.requests.isSubmitted("night")).isTrue();
   }
 
   /** Releases up to format version 3 logged all statements but the last as {@code ID#INDEX}. */
@@ -156,7 +167,12 @@ class JobSubmitterTest {
 
     QueryRunner runner =
         new QueryRunner(
-            coordinator.access, state, coordinator.proposer, null, coordinator.submitter, null);
+            coordinator.access,
+            state,
+            coordinator.proposer,
+            null,
+            coordinator.querySubmitter,
+            null);
     assertThatThrownBy(() -> runner.executeQuery(new QueryRequest("load", script, Map.of())))
         .hasMessageContaining("already used by an earlier release");
 

@@ -1,4 +1,4 @@
-package io.willow.coordinator.service;
+package io.willow.coordinator.request;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * The other changes with each answered request for the same subject, and is read before the
  * connection is checked, which fences the copies of a client that sends no call id.
  */
-final class RequestFence {
+public final class RequestFence {
   private static final long APPLIED = 1;
   private static final long FAILED = 2;
 
@@ -42,7 +42,7 @@ final class RequestFence {
   private long expiredCancellation;
 
   /** {@code subject} names what the request changes. */
-  RequestFence(EventLoopClient access, ClusterState state, String subject) {
+  public RequestFence(EventLoopClient access, ClusterState state, String subject) {
     this.access = access;
     this.state = state;
     registers = state.getJobs().getFences();
@@ -51,12 +51,12 @@ final class RequestFence {
     callKey = "call/" + requireNonNullElse(caller.callId(), UUID.randomUUID()) + "/" + subject;
   }
 
-  static RequestFence forRun(EventLoopClient access, ClusterState state, String runId) {
+  public static RequestFence forRun(EventLoopClient access, ClusterState state, String runId) {
     return new RequestFence(access, state, "run/" + runId);
   }
 
   /** Commits the commands that {@code decision} derives from the latest state, once per call. */
-  void applyOnce(Supplier<List<Command>> decision) {
+  public void applyOnce(Supplier<List<Command>> decision) {
     access.commit(new Command.Barrier());
     while (readRegister(callKey) != APPLIED) {
       readVersions();
@@ -83,7 +83,7 @@ final class RequestFence {
   }
 
   /** Fixes what the guards expect. Versions from a lagging replica only make them stricter. */
-  void readVersions() {
+  public void readVersions() {
     long[] versions =
         access.waitForValue(
             () ->
@@ -107,7 +107,7 @@ final class RequestFence {
    * Returns {@code submission} with the condition that the request has neither failed nor been
    * cancelled. Queries may reuse an id, so only a cancellation during the request stops them.
    */
-  Command guardSubmission(RunSpec run, Command submission) {
+  public Command guardSubmission(RunSpec run, Command submission) {
     caller.checkConnected();
     return new Command.CompareAndSet(
         run.hasOwner()
@@ -118,10 +118,10 @@ final class RequestFence {
   }
 
   /** Throws the reason why a guarded submission of {@code run} has no effect, if there is one. */
-  void checkGuard(RunSpec run) {
+  public void checkGuard(RunSpec run) {
     if (readRegister(cancellationKey)
         != (run.hasOwner() ? cancellationVersion : expiredCancellation)) {
-      throw new ApiException(ApiException.Kind.CONFLICT, JobSubmitter.CANCELLATION_REASON);
+      throw new ApiException(ApiException.Kind.CONFLICT, JobErrors.CANCELLATION_REASON);
     }
     checkCallHasNotFailed();
     if (readRegister(subjectKey) != subjectVersion) {
@@ -132,13 +132,13 @@ final class RequestFence {
   }
 
   /** Returns a command after which no guarded submission has an effect. */
-  Command createCancellation() {
+  public Command createCancellation() {
     return new Command.CompareAndSet(
         Map.of(), Map.of(cancellationKey, createTimedVersion()), List.of());
   }
 
   /** Stops the guarded submissions that have read their versions, unless this call has ended. */
-  void invalidateSubmissions(boolean isFinal) {
+  public void invalidateSubmissions(boolean isFinal) {
     access.commit(
         new Command.CompareAndSet(
             Map.of(callKey, 0L),
@@ -149,7 +149,7 @@ final class RequestFence {
   }
 
   /** Afterwards no copy of the request submits anything. One may have done so just before. */
-  void recordFailure() {
+  public void recordFailure() {
     access.commit(
         new Command.CompareAndSet(
             Map.of(), Map.of(subjectKey, createVersion(), callKey, FAILED), List.of()));

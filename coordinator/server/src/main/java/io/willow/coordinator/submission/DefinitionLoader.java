@@ -1,8 +1,9 @@
-package io.willow.coordinator.service;
+package io.willow.coordinator.submission;
 
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.catalog.CatalogManager;
 import io.willow.coordinator.planning.NameDefinitions;
+import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
@@ -71,7 +72,7 @@ public final class DefinitionLoader {
    * Returns what {@code names}, and the names that they reach through views, may stand for in the
    * local state.
    */
-  NameDefinitions loadDefinitions(Collection<String> names) {
+  public NameDefinitions loadDefinitions(Collection<String> names) {
 
     Map<String, List<String>> viewInputs = new HashMap<>();
     Map<String, List<String>> locations = new HashMap<>();
@@ -103,7 +104,7 @@ public final class DefinitionLoader {
         catalogs.getFileConnector()::keepsSubdirectories);
   }
 
-  CacheScope.NameKind findNameKind(String name) {
+  public CacheScope.NameKind findNameKind(String name) {
     return access.callOnLoop(
         () -> {
           if (!(state.getCatalog().findTable(name) instanceof TableVersion table)

@@ -1,4 +1,4 @@
-package io.willow.coordinator.service;
+package io.willow.coordinator.request;
 
 import io.willow.api.ApiException;
 import io.willow.columnar.WillowException;
@@ -61,28 +61,28 @@ public final class EventLoopClient {
     return loop.call(query);
   }
 
-  void executeOnLoop(Runnable action) {
+  public void executeOnLoop(Runnable action) {
     loop.execute(action);
   }
 
   /** Call on the loop. */
-  @Nullable String findLeaderId() {
+  public @Nullable String findLeaderId() {
     return leaderId.get();
   }
 
   /** Runs {@code query} against a state that includes every change acknowledged so far. */
-  <T> T readLatest(Supplier<T> query) {
+  public <T> T readLatest(Supplier<T> query) {
     commit(new Command.Barrier());
     return callOnLoop(query);
   }
 
   /** Returns once {@code command} is durable on a majority and applied locally. */
-  void commit(Command command) {
+  public void commit(Command command) {
     commit(command, List::of);
   }
 
   /** As above, followed by small commands that are created on the loop, normally in one entry. */
-  void commit(Command command, Supplier<List<Command>> followingCommands) {
+  public void commit(Command command, Supplier<List<Command>> followingCommands) {
     Proposer.SizedCommand sized;
     try {
       sized = proposer.measureCommand(command);
@@ -111,7 +111,7 @@ public final class EventLoopClient {
   }
 
   /** Returns whether {@code condition} held within the timeout. */
-  boolean waitUntil(BooleanSupplier condition, long timeoutMillis) {
+  public boolean waitUntil(BooleanSupplier condition, long timeoutMillis) {
     long startMillis = loop.getElapsedMillis();
     return waitForValue(
         () -> {
@@ -123,7 +123,7 @@ public final class EventLoopClient {
   }
 
   /** Waits until {@code query} returns a value or throws, or this coordinator loses its quorum. */
-  <T> T waitForValue(Supplier<Optional<T>> query) {
+  public <T> T waitForValue(Supplier<Optional<T>> query) {
     CompletableFuture<T> result = new CompletableFuture<>();
     BooleanSupplier waiter =
         () -> {

@@ -1,0 +1,127 @@
+package io.willow.coordinator.planning;
+
+import io.willow.coordinator.dependency.DependencyGraph;
+import io.willow.coordinator.dependency.LocationLock;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TextHash;
+import io.willow.spi.RowScope;
+import io.willow.sql.StatementSummary;
+import io.willow.sql.parser.StatementTokens;
+import io.willow.sql.script.Script;
+import io.willow.sql.session.CacheOwner;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A job of a run while the run is ordered. */
+final class JobNode extends DependencyGraph.Vertex<JobNode> {
+
+  /** {@code key} is unique in the run, even if {@code name} is not. */
+  record SourceFile(String name, String key, String sql, List<Script.Job> jobs) {}
+
+  final SourceFile file;
+  final String name;
+  final long statementHash;
+
+  StatementSummary summary;
+
+  JobSpec.Statement statement;
+
+  /** Unlike {@link #statement}, stays valid if the job is on a cycle. */
+  JobSpec.Statement listedStatement;
+
+  long inputBytes;
+  long downstreamBytes;
+  List<LocationLock> locationLocks = List.of();
+
+  /** The inputs, with those behind their views. */
+  List<String> reachedInputs = List.of();
+
+  /** Unlike the summary, omits the tables that the job also reads through a view. */
+  Map<String, RowScope> readScopes = Map.of();
+
+  /** The inputs that each of the job's targets has as a view afterwards. */
+  Map<String, List<String>> viewInputs = Map.of();
+
+  /** An earlier attempt has committed the job, so the loaded definitions include its changes. */
+  boolean isCommitted;
+
+  boolean mayOverwriteDynamically;
+  boolean keepsSubdirectories;
+
+  /** The inputs whose files have a writer, under any name, before the job or in its file. */
+  final Set<String> writtenInputs = new HashSet<>();
+
+  /** The {@link #writtenInputs} among whose writers by name the job keeps its position. */
+  final Set<String> fixedInputs = new HashSet<>();
+
+  /** Sequences of writers of the job's input, which it follows as far as no cycle arises. */
+  final List<NavigableMap<Integer, JobNode>> optionalWriters = new ArrayList<>();
+
+  /** Likewise, with a lower priority: these writers may only create the job's directory. */
+  final List<NavigableMap<Integer, JobNode>> unrelatedWriters = new ArrayList<>();
+
+  /** The inputs whose first writer is in a later file and is no INSERT, so it may create them. */
+  final Set<String> redefinedInputs = new HashSet<>();
+
+  JobNode(
+      SourceFile file, String queryName, JobSpec.Statement statement, StatementSummary summary) {
+    this.file = file;
+    this.statement = statement;
+    listedStatement = statement;
+    this.summary = summary;
+    name =
+        CacheOwner.isCacheTable(summary.target())
+            ? queryName
+            : Objects.requireNonNullElse(summary.target(), queryName);
+    statementHash =
+        statement instanceof JobSpec.Sql(String text)
+            ? TextHash.computeHash(StatementTokens.normalizeScript(text))
+            : 0;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  RowScope getReadScope(String input) {
+    return readScopes.getOrDefault(input, RowScope.ALL);
+  }
+
+  List<String> listTargets() {
+    return Stream.of(summary.target(), summary.newName())
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  JobSpec createSpec() {
+    return createSpec(statement instanceof JobSpec.Invalid ? List.of() : summary.inputs());
+  }
+
+  JobSpec createSpec(List<String> inputs) {
+    return new JobSpec(
+        name,
+        statement,
+        summary.target(),
+        inputs,
+        downstreamBytes,
+        new JobSpec.Locks(
+            summary.readScopes(),
+            summary.writeScope(),
+            summary.newName(),
+            locationLocks,
+            summary.keepsRows() || mayOverwriteDynamically),
+        new JobSpec.Origin(file.key(), statementHash, 0));
+  }
+
+  @Override
+  protected JobNode getSelf() {
+    return this;
+  }
+}

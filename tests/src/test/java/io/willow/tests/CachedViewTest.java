@@ -243,6 +243,22 @@ class CachedViewTest {
   }
 
   @Test
+  void connectionKeepsItsBatchWhileEachCoordinatorRestarts() throws SQLException {
+    try (TestCluster replicated = TestCluster.start("--coordinators", "3");
+        Connection connection =
+            DriverManager.getConnection("jdbc:willow:" + replicated.getDirectory());
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE cached_source AS SELECT 1 AS id;" + CACHE_BATCH);
+      for (int index = 1; index <= 3; index++) {
+        statement.execute("INSERT INTO cached_source TABLE batch");
+        replicated.runCommand("cluster", "restart-node", "coordinator-" + index);
+      }
+      assertThat(queryValue(statement, "SELECT count(*) FROM cached_source JOIN batch USING (id)"))
+          .isEqualTo("3");
+    }
+  }
+
+  @Test
   void commandFreesItsRows() {
     waitUntilFreed(
         extractCacheTable(cluster.runCommand("sql", CACHE_BATCH + "; EXPLAIN TABLE batch")));

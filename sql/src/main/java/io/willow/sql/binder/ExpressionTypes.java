@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionTypes {
   private static final ScopedValue<ExpressionTypes> CURRENT = ScopedValue.newInstance();
 
-  private final IdentityHashMap<ExpressionNode, DataType> types = new IdentityHashMap<>();
+  private final IdentityHashMap<ExpressionNode, Expression> values = new IdentityHashMap<>();
+  private final IdentityHashMap<ExpressionNode, String> columnNames = new IdentityHashMap<>();
   private @Nullable ColumnName failedName;
   private String nameError = "";
   private @Nullable WillowException failure;
@@ -34,9 +35,15 @@ public final class ExpressionTypes {
 
   static Expression recordValue(ExpressionNode node, Expression value) {
     if (CURRENT.isBound()) {
-      CURRENT.get().types.put(node, value.type());
+      CURRENT.get().values.put(node, value);
     }
     return value;
+  }
+
+  static void recordColumnName(ExpressionNode item, String name) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().columnNames.put(item, name);
+    }
   }
 
   static Expression bindName(ColumnName name, NameResolver resolver) {
@@ -58,7 +65,16 @@ public final class ExpressionTypes {
 
   /** Returns null if the binding has not reached {@code node}. */
   public @Nullable DataType findType(ExpressionNode node) {
-    return types.get(node);
+    return findValue(node) instanceof Expression value ? value.type() : null;
+  }
+
+  public @Nullable Expression findValue(ExpressionNode node) {
+    return values.get(node);
+  }
+
+  /** Returns the name that the select item {@code item} has got, or null. */
+  public @Nullable String findColumnName(ExpressionNode item) {
+    return columnNames.get(item);
   }
 
   public @Nullable WillowException getFailure() {

@@ -169,6 +169,7 @@ final class SelectBinder {
       bound = binder.rememberValue(value, binder.assignColumn(bound));
     }
     NamedColumn column = new NamedColumn("", new ExpressionNames(binder).deriveName(item), bound);
+    ExpressionTypes.recordColumnName(item, column.name());
     if (bound instanceof ColumnReference && !binder.names.isPlainColumn(value)) {
       identityExpressions.add(column);
     }

@@ -77,8 +77,13 @@ final class ScriptMigration {
   /** {@code binder} binds all expressions of a statement, and throws if it is invalid. */
   void rewriteQueries(PlanningContext context, Consumer<ParsedStatement> binder) {
     boolean isVersion1 = semantics == Semantics.VERSION_1;
+    ParsedStatement original = parseText();
+    applyPass(original, editor -> new Version2Rules(editor).rejectOutputNames());
     if (semantics.isAtMost(Semantics.VERSION_1_SYNTAX)) {
-      applyPass(parseText(), editor -> new Version1Rules(editor).addAliases());
+      applyPass(original, editor -> new Version1Rules(editor).addAliases());
+    } else {
+      ExpressionTypes names = ExpressionTypes.recordTypes(() -> binder.accept(original));
+      applyPass(original, editor -> new Version2Rules(editor).addAliases(names));
     }
     if (isVersion1) {
       rewritePaths(context);
@@ -118,7 +123,7 @@ final class ScriptMigration {
   private void applyFinalRules(QueryEditor editor, ExpressionTypes types, PlanningContext context) {
     FromClauses clauses = new FromClauses(editor, context);
     new Version2Rules(editor).rejectSeeds(clauses);
-    Version2GroupingKeys.rewriteKeys(editor, clauses);
+    Version2GroupingKeys.rewriteKeys(editor, clauses, types);
     if (semantics == Semantics.VERSION_1) {
       new Version1Rules(editor).rejectTypedValues(types);
       new Version1Rules(editor).rejectInputs(clauses);

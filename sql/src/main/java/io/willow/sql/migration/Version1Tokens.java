@@ -164,6 +164,11 @@ final class Version1Tokens {
       tokens.set(
           index + 1,
           createToken(index + 1, BACKQUOTED_IDENTIFIER, toName(tokens.get(index + 1).getText())));
+    } else if (Set.of(DATE, TIMESTAMP, INTERVAL).contains(getType(tokens, index))
+        && matchesAt(index + 1, DOUBLEQUOTED_STRING)
+        && readName(index + 1).matches("[-+]?\\d.*")) {
+      // A typed literal, which would otherwise be a column with an alias.
+      tokens.set(index + 1, changeType(tokens.get(index + 1), STRING_LITERAL));
     } else if (matchesAt(index, LATERAL, VIEW)) {
       rewriteLateralView(index);
     }

@@ -40,6 +40,23 @@ import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
 
 /** The values of formats 1 to 6 that differ from the current ones. */
 record Version2Rules(QueryEditor editor) {
+  /** Call before any alias is added. */
+  void rejectOutputNames() {
+    editor.listNodes(OrderedQuery.class).forEach(this::rejectOutputNames);
+  }
+
+  /** A column is named after its expression, which a rewrite may change. */
+  void addAliases(ExpressionTypes types) {
+    for (Select select : editor.listNodes(Select.class)) {
+      for (ExpressionNode item : select.items()) {
+        if (ExpressionNames.findOwnName(item) == null
+            && types.findColumnName(item) instanceof String name) {
+          editor.addAlias(item, name);
+        }
+      }
+    }
+  }
+
   /** Applies the rules that need no types. */
   void rewriteValues() {
     // A missing default took no part in the type of the result.
@@ -56,7 +73,7 @@ record Version2Rules(QueryEditor editor) {
     rejectCalls();
     editor.listNodes(Select.class).forEach(this::rewriteSelect);
     editor.listNodes(ExpressionNode.ScalarSubquery.class).forEach(this::keepOneRandomValue);
-    editor.listNodes(OrderedQuery.class).forEach(this::rejectOutputNames);
+
     TableScope scope = editor.getQuery().getScope();
     for (TableName table : editor.listNodes(TableName.class)) {
       rejectIf(
@@ -77,10 +94,34 @@ record Version2Rules(QueryEditor editor) {
       String right = comparator.parameters().getLast();
       rejectIf(
           !comparator.body().containsNode(Version2Rules::hasZeroBranch)
+              && !isPositiveForTies(comparator.body())
               && !(comparator.body() instanceof Operation difference
                   && difference.operator() == Operator.SUBTRACT),
-          "array_sort with a comparator that is not 0 for equal " + left + " and " + right);
+          "array_sort with a comparator that may be negative for equal " + left + " and " + right);
     }
+  }
+
+  private static boolean isPositiveForTies(ExpressionNode body) {
+    List<ExpressionNode> parts =
+        switch (body) {
+          case FunctionCall call when call.name().equals("if") -> call.arguments();
+          case Case branches when branches.operand() == null && branches.results().size() == 1 ->
+              List.of(
+                  branches.conditions().getFirst(),
+                  branches.results().getFirst(),
+                  branches.otherwise());
+          default -> List.of();
+        };
+    if (parts.size() != 3 || !(parts.getFirst() instanceof Operation comparison)) {
+      return false;
+    }
+    ExpressionNode tieResult =
+        switch (comparison.operator()) {
+          case LESS_THAN_OR_EQUAL, GREATER_THAN_OR_EQUAL -> parts.get(1);
+          case LESS_THAN, GREATER_THAN -> parts.get(2);
+          default -> body;
+        };
+    return tieResult instanceof Constant(_, Literal(Integer sign, _)) && sign > 0;
   }
 
   private static boolean hasZeroBranch(Node node) {
@@ -314,10 +355,21 @@ record Version2Rules(QueryEditor editor) {
       if (call.isRandom()
           && call.arguments().size() > operandCount
           && editor.findSelect(call) instanceof Select select) {
+        // Each of these had added a column to the input.
+        long extensionCount =
+            select.listNodes().stream()
+                .filter(
+                    node ->
+                        node instanceof Over
+                            || node instanceof ExpressionNode.Subquery
+                            || (node instanceof FunctionCall other
+                                && (other.isRandom() || Generators.isGenerator(other))))
+                .count();
         rejectIf(
-            select.from() != null
-                && !(select.groupBy().items().isEmpty() && clauses.isTable(select.from())),
-            call.name() + " with a seed over anything but one table");
+            extensionCount > 1
+                || (select.from() != null
+                    && !(select.groupBy().items().isEmpty() && clauses.isTable(select.from()))),
+            call.name() + " with a seed over anything but the columns of one table");
       }
     }
     for (RelationNode.Sample sample : editor.listNodes(RelationNode.Sample.class)) {

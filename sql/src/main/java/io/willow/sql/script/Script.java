@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Cuts a file of statements into jobs. The text of each job starts with the SET, USE and temporary
@@ -154,7 +155,9 @@ public record Script(
           remainingLength -= text.get().length();
         }
       }
-      boolean mayCache = CACHE_KEYWORD.matcher(script).find();
+      boolean mayCache =
+          Stream.concat(Stream.of(script), parameters.values().stream())
+              .anyMatch(CACHE_KEYWORD.asPredicate());
       if (statements.size() == 1 && statements.getFirst().branches.size() == 1 && !mayCache) {
         return whole;
       }

@@ -74,7 +74,11 @@ class SqlMigrationTest {
       strings = {
         "SELECT tier, count(*) AS n, rand(1) IS NULL AS r FROM (SELECT 1 AS tier) GROUP BY tier",
         "SELECT approx_count_distinct(tier) FROM users",
-        "SELECT *, tier + 1 FROM users"
+        "SELECT *, tier + 1 FROM users",
+        "SELECT rand(7) AS a, rand(7) AS b FROM users",
+        "SELECT CAST(tier AS STRING) FROM users ORDER BY coalesce(tier, NULL) LIMIT 1",
+        "SELECT tier + 1 AS a, (tier + 1) * 2 AS b FROM users GROUP BY ROLLUP (tier, a)",
+        "SELECT grouping_id() AS g FROM users GROUP BY ROLLUP (tier > user_id, user_id < tier)"
       })
   void viewWithoutAProvableRewriteFailsWithTheRemedy(String storedText) {
     assertThatThrownBy(() -> formatView(storedText))
@@ -94,6 +98,22 @@ class SqlMigrationTest {
     String expected = formatStages(query, new TestCatalog());
     assertThat(formatView(query)).isEqualTo(expected);
     assertThat(formatView(VERSION_2_PREFIX + query)).isEqualTo(expected);
+  }
+
+  @Test
+  void rewrittenExpressionKeepsItsColumnName() {
+    String query = "SELECT decode(tier, 1, 9) FROM users";
+    assertThat(
+            ((PlannedStatement.Query)
+                    SqlPlanner.planStatement("TABLE v", createCatalog(VERSION_2_PREFIX + query)))
+                .plan()
+                .schema()
+                .names())
+        .isEqualTo(
+            ((PlannedStatement.Query) SqlPlanner.planStatement(query, new TestCatalog()))
+                .plan()
+                .schema()
+                .names());
   }
 
   @Test

@@ -31,6 +31,7 @@
     <module>spi</module>
     <module>connector/directory</module>
     <module>connector/iceberg</module>
+    <module>connector/hive</module>
     <module>sql</module>
     <module>scheduler</module>
     <module>worker</module>

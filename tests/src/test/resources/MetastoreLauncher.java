@@ -27,7 +27,9 @@ public final class MetastoreLauncher {
     }
     UserGroupInformation.setConfiguration(config);
     // Creates the tables of the lock service, which Iceberg's commits use.
-    TxnDbUtil.prepDb(config);
+    if (config.getVar(HiveConf.ConfVars.METASTORECONNECTURLKEY).contains(":memory:")) {
+      TxnDbUtil.prepDb(config);
+    }
     TServerSocket socket = new TServerSocket(new InetSocketAddress("127.0.0.1", 0));
     TThreadPoolServer.Args server = new TThreadPoolServer.Args(socket);
     if (config.getBoolVar(HiveConf.ConfVars.METASTORE_USE_THRIFT_SASL)) {

@@ -1,5 +1,6 @@
 package io.willow.spi;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +30,26 @@ public interface ExternalCatalog {
   /** Throws if {@code sql} may mean another table than the lower-case {@code name}. */
   default void checkSpellings(String name, Supplier<String> sql) {}
 
+  /** Returns true if {@code name} exists although {@link #loadTable} may fail or return null. */
+  default boolean hasUnloadedEntry(String name) {
+    return false;
+  }
+
+  default @Nullable ExternalView findView(String name) {
+    return null;
+  }
+
+  /** Returns the views and directory tables among {@code names}, in few requests. */
+  default Map<String, ExternalEntry> describeEntries(Collection<String> names) {
+    return Map.of();
+  }
+
+  /** Includes the views. */
   List<String> listTables(String database);
+
+  default List<String> listViews(String database) {
+    return List.of();
+  }
 
   List<String> listDatabases();
 
@@ -45,6 +65,37 @@ public interface ExternalCatalog {
   Transaction beginCreate(String name, TableSpec spec, boolean mayReplace, JobContext job);
 
   Transaction beginDrop(String name, JobContext job);
+
+  /** Returns whether the catalog stores the views of its databases. Otherwise Willow's does. */
+  default boolean storesViews() {
+    return false;
+  }
+
+  /** Creates or replaces a view, if the catalog {@link #storesViews}. */
+  default Transaction beginCreateView(String name, ExternalView view, JobContext job) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Returns whether a database exists only after CREATE DATABASE, and not through its tables. */
+  default boolean storesDatabases() {
+    return false;
+  }
+
+  /** This and the next two methods need a catalog that {@link #storesDatabases}. */
+  default boolean hasDatabase(String database) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** {@code properties} may have {@code comment} and {@code location}. */
+  default Transaction beginCreateDatabase(
+      String database, Map<String, String> properties, JobContext job) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Refuses a database that has tables. */
+  default Transaction beginDropDatabase(String database, JobContext job) {
+    throw new UnsupportedOperationException();
+  }
 
   /** Returns whether the entry {@code name} shows the job's commit. */
   boolean isCommitted(String name, JobContext job);

@@ -9,5 +9,9 @@ public enum TableCapability {
   /** The table's own schema has NOT NULL, defaults and comments, but no CHAR lengths. */
   NATIVE_COLUMN_RULES,
   /** Writes follow Spark's Data Source V2, and conflict with the commits of other engines. */
-  DATA_SOURCE_V2
+  DATA_SOURCE_V2,
+  /**
+   * The catalog lists the partitions, also empty ones, in the metadata table {@code partitions}.
+   */
+  REGISTERED_PARTITIONS
 }

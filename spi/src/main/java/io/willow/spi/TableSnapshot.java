@@ -116,6 +116,14 @@ public interface TableSnapshot {
   /** Begins a write of rows in the table's schema. */
   Transaction beginWrite(WriteMode mode);
 
+  /**
+   * Begins an INSERT all of whose rows have {@code partitionConstants}, which are as in {@link
+   * WriteMode.Overwrite}.
+   */
+  default Transaction beginInsert(WriteMode mode, Map<String, String> partitionConstants) {
+    return beginWrite(mode);
+  }
+
   /** Begins a change that needs no task. */
   Transaction beginChange(TableChange change);
 }

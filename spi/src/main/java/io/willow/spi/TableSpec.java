@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param location the path after LOCATION
  * @param properties OPTIONS and TBLPROPERTIES
  * @param hasQuery whether the statement has AS and a query
+ * @param isHiveTable whether Spark would create a Hive table, as for STORED AS
+ * @param isBucketed whether the statement has CLUSTERED BY
  */
 public record TableSpec(
     Schema schema,
@@ -20,7 +22,19 @@ public record TableSpec(
     String format,
     @Nullable String location,
     Map<String, String> properties,
-    boolean hasQuery) {
+    boolean hasQuery,
+    boolean isHiveTable,
+    boolean isBucketed) {
+  public TableSpec(
+      Schema schema,
+      List<PartitionField> partitionFields,
+      String format,
+      @Nullable String location,
+      Map<String, String> properties,
+      boolean hasQuery) {
+    this(schema, partitionFields, format, location, properties, hasQuery, false, false);
+  }
+
   public static final String COLUMN_PROPERTY_PREFIX = "willow.column.";
 
   /** The rule with a column's value in files that lack it, if that differs from its default. */

@@ -3,6 +3,7 @@ package io.willow.sql;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.plan.node.JobPlan;
+import io.willow.spi.ExternalView;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableSpec;
 import io.willow.sql.syntax.IfExists;
@@ -87,7 +88,9 @@ public sealed interface PlannedStatement {
         JobPlan rowQuery, boolean hasResidual, Supplier<JobPlan> fileQueryPlanner) {}
   }
 
-  record CreateView(String query, Schema schema, IfExists ifExists) implements PlannedStatement {}
+  /** {@code query} is the text for Willow's catalog, and {@code external} the view for another. */
+  record CreateView(String query, Schema schema, IfExists ifExists, ExternalView external)
+      implements PlannedStatement {}
 
   record CreateDatabase(String name, Map<String, String> properties) implements PlannedStatement {}
 

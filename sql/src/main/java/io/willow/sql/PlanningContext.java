@@ -61,6 +61,11 @@ public interface PlanningContext {
     return List.of();
   }
 
+  /** Like {@link #listOutsideTables}, for the views among them. */
+  default List<String> listOutsideViews(String database) {
+    return List.of();
+  }
+
   /** Returns the databases of all outside catalogs. */
   default List<String> listOutsideDatabases() {
     return List.of();

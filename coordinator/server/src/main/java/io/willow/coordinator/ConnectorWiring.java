@@ -1,6 +1,7 @@
 package io.willow.coordinator;
 
 import io.willow.connector.directory.DirectoryConnectorFactory;
+import io.willow.connector.hive.HiveConnectorFactory;
 import io.willow.connector.iceberg.IcebergConnectorFactory;
 import io.willow.coordinator.catalog.CatalogManager;
 import io.willow.filesystem.ExternalStorage;
@@ -27,7 +28,8 @@ public final class ConnectorWiring {
         splitPlanner,
         List.of(
             new DirectoryConnectorFactory(storage, files),
-            new IcebergConnectorFactory(storage, splitPlanner)),
+            new IcebergConnectorFactory(storage, splitPlanner),
+            new HiveConnectorFactory(storage, files)),
         settings,
         loggedCatalogNames);
   }

@@ -205,6 +205,11 @@ public record FileOptions(SortedMap<String, String> values) {
     return of(values);
   }
 
+  /** Returns whether {@link #parseSparkOptions} takes {@code name} for an option. */
+  public static boolean isSparkOption(String name) {
+    return findPattern(SPARK_OPTIONS, TableOptions.getCanonicalName(name)) != null;
+  }
+
   private static String joinFormatNames(Function<Format, List<String>> names) {
     return Formats.listFormats().stream()
         .map(names)

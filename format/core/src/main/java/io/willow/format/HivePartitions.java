@@ -39,7 +39,8 @@ public final class HivePartitions {
     return columnName.toLowerCase(Locale.ROOT);
   }
 
-  private static String escape(String text) {
+  /** Escapes a column's name or value for the name of a directory. */
+  public static String escape(String text) {
     return ESCAPED_CHARACTER
         .matcher(text)
         .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0)));

@@ -329,6 +329,36 @@ public final class Estimator {
             : groupCount);
   }
 
+  /**
+   * Returns the share of {@code group}, the conjuncts on some columns, in the pruning by {@code
+   * conjuncts}. The partitions of a directory that those exclude must not be listed for it.
+   */
+  private double estimateGroupFraction(
+      Relation.Scan scan, List<Expression> group, List<Expression> conjuncts) {
+    List<ColumnReference> partitionColumns =
+        Lists.map(scan.table().partitionColumns(), name -> scan.table().schema().indexOf(name))
+            .stream()
+            .filter(index -> index >= 0 && index < scan.columns().size())
+            .map(scan.columns()::get)
+            .toList();
+    List<Expression> pruning =
+        Lists.filter(conjuncts, conjunct -> partitionColumns.containsAll(findColumns(conjunct)));
+    if (partitionColumns.isEmpty()
+        || pruning.isEmpty()
+        || context.getMetadata(scan.name()).directoryFormat() == null) {
+      return estimateScannedFraction(scan, group);
+    }
+    double prunedFraction = estimateScannedFraction(scan, pruning);
+    if (pruning.containsAll(group)) {
+      return Math.pow(
+          prunedFraction,
+          1.0 / pruning.stream().map(conjunct -> findColumns(conjunct)).distinct().count());
+    }
+    return prunedFraction == 0
+        ? 1
+        : estimateScannedFraction(scan, Lists.concat(pruning, group)) / prunedFraction;
+  }
+
   private RelationEstimate estimateFilter(Filter filter, RelationEstimate input) {
     Map<Set<ColumnReference>, List<Expression>> conjunctsByColumns =
         filter.conjuncts().stream()
@@ -343,7 +373,8 @@ public final class Estimator {
       // Pruning gives an upper bound, which is tight on a column by which the files are clustered.
       if (filter.input() instanceof Relation.Scan scan
           && conjuncts.stream().allMatch(Predicates::isLiteralComparison)) {
-        selectivity = Math.min(selectivity, estimateScannedFraction(scan, conjuncts));
+        selectivity =
+            Math.min(selectivity, estimateGroupFraction(scan, conjuncts, filter.conjuncts()));
       }
       if (filter.input() instanceof Relation.Window window
           && RankLimit.find(window, conjuncts) instanceof RankLimit limit) {

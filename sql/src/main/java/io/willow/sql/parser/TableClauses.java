@@ -118,10 +118,10 @@ final class TableClauses {
     if (clauses.location != null && !hasQuery && clauses.columns.isEmpty()) {
       clauses.properties.putAll(context.settings.listFileOptions());
     }
-    boolean isHiveTable =
-        !TableScope.hasCatalog(target)
-            && (clauses.isHiveTable
-                || (clauses.format.isEmpty() && context.settings.createsHiveTablesByDefault()));
+    boolean hasHiveSyntax =
+        clauses.isHiveTable
+            || (clauses.format.isEmpty() && context.settings.createsHiveTablesByDefault());
+    boolean isHiveTable = hasHiveSyntax && !TableScope.hasCatalog(target);
     if (isHiveTable && clauses.format.isEmpty() && clauses.location != null) {
       clauses.readHiveOptions(statement);
       if (clauses.format.isEmpty() && (hasQuery || !clauses.columns.isEmpty())) {
@@ -149,7 +149,9 @@ final class TableClauses {
         clauses.format,
         clauses.location == null ? null : TableScope.removeFileScheme(clauses.location),
         clauses.properties,
-        hasQuery);
+        hasQuery,
+        hasHiveSyntax,
+        !clauses.bucketColumns.isEmpty());
   }
 
   static Map<String, String> readProperties(ParseContext context, PropertyListContext list) {

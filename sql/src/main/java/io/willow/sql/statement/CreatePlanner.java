@@ -201,7 +201,9 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             inheritsOptions ? requireNonNull(source.directoryFormat()) : clauses.format(),
             clauses.location(),
             properties,
-            false);
+            false,
+            clauses.isHiveTable(),
+            clauses.isBucketed());
     var create =
         (PlannedStatement.CreateTable)
             planTable(new Statement.CreateTable(like.target(), like.ifExists(), spec, null));
@@ -272,7 +274,11 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
               + String.join(", ", names)
               + ")";
     }
-    return new PlannedStatement.CreateView(view.prefix() + text, schema, view.ifExists());
+    return new PlannedStatement.CreateView(
+        view.prefix() + text,
+        schema,
+        view.ifExists(),
+        ExternalViews.describeView(view.queryText(), definition, queryNames, schema));
   }
 
   private static Schema getStoredSchema(BoundQuery query) {

@@ -1,6 +1,7 @@
 package io.willow.sql.statement;
 
 import static io.willow.sql.logical.Expressions.createLong;
+import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -9,6 +10,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression.Literal;
 import io.willow.spi.PartitionField;
+import io.willow.spi.TableCapability;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
@@ -66,6 +68,8 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
             .toList();
     if (listing.kind() == InspectCatalog.Kind.SHOW_TABLES) {
       names = Lists.union(names, context.listOutsideTables(listing.database()));
+    } else if (listing.kind() == InspectCatalog.Kind.SHOW_VIEWS) {
+      names = Lists.union(names, context.listOutsideViews(listing.database()));
     }
     return switch (listing.kind()) {
       case SHOW_DATABASES ->
@@ -180,7 +184,8 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
           createRows(
               List.of("createtab_stmt"),
               List.of(List.of(formatDefinition(table, inspection.table()))));
-      case SHOW_PARTITIONS -> listPartitions(table, session.withRoot(inspection.query()));
+      case SHOW_PARTITIONS ->
+          listPartitions(table, session.withRoot(selectPartitionRows(table, inspection)));
     };
   }
 
@@ -332,6 +337,23 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
                     || key.equals(ColumnRules.TABLE_COMMENT)
                     || key.matches("location|provider"));
     return properties;
+  }
+
+  /**
+   * Returns a query with the partition columns, and at least one row for each selected partition.
+   */
+  private static QueryNode selectPartitionRows(
+      TableSnapshot.Metadata table, InspectTable inspection) {
+    return table.hasCapability(TableCapability.REGISTERED_PARTITIONS)
+            && inspection.query() instanceof Select rows
+        ? Select.createAll(
+                new RelationNode.TableName(
+                    NO_SPAN,
+                    Lists.concat(
+                        TableScope.createAbsoluteParts(requireNonNull(inspection.table())),
+                        List.of("partitions"))))
+            .withWhere(requireNonNull(rows.where()))
+        : inspection.query();
   }
 
   private static ParsedQuery listPartitions(TableSnapshot.Metadata table, ParsedQuery rows) {

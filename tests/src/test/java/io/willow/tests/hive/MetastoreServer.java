@@ -68,7 +68,7 @@ public final class MetastoreServer implements AutoCloseable {
     Thread.startVirtualThread(() -> process.inputReader().lines().forEach(_ -> {}));
   }
 
-  private static Path findSparkJars() throws IOException {
+  static Path findSparkJars() throws IOException {
     Path environment = Path.of(System.getProperty("willow.spark.python")).getParent().getParent();
     try (Stream<Path> libraries = Files.list(environment.resolve("lib"))) {
       return libraries

@@ -88,7 +88,7 @@ public final class DirectoryConnector implements FileConnector {
     return result;
   }
 
-  private DirectoryDefinition toDefinition(TableSpec spec) {
+  DirectoryDefinition toDefinition(TableSpec spec) {
     List<String> partitionColumns = PartitionField.listIdentityColumns(spec.partitionFields());
     if (partitionColumns.size() < spec.partitionFields().size()) {
       throw new WillowException(

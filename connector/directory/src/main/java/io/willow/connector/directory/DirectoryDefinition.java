@@ -43,6 +43,9 @@ record DirectoryDefinition(
   /** An option with the latest modification time among the files that inference has seen. */
   static final String INFERRED_UNTIL = "inferred-until";
 
+  /** An option of a table that has no partitions but those of {@link #partitionLocations}. */
+  static final String LISTED_PARTITIONS = "listed-partitions";
+
   static final String WARNINGS = "warnings";
 
   /** An option with the id of the job that created the table. */

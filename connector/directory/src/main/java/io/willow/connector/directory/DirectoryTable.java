@@ -98,7 +98,7 @@ final class DirectoryTable implements TableSnapshot {
     TableSample sample =
         new TableSample(
             directory.getWalker(),
-            Stream.concat(directory.getRoots().stream(), selector.streamAddedPartitions()).toList(),
+            selector.streamRoots(directory).toList(),
             selector::isTableData,
             TableSample.Budget.REFRESH);
     FileOptions resolved = fixed.options();
@@ -373,7 +373,11 @@ final class DirectoryTable implements TableSnapshot {
     if (directory.hasStreamingLog()) {
       throw ForeignLogs.newStreamingOutputError(definition.location());
     }
-    return DirectoryWrite.beginInsert(store, definition, mode, job, () -> hasSkippedSubdirectory);
+    return DirectoryWrite.beginInsert(store, definition, mode, job, this::hasSkippedSubdirectory);
+  }
+
+  boolean hasSkippedSubdirectory() {
+    return hasSkippedSubdirectory;
   }
 
   @Override

@@ -158,6 +158,20 @@ final class DirectoryWrite implements ExternalTransaction {
                 hasSkippedFiles.getAsBoolean()));
   }
 
+  /** Begins the deletion of the files beneath the relative {@code paths}. */
+  static DirectoryWrite beginDeletion(
+      FileStore store, DirectoryDefinition table, List<String> paths, JobContext job) {
+    return new DirectoryWrite(
+        store,
+        table,
+        job,
+        Kind.INSERT,
+        _ ->
+            paths.stream()
+                .flatMap(
+                    path -> DirectoryWalker.listAllFiles(store, table.location() + "/" + path)));
+  }
+
   private static Stream<FileEntry> listReplacedFiles(
       FileStore store,
       DirectoryDefinition table,

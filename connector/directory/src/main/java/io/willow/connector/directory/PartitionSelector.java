@@ -31,6 +31,7 @@ final class PartitionSelector {
   private final ZoneId zone;
   private final boolean isDeclared;
   private final boolean isRecursive;
+  private final boolean hasOnlyListedPartitions;
   private final boolean isHiveText;
   private final boolean isMatchedByPosition;
 
@@ -58,6 +59,7 @@ final class PartitionSelector {
             ? table.options().removeCorruptColumn(table.schema())
             : Schema.of();
     partitionLocations = table.partitionLocations();
+    hasOnlyListedPartitions = table.options().has(DirectoryDefinition.LISTED_PARTITIONS);
   }
 
   /**
@@ -93,6 +95,13 @@ final class PartitionSelector {
     return count;
   }
 
+  /** Returns the files and directories at or beneath which all of the table's files are. */
+  Stream<Node> streamRoots(TableDirectory directory) {
+    return Stream.concat(
+        hasOnlyListedPartitions ? Stream.of() : directory.getRoots().stream(),
+        streamAddedPartitions());
+  }
+
   /** Returns the directories that ADD PARTITION has named. */
   Stream<Node> streamAddedPartitions() {
     return partitionLocations.entrySet().stream()
@@ -126,7 +135,7 @@ final class PartitionSelector {
 
   private Stream<Node> listFiles(
       TableDirectory directory, Predicate<List<Segment>> mayMatch, Predicate<Node> isIncluded) {
-    Stream<Node> roots = Stream.concat(directory.getRoots().stream(), streamAddedPartitions());
+    Stream<Node> roots = streamRoots(directory);
     return directory
         .getWalker()
         .listFiles(
@@ -150,7 +159,8 @@ final class PartitionSelector {
    * Returns whether {@code node} is a partition that {@link #streamAddedPartitions} lists instead.
    */
   private boolean isReplaced(Node node) {
-    return !partitionLocations.isEmpty()
+    return !hasOnlyListedPartitions
+        && !partitionLocations.isEmpty()
         && countMatchingSegments(node.segments()) == columns.size()
         && partitionLocations.get(
                 HivePartitions.formatPath(columns, getKnownValues(node.segments()), zone))

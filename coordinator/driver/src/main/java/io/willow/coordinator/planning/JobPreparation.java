@@ -12,6 +12,7 @@ import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.FormerSchemas;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.plan.node.PlanPrinter;
 import io.willow.spi.ExternalCatalog;
@@ -149,13 +150,8 @@ final class JobPreparation {
           statements.writeRows(merge.plan(), new WriteMode.ReplaceFiles(Set.of(), true));
       case PlannedStatement.Insert insert -> prepareInsert(insert);
       // An Iceberg catalog gets a namespace with its first table.
-      case PlannedStatement.CreateDatabase create ->
-          context.getCatalogs().findCatalog(create.name()) != null
-              ? TableStatements.NO_EFFECT
-              : PreparedJob.ofChange(
-                  new CatalogChange.CreateDatabase(create.name(), create.properties()));
-      case PlannedStatement.DropDatabase drop ->
-          PreparedJob.ofChange(new CatalogChange.DropDatabase(drop.name()));
+      case PlannedStatement.CreateDatabase create -> statements.createDatabase(create);
+      case PlannedStatement.DropDatabase drop -> statements.dropDatabase(drop.name());
       case PlannedStatement.Drop drop -> prepareDrop(drop);
     };
   }
@@ -185,24 +181,32 @@ final class JobPreparation {
 
   private EntryKind findTargetKind() {
     return statements.hasEntry(getTargetName())
-        ? EntryKind.forEntry(context.findView(getTargetName()) != null)
+        ? EntryKind.forEntry(
+            context.findView(getTargetName()) != null
+                || context.findExternalView(getTargetName()).isPresent())
         : EntryKind.NONE;
   }
 
   private PreparedJob prepareView(PlannedStatement.CreateView view) {
-    return PreparedJob.ofChange(
-        new CatalogChange.Put(DefinitionRules.defineView(spec, view, context)));
+    TableDefinition.View definition = DefinitionRules.defineView(spec, view, context);
+    return context.findCatalog(getTargetName()) instanceof ExternalCatalog catalog
+            && catalog.storesViews()
+        ? statements.prepareWrite(
+            TableStatements.NO_STAGES,
+            catalog.beginCreateView(getTargetName(), view.external(), context.getJob()))
+        : PreparedJob.ofChange(new CatalogChange.Put(definition));
   }
 
   private PreparedJob prepareInsert(PlannedStatement.Insert insert) {
     Map<String, @Nullable String> partition = insert.staticPartition();
-    return statements.writeRows(
+    return statements.insertRows(
         insert.plan(),
         !insert.overwrite()
             ? new WriteMode.Append()
             : partition == null
                 ? new WriteMode.OverwriteWrittenPartitions()
-                : new WriteMode.Overwrite(normalizeValues(partition)));
+                : new WriteMode.Overwrite(normalizeValues(partition)),
+        normalizeValues(insert.partitionConstants()));
   }
 
   private PreparedJob prepareDeletion(PlannedStatement.DeletePartitions delete) {

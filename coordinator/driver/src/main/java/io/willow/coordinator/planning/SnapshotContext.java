@@ -26,6 +26,7 @@ import io.willow.plan.file.ScanSplit;
 import io.willow.plan.file.TableTarget;
 import io.willow.plan.node.PlanNode;
 import io.willow.spi.ExternalCatalog;
+import io.willow.spi.ExternalView;
 import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
 import io.willow.spi.PinnedListings;
@@ -41,6 +42,7 @@ import io.willow.sql.PlanningContext;
 import io.willow.sql.migration.SqlMigration;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.session.CacheOwner;
+import io.willow.sql.statement.ExternalViews;
 import io.willow.sql.statement.SqlPlanner;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -87,6 +89,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   private final Map<String, CompletableFuture<TableSnapshot>> prefetchedTables = new HashMap<>();
 
   private final Map<String, CatalogEntry.View> views = new HashMap<>();
+  private final Map<String, Optional<ExternalView>> externalViews = new ConcurrentHashMap<>();
   private final Map<String, Set<String>> selectedFiles = new HashMap<>();
 
   private final Map<TableSpec, String> fileTableNames = new HashMap<>();
@@ -254,6 +257,12 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     return request.tables().containsKey(name) ? null : catalogs.findCatalog(name);
   }
 
+  /** Returns the view {@code name} of an external catalog, as the job has first read it. */
+  Optional<ExternalView> findExternalView(String name) {
+    return externalViews.computeIfAbsent(
+        name, _ -> Optional.ofNullable(findCatalog(name)).map(catalog -> catalog.findView(name)));
+  }
+
   /** Returns all texts in which the job may spell a table's name. */
   private String joinJobTexts() {
     Stream<String> views =
@@ -292,7 +301,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     if (table == null) {
       throw new WillowException(
           ErrorCode.TABLE_NOT_FOUND,
-          request.tables().containsKey(name)
+          request.tables().containsKey(name) || findExternalView(name).isPresent()
               ? name + " is a view, not a table"
               : "Table " + name + " does not exist");
     }
@@ -326,9 +335,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   Map<String, String> normalizePartition(String name, Map<String, @Nullable String> partition) {
     Schema schema = getMetadata(name).schema();
     boolean hasHiveValues =
-        isDirectoryTable(name)
-            || (request.tables().get(name) instanceof TableVersion table
-                && table.definition() instanceof TableDefinition.Managed);
+        !getMetadata(name).hasCapability(TableCapability.EMPTY_PARTITION_VALUES);
     Map<String, String> values = new TreeMap<>();
     for (String column : partition.keySet()) {
       String text = partition.get(column);
@@ -403,6 +410,13 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   }
 
   @Override
+  public List<String> listOutsideViews(String database) {
+    return catalogs.findCatalog(database) instanceof ExternalCatalog catalog
+        ? catalog.listViews(database)
+        : List.of();
+  }
+
+  @Override
   public List<String> listOutsideDatabases() {
     return catalogs.listCatalogs().stream()
         .flatMap(catalog -> catalog.listDatabases().stream())
@@ -422,14 +436,21 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     }
     return Optional.ofNullable(findTable(name))
         .map(TableSnapshot::getMetadata)
-        .map(
+        .<CatalogEntry>map(
             metadata ->
                 new CatalogEntry.Table(
                     metadata.schema(),
                     PartitionField.listIdentityColumns(metadata.partitionFields()),
                     metadata.rowCount() * settings.sizeFactor(),
                     metadata.sizeBytes() * settings.sizeFactor(),
-                    metadata.isColumnar()));
+                    metadata.isColumnar()))
+        .or(
+            () ->
+                findExternalView(name)
+                    .map(
+                        view ->
+                            new CatalogEntry.View(
+                                () -> ExternalViews.formatText(view), view.schema().types())));
   }
 
   @Override
@@ -493,7 +514,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     return request.tables().get(name) instanceof TableVersion table
             && table.definition() instanceof TableDefinition.View view
         ? view.referencedTables()
-        : List.of();
+        : findExternalView(name).map(ExternalViews::listInputs).orElse(List.of());
   }
 
   @Override

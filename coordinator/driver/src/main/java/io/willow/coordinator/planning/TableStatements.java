@@ -15,6 +15,7 @@ import io.willow.plan.node.PlanNode;
 import io.willow.spi.CompactionRequest;
 import io.willow.spi.Connector;
 import io.willow.spi.ExternalCatalog;
+import io.willow.spi.FileConnector;
 import io.willow.spi.ScanRequest;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableRecord;
@@ -23,6 +24,7 @@ import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
 import io.willow.sql.PlannedStatement;
+import io.willow.sql.session.TableScope;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.List;
 import java.util.Map;
@@ -57,13 +59,16 @@ final class TableStatements {
   /** Returns whether {@code name} is a table or a view, without reading its files. */
   boolean hasEntry(String name) {
     return request.tables().containsKey(name)
-        || (context.getCatalogs().isOutsideName(name) && context.findTable(name) != null);
+        || (context.findCatalog(name) instanceof ExternalCatalog catalog
+            && (catalog.hasUnloadedEntry(name) || context.findTable(name) != null));
   }
 
   /** Creates or replaces the target. {@code plan} writes its rows, or is {@link #NO_STAGES}. */
   PreparedJob createTable(JobPlan plan, TableSpec spec) {
     String name = getTargetName();
-    if (context.findCatalog(name) instanceof ExternalCatalog catalog) {
+    // Only Willow understands the options of an attached table.
+    if (context.findCatalog(name) instanceof ExternalCatalog catalog
+        && !(isInDefaultCatalog(name) && spec.format().equals(FileConnector.ATTACHED_FORMAT))) {
       return prepareWrite(plan, catalog.beginCreate(name, spec, hasEntry(name), context.getJob()));
     }
     TableRecord replaced =
@@ -95,8 +100,49 @@ final class TableStatements {
         : PreparedJob.ofChange(new CatalogChange.Drop());
   }
 
+  /** An existing database is no error. */
+  PreparedJob createDatabase(PlannedStatement.CreateDatabase create) {
+    if (!(context.getCatalogs().findCatalog(create.name()) instanceof ExternalCatalog catalog)) {
+      return PreparedJob.ofChange(
+          new CatalogChange.CreateDatabase(create.name(), create.properties()));
+    }
+    return catalog.storesDatabases() && !catalog.hasDatabase(create.name())
+        ? prepareWrite(
+            NO_STAGES,
+            catalog.beginCreateDatabase(create.name(), create.properties(), context.getJob()))
+        : NO_EFFECT;
+  }
+
+  /** A missing database is no error. */
+  PreparedJob dropDatabase(String name) {
+    if (!(context.getCatalogs().findCatalog(name) instanceof ExternalCatalog catalog
+        && catalog.storesDatabases()
+        && catalog.hasDatabase(name))) {
+      return PreparedJob.ofChange(new CatalogChange.DropDatabase(name));
+    }
+    if (context.listEntries().keySet().stream()
+        .anyMatch(table -> TableScope.getDatabase(table).equals(name))) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "Database %s is in the catalog %s, but has tables in Willow's own catalog. First drop those"
+              .formatted(name, catalog.getName()));
+    }
+    return prepareWrite(NO_STAGES, catalog.beginDropDatabase(name, context.getJob()));
+  }
+
   PreparedJob writeRows(JobPlan plan, WriteMode mode) {
     return prepareWrite(plan, context.getTable(getTargetName()).beginWrite(mode));
+  }
+
+  PreparedJob insertRows(JobPlan plan, WriteMode mode, Map<String, String> partitionConstants) {
+    return prepareWrite(
+        plan, context.getTable(getTargetName()).beginInsert(mode, partitionConstants));
+  }
+
+  /** Willow's own catalog shares such a name, and has precedence. */
+  private boolean isInDefaultCatalog(String name) {
+    return context.getCatalogs().findCatalog(name) instanceof ExternalCatalog catalog
+        && catalog.getName().equals(ExternalCatalog.DEFAULT_NAME);
   }
 
   PreparedJob writeDirectory(JobPlan plan, TableSpec spec) {
@@ -114,7 +160,8 @@ final class TableStatements {
             ErrorCode.TABLE_ALREADY_EXISTS, "Table " + rename.name() + " already exists");
       }
       if (request.tables().containsKey(getTargetName())) {
-        if (context.getCatalogs().isOutsideName(rename.name())) {
+        if (context.getCatalogs().isOutsideName(rename.name())
+            && !isInDefaultCatalog(rename.name())) {
           throw new WillowException(
               ErrorCode.UNSUPPORTED,
               "Cannot move table " + getTargetName() + " to another catalog as " + rename.name());

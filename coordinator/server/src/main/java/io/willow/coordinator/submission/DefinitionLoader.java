@@ -1,5 +1,6 @@
 package io.willow.coordinator.submission;
 
+import io.willow.api.ApiException;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.catalog.CatalogManager;
 import io.willow.coordinator.planning.NameDefinitions;
@@ -10,16 +11,21 @@ import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.spi.ExternalCatalog;
+import io.willow.spi.ExternalEntry;
 import io.willow.spi.TableRecord;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.script.CacheScope;
 import io.willow.sql.session.TableScope;
+import io.willow.sql.statement.ExternalViews;
 import io.willow.sql.statement.SqlPlanner;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -80,12 +86,21 @@ public final class DefinitionLoader {
     List<String> pending = new ArrayList<>(names);
     while (!pending.isEmpty()) {
       List<String> batch = pending.stream().distinct().toList();
-      for (Definitions definitions :
-          access.callOnLoop(() -> batch.stream().map(name -> findDefinitions(name)).toList())) {
+      List<Definitions> loaded =
+          access.callOnLoop(() -> batch.stream().map(this::findDefinitions).toList());
+      // Read second, so that a job that ends meanwhile is seen in one of the two.
+      Map<String, ExternalEntry> externalEntries = describeExternalEntries(loaded);
+      for (Definitions definitions : loaded) {
         List<String> inputs = new ArrayList<>(definitions.storedInputs());
         definitions.writes().stream()
             .filter(PendingWrite::createsView)
             .forEach(write -> inputs.addAll(write.inputs()));
+        if (externalEntries.get(definitions.name()) instanceof ExternalEntry entry) {
+          Optional.ofNullable(entry.view())
+              .map(ExternalViews::listInputs)
+              .ifPresent(inputs::addAll);
+          definitions.locations().addAll(entry.locations());
+        }
         viewInputs.put(definitions.name(), inputs);
         locations.put(definitions.name(), List.copyOf(definitions.locations()));
         if (definitions.table() instanceof TableVersion table) {
@@ -115,6 +130,24 @@ public final class DefinitionLoader {
               ? CacheScope.NameKind.TABLE
               : CacheScope.NameKind.DIRECTORY;
         });
+  }
+
+  private Map<String, ExternalEntry> describeExternalEntries(List<Definitions> loaded) {
+    Map<String, ExternalEntry> entries = new HashMap<>();
+    for (ExternalCatalog catalog : catalogs.listCatalogs()) {
+      try {
+        entries.putAll(
+            catalog.describeEntries(
+                loaded.stream()
+                    .filter(definitions -> definitions.table() == null)
+                    .map(Definitions::name)
+                    .filter(name -> catalog.equals(catalogs.findCatalog(name)))
+                    .toList()));
+      } catch (UncheckedIOException e) {
+        throw new ApiException(ApiException.Kind.UNAVAILABLE, String.valueOf(e.getMessage()), e);
+      }
+    }
+    return entries;
   }
 
   private Definitions findDefinitions(String name) {

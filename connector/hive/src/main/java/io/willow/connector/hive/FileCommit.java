@@ -1,0 +1,201 @@
+package io.willow.connector.hive;
+
+import com.google.gson.Gson;
+import io.trino.hive.thrift.metastore.Table;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.plan.file.TableTarget;
+import io.willow.plan.file.WrittenFile;
+import io.willow.spi.CommitLog;
+import io.willow.spi.Connector;
+import io.willow.spi.ExternalTransaction;
+import io.willow.spi.JobContext;
+import io.willow.spi.TableRecord;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits files through the directory connector, and then registers them in the metastore.
+ *
+ * <p>The commit of the files decides the job's outcome. Its intent also has the metastore's steps,
+ * which any driver then completes. So a partition never appears before its files.
+ *
+ * @param write null if no file changes
+ */
+record FileCommit(
+    Metastore metastore,
+    JobContext job,
+    @Nullable ExternalTransaction write,
+    Function<List<WrittenFile>, Plan> planner)
+    implements ExternalTransaction {
+  static final String PLAN = "metastore.plan";
+  private static final String HAS_FILES = "metastore.has-files";
+
+  /** Present while a request to drop partitions may be in transit. */
+  private static final String DROP_SENT = "metastore.drop-sent";
+
+  private static final Gson GSON = new Gson();
+
+  /**
+   * The metastore's steps. The names of the components are stored in the log.
+   *
+   * @param identity of an existing table; see {@link Metastore#getIdentity}
+   * @param createdTable the table to create; see {@link TableEntries#encodeTable}
+   */
+  record Plan(
+      String table,
+      @Nullable String identity,
+      @Nullable String createdTable,
+      PartitionChanges partitions) {}
+
+  @Override
+  public TableTarget getTarget() {
+    return write == null ? TableTarget.STORE : write.getTarget();
+  }
+
+  @Override
+  public void commit(List<WrittenFile> files, CommitLog log) {
+    Plan plan = planner.apply(files);
+    IntentLog intentLog =
+        new IntentLog(
+            log,
+            Map.of(
+                HiveConnector.CATALOG,
+                metastore.catalog(),
+                PLAN,
+                GSON.toJson(plan),
+                HAS_FILES,
+                Boolean.toString(write != null)));
+    if (write != null) {
+      write.commit(files, intentLog);
+    }
+    applyPlan(metastore, plan, intentLog, job);
+  }
+
+  @Override
+  public void deleteWrittenFiles() {
+    if (write != null) {
+      write.deleteWrittenFiles();
+    }
+  }
+
+  static boolean recoverCommit(
+      Metastore metastore,
+      Connector directories,
+      Map<String, String> intent,
+      JobContext job,
+      CommitLog log) {
+    IntentLog intentLog = new IntentLog(log, intent);
+    boolean hasFiles = Boolean.parseBoolean(intent.get(HAS_FILES));
+    boolean isDropSent = intent.containsKey(DROP_SENT);
+    if (!isDropSent && !(hasFiles && directories.recoverCommit(intent, job, intentLog))) {
+      return false;
+    }
+    Plan plan = GSON.fromJson(intent.get(PLAN), Plan.class);
+    try {
+      applyPlan(metastore, plan, intentLog, job);
+      return true;
+    } catch (WillowException | UncheckedIOException e) {
+      if (e instanceof UncheckedIOException && !log.isCancelled()) {
+        throw e;
+      }
+      throw new WillowException(
+          ErrorCode.COMMIT_OUTCOME_UNKNOWN,
+          (hasFiles
+                  ? "The files of table %s are committed, but its entries in the metastore are incomplete: %s"
+                  : "The change of table %s may be incomplete: %s")
+              .formatted(plan.table, e.getMessage()),
+          e);
+    }
+  }
+
+  private static void applyPlan(Metastore metastore, Plan plan, IntentLog log, JobContext job) {
+    if (plan.createdTable == null && plan.partitions.equals(PartitionChanges.NONE)) {
+      return;
+    }
+    // A former driver that resumes must not repeat these steps after later jobs.
+    log.confirmDriver();
+    if (plan.createdTable != null) {
+      metastore.createTable(TableEntries.decodeTable(plan.createdTable));
+    }
+    Table table = metastore.findTable(TableKey.parseName(plan.table));
+    if (table == null
+        || (plan.identity != null && !plan.identity.equals(Metastore.getIdentity(table)))) {
+      throw new WillowException(
+          ErrorCode.FILE_CHANGED,
+          "Table " + plan.table + " was dropped or renamed during the commit");
+    }
+    TablePartitions partitions = new TablePartitions(metastore, table);
+    partitions.addPartitions(plan.partitions.added(), job);
+    dropPartitions(partitions, plan.partitions.dropped(), log);
+  }
+
+  /**
+   * The metastore has no conditional request for partitions, so a delayed copy would drop one that
+   * a later job has added again. The job therefore succeeds only once no copy is in transit: after
+   * a reply, or once the request's effect shows.
+   */
+  private static void dropPartitions(
+      TablePartitions partitions, List<String> names, IntentLog log) {
+    if (partitions.findPartitions(names).findAny().isEmpty()) {
+      return;
+    }
+    if (log.intent.containsKey(DROP_SENT)) {
+      throw new WillowException(
+          ErrorCode.COMMIT_OUTCOME_UNKNOWN,
+          "The metastore has neither answered nor applied the request to drop partition %s, and may still apply it. Make sure that it does not before you write that partition again"
+              .formatted(names.getFirst()));
+    }
+    try {
+      partitions.dropPartitions(names, () -> log.setDropSent(true));
+    } catch (WillowException | UncheckedIOException e) {
+      if (partitions.findPartitions(names).findAny().isEmpty()) {
+        return;
+      }
+      if (!(e.getCause() instanceof MetastoreClient.NoReplyException)) {
+        log.setDropSent(false);
+      }
+      throw e;
+    }
+  }
+
+  /** Adds the plan to the directory connector's intent, and hides Willow's own catalog from it. */
+  private static final class IntentLog extends ForwardingCommitLog {
+    private final Map<String, String> intent;
+
+    IntentLog(CommitLog delegate, Map<String, String> intent) {
+      super(delegate);
+      this.intent = new TreeMap<>(intent);
+    }
+
+    @Override
+    public void beginAttempt(String connector, Map<String, String> directoryIntent) {
+      intent.putAll(directoryIntent);
+      delegate.beginAttempt(HiveConnector.NAME, new TreeMap<>(intent));
+    }
+
+    void confirmDriver() {
+      var _ = delegate.readRecord();
+    }
+
+    void setDropSent(boolean isSent) {
+      intent.compute(DROP_SENT, (_, _) -> isSent ? "true" : null);
+      beginAttempt(HiveConnector.NAME, Map.of());
+    }
+
+    @Override
+    public @Nullable TableRecord readRecord() {
+      return null;
+    }
+
+    @Override
+    public boolean trySwapRecord(
+        @Nullable TableRecord expected, @Nullable TableRecord replacement) {
+      return true;
+    }
+  }
+}

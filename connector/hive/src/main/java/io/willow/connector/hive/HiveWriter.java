@@ -1,0 +1,342 @@
+package io.willow.connector.hive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.trino.hive.thrift.metastore.Partition;
+import io.trino.hive.thrift.metastore.Table;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.connector.directory.RegisteredFiles;
+import io.willow.plan.file.WrittenFile;
+import io.willow.spi.ExternalTransaction;
+import io.willow.spi.JobContext;
+import io.willow.spi.TableChange;
+import io.willow.spi.TableSpec;
+import io.willow.spi.Transaction;
+import io.willow.spi.WriteMode;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans one job's change of a table's files and partitions.
+ *
+ * @param spec has the spelling of the partition columns in new directories
+ */
+record HiveWriter(
+    Metastore metastore,
+    TableLayout layout,
+    TableSpec spec,
+    RegisteredFiles files,
+    JobContext job) {
+  private TablePartitions getPartitions() {
+    return new TablePartitions(metastore, layout.table());
+  }
+
+  Transaction beginInsert(WriteMode mode, Map<String, String> constants) {
+    layout.checkWritable();
+    if (!layout.hasRegisteredPartitions()) {
+      return createCommit(files.beginInsert(spec, mode), _ -> PartitionChanges.NONE);
+    }
+    Function<Map<String, String>, String> formatter = files.createPathFormatter(spec);
+    Set<String> staticPaths =
+        constants.size() == spec.partitionFields().size()
+            ? Set.of(formatter.apply(constants))
+            : Set.of();
+    for (String path : staticPaths) {
+      for (Partition partition :
+          getPartitions().findPartitions(List.of(getPartitions().toName(path))).toList()) {
+        checkFormat(partition);
+        if (!hasLocation(partition, path)) {
+          return beginRelocatedInsert(partition, mode);
+        }
+      }
+    }
+    return createCommit(
+        files.beginInsert(spec, mode),
+        written -> {
+          Set<String> paths = new TreeSet<>(staticPaths);
+          written.stream()
+              .map(WrittenFile::partitionValues)
+              .distinct()
+              .map(formatter)
+              .forEach(paths::add);
+          Map<String, String> added = prepareWrittenPartitions(paths);
+          Set<String> dropped = new TreeSet<>();
+          if (mode instanceof WriteMode.Overwrite overwrite && staticPaths.isEmpty()) {
+            dropped.addAll(listMatchingNames(overwrite));
+            paths.forEach(path -> dropped.remove(getPartitions().toName(path)));
+          }
+          return new PartitionChanges(added, List.copyOf(dropped));
+        });
+  }
+
+  /** Writes a partition with a location of its own like a table without partitions. */
+  private Transaction beginRelocatedInsert(Partition partition, WriteMode mode) {
+    TableSpec directory =
+        new TableSpec(
+            new Schema(layout.columns().getDataColumns()),
+            List.of(),
+            spec.format(),
+            metastore.toStoreLocation(partition.getSd().getLocation()),
+            spec.properties(),
+            false);
+    String name = getPartitions().formatName(partition.getValues());
+    return createCommit(
+        files.beginInsert(
+            directory,
+            mode instanceof WriteMode.Overwrite ? new WriteMode.Overwrite(Map.of()) : mode),
+        _ -> {
+          List<Partition> current = getPartitions().findPartitions(List.of(name)).toList();
+          if (current.isEmpty()
+              || !current
+                  .getFirst()
+                  .getSd()
+                  .getLocation()
+                  .equals(partition.getSd().getLocation())) {
+            throw new WillowException(
+                ErrorCode.FILE_CHANGED,
+                "Partition %s of table %s was dropped or moved while the job was running"
+                    .formatted(name, layout.getKey()));
+          }
+          getPartitions().removeStatistics(current);
+          return PartitionChanges.NONE;
+        });
+  }
+
+  /**
+   * Checks the existing partitions among {@code paths}, and returns the locations of the others by
+   * name.
+   */
+  private Map<String, String> prepareWrittenPartitions(Set<String> paths) {
+    Map<String, String> pathsByName = new TreeMap<>();
+    paths.forEach(path -> pathsByName.put(getPartitions().toName(path), path));
+    List<Partition> existing =
+        getPartitions().findPartitions(List.copyOf(pathsByName.keySet())).toList();
+    for (Partition partition : existing) {
+      checkFormat(partition);
+      if (!hasLocation(
+          partition,
+          requireNonNull(pathsByName.remove(getPartitions().formatName(partition.getValues()))))) {
+        throw createPartitionError(
+            partition,
+            "has its own location "
+                + partition.getSd().getLocation()
+                + ". Write it with an INSERT that gives every partition column a constant");
+      }
+    }
+    getPartitions().removeStatistics(existing);
+    pathsByName.replaceAll((_, path) -> layout.uri() + "/" + path);
+    return pathsByName;
+  }
+
+  private boolean hasLocation(Partition partition, String path) {
+    return metastore
+        .toStoreLocation(partition.getSd().getLocation())
+        .equals(spec.location() + "/" + path);
+  }
+
+  private void checkFormat(Partition partition) {
+    if (!layout.readFormat(partition).equals(layout.format())) {
+      throw createPartitionError(
+          partition,
+          "has another format or other delimiters than the table. Drop the partition first");
+    }
+  }
+
+  private WillowException createPartitionError(Partition partition, String problem) {
+    return new WillowException(
+        ErrorCode.UNSUPPORTED,
+        "Partition %s of table %s %s"
+            .formatted(
+                getPartitions().formatName(partition.getValues()), layout.getKey(), problem));
+  }
+
+  private List<String> listMatchingNames(WriteMode.Overwrite overwrite) {
+    return listNames(
+        values -> values.entrySet().containsAll(overwrite.partitionValues().entrySet()));
+  }
+
+  private List<String> listNames(Predicate<Map<String, String>> filter) {
+    Function<String, Map<String, String>> parser = files.createValueParser(spec);
+    return getPartitions().listNames().stream()
+        .filter(name -> filter.test(parser.apply(name)))
+        .toList();
+  }
+
+  /** As in Spark, the partitions stay. */
+  Transaction beginTruncation(WriteMode.Overwrite truncation) {
+    if (!TableLayout.ownsFiles(layout.table())) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "Cannot truncate table " + layout.getKey() + ", which is external");
+    }
+    return createCommit(
+        files.beginInsert(spec, truncation),
+        _ -> {
+          if (layout.hasRegisteredPartitions()) {
+            List<Partition> emptied =
+                getPartitions().findPartitions(listMatchingNames(truncation)).toList();
+            emptied.stream()
+                .filter(partition -> findOwnPath(partition) == null)
+                .findFirst()
+                .ifPresent(
+                    partition -> {
+                      throw createPartitionError(
+                          partition, "has its own location, so it cannot be truncated");
+                    });
+            getPartitions().removeStatistics(emptied);
+          }
+          return PartitionChanges.NONE;
+        });
+  }
+
+  /**
+   * Returns the relative path of a partition that is in its own directory beneath the table's, or
+   * null.
+   */
+  private @Nullable String findOwnPath(Partition partition) {
+    String location = metastore.toStoreLocation(partition.getSd().getLocation());
+    String prefix = spec.location() + "/";
+    return location.startsWith(prefix)
+            && location.substring(prefix.length()) instanceof String path
+            && path.split("/", -1).length == partition.getValuesSize()
+            && RegisteredFiles.parsePath(path).equals(partition.getValues())
+        ? path
+        : null;
+  }
+
+  private void checkRegisteredPartitions() {
+    if (!layout.hasRegisteredPartitions()) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY, "The metastore keeps no partitions of table " + layout.getKey());
+    }
+  }
+
+  Transaction beginAddPartitions(TableChange.AddPartitions add) {
+    checkRegisteredPartitions();
+    if (add.ifExists() == TableChange.ExistingPartition.REPLACE) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "SET LOCATION is not supported for a partition in a Hive Metastore. Use DROP PARTITION and ADD PARTITION");
+    }
+    Function<Map<String, String>, String> formatter = files.createPathFormatter(spec);
+    Map<String, String> uris = new TreeMap<>();
+    add.locations()
+        .forEach(
+            (values, given) -> {
+              String path = formatter.apply(values);
+              String location = given.isEmpty() ? path : given;
+              // As in Spark, a relative location is beneath the table's.
+              String uri =
+                  Metastore.toUri(
+                      location.matches("/.*|\\p{Alpha}[\\w+.-]*:/.*")
+                          ? location
+                          : layout.uri() + "/" + location);
+              metastore.checkAllowed(uri);
+              uris.put(getPartitions().toName(path), uri);
+            });
+    if (add.ifExists() == TableChange.ExistingPartition.FAIL) {
+      // An earlier driver of this job may have added some.
+      getPartitions()
+          .findPartitions(uris.keySet())
+          .filter(
+              partition -> !job.id().equals(partition.getParameters().get(Metastore.JOB_PARAMETER)))
+          .findFirst()
+          .ifPresent(
+              partition -> {
+                throw new WillowException(
+                    ErrorCode.INVALID_QUERY,
+                    "Partition %s of table %s already exists"
+                        .formatted(
+                            getPartitions().formatName(partition.getValues()), layout.getKey()));
+              });
+    }
+    return beginAdditions(uris);
+  }
+
+  Transaction beginRecoverPartitions() {
+    checkRegisteredPartitions();
+    Map<String, String> uris = new TreeMap<>();
+    files
+        .discoverPartitions(spec)
+        .forEach(path -> uris.put(getPartitions().toName(path), layout.uri() + "/" + path));
+    getPartitions().listNames().forEach(uris::remove);
+    return beginAdditions(uris);
+  }
+
+  /** Adding is idempotent, so a later driver simply repeats it. */
+  private Transaction beginAdditions(Map<String, String> uris) {
+    return new EntryCommit(
+        metastore,
+        layout.getKey(),
+        EntryCommit.Operation.REPEATABLE,
+        Map.of(),
+        _ -> getPartitions().addPartitions(uris, job));
+  }
+
+  /** Deletes only the files that a managed table has in the partitions' default directories. */
+  Transaction beginDropPartitions(TableChange.DropPartitions drop) {
+    checkRegisteredPartitions();
+    List<String> names =
+        listNames(
+            values -> values.size() == spec.partitionFields().size() && drop.filter().test(values));
+    List<String> paths =
+        TableLayout.ownsFiles(layout.table())
+            ? getPartitions()
+                .findPartitions(names)
+                .flatMap(partition -> Stream.ofNullable(findOwnPath(partition)))
+                .toList()
+            : List.of();
+    return createCommit(
+        paths.isEmpty() ? null : files.beginDeletion(spec, paths),
+        _ -> new PartitionChanges(Map.of(), names));
+  }
+
+  /** {@code planner} runs just before the commit of the files, and may still refuse it. */
+  private Transaction createCommit(
+      @Nullable ExternalTransaction write, Function<List<WrittenFile>, PartitionChanges> planner) {
+    return new FileCommit(
+        metastore,
+        job,
+        write,
+        written -> {
+          Table current = metastore.findTable(layout.getKey());
+          if (current == null
+              || !Metastore.getIdentity(current).equals(Metastore.getIdentity(layout.table()))
+              || !hasSameFiles(TableLayout.readLayout(current))) {
+            throw new WillowException(
+                ErrorCode.FILE_CHANGED,
+                "Table "
+                    + layout.getKey()
+                    + " was dropped, or its location, format or columns changed, while the job was running");
+          }
+          PartitionChanges changes = planner.apply(written);
+          Table changed = current.deepCopy();
+          if (TableStatistics.removeStatistics(changed.getParameters())) {
+            metastore.alterTable(current, changed, job.id() + " statistics " + UUID.randomUUID());
+          }
+          return new FileCommit.Plan(
+              layout.getKey().toString(), Metastore.getIdentity(current), null, changes);
+        });
+  }
+
+  /** Added columns are NULL in the new files. */
+  private boolean hasSameFiles(TableLayout current) {
+    List<Field> columns = current.columns().getDataColumns();
+    List<Field> planned = layout.columns().getDataColumns();
+    return current.uri().equals(layout.uri())
+        && current.format().equals(layout.format())
+        && columns.subList(0, Math.min(columns.size(), planned.size())).equals(planned)
+        && current.columns().getPartitionFields().equals(layout.columns().getPartitionFields());
+  }
+}

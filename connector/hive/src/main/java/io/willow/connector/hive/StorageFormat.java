@@ -1,0 +1,150 @@
+package io.willow.connector.hive;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.trino.hive.thrift.metastore.FieldSchema;
+import io.trino.hive.thrift.metastore.SerDeInfo;
+import io.trino.hive.thrift.metastore.StorageDescriptor;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the files of a table or partition are read.
+ *
+ * @param name as in {@link TableSpec#format}
+ */
+record StorageFormat(String name, Map<String, String> options) {
+  private static final String IO = "org.apache.hadoop.hive.ql.io.";
+  private static final String SERDE = "org.apache.hadoop.hive.serde2.";
+  private static final String TEXT_INPUT = "org.apache.hadoop.mapred.TextInputFormat";
+  private static final String TEXT_OUTPUT = IO + "HiveIgnoreKeyTextOutputFormat";
+  private static final String LAZY_SERDE = SERDE + "lazy.LazySimpleSerDe";
+
+  /** The classes of a format in Hive. */
+  record HiveClasses(String format, String serde, String input, String output) {
+    StorageDescriptor createDescriptor(
+        List<FieldSchema> columns, @Nullable String location, Map<String, String> options) {
+      StorageDescriptor descriptor = new StorageDescriptor();
+      descriptor.setCols(columns);
+      descriptor.setLocation(location);
+      descriptor.setInputFormat(input);
+      descriptor.setOutputFormat(output);
+      descriptor.setNumBuckets(-1);
+      descriptor.setSerdeInfo(new SerDeInfo(null, serde, options));
+      descriptor.setBucketCols(List.of());
+      descriptor.setSortCols(List.of());
+      descriptor.setParameters(Map.of());
+      return descriptor;
+    }
+  }
+
+  /** What Spark stores for a view, and for a table that Hive cannot read. */
+  static final HiveClasses PLACEHOLDER =
+      new HiveClasses(
+          "",
+          LAZY_SERDE,
+          "org.apache.hadoop.mapred.SequenceFileInputFormat",
+          IO + "HiveSequenceFileOutputFormat");
+
+  static final HiveClasses ICEBERG =
+      new HiveClasses(
+          "iceberg",
+          LAZY_SERDE,
+          "org.apache.hadoop.mapred.FileInputFormat",
+          "org.apache.hadoop.mapred.FileOutputFormat");
+
+  private static final List<HiveClasses> CLASSES =
+      List.of(
+          new HiveClasses(
+              "parquet",
+              IO + "parquet.serde.ParquetHiveSerDe",
+              IO + "parquet.MapredParquetInputFormat",
+              IO + "parquet.MapredParquetOutputFormat"),
+          new HiveClasses(
+              "parquet",
+              "parquet.hive.serde.ParquetHiveSerDe",
+              "parquet.hive.DeprecatedParquetInputFormat",
+              ""),
+          new HiveClasses(
+              "orc", IO + "orc.OrcSerde", IO + "orc.OrcInputFormat", IO + "orc.OrcOutputFormat"),
+          new HiveClasses(
+              "avro",
+              SERDE + "avro.AvroSerDe",
+              IO + "avro.AvroContainerInputFormat",
+              IO + "avro.AvroContainerOutputFormat"),
+          new HiveClasses("textfile", LAZY_SERDE, TEXT_INPUT, TEXT_OUTPUT),
+          new HiveClasses("opencsv", SERDE + "OpenCSVSerde", TEXT_INPUT, TEXT_OUTPUT),
+          new HiveClasses(
+              "json", "org.apache.hive.hcatalog.data.JsonSerDe", TEXT_INPUT, TEXT_OUTPUT),
+          new HiveClasses("json", SERDE + "JsonSerDe", TEXT_INPUT, TEXT_OUTPUT));
+
+  static Optional<HiveClasses> findClasses(String format) {
+    return CLASSES.stream().filter(classes -> classes.format.equals(format)).findFirst();
+  }
+
+  /** As in Hive, {@code tableParameters} prevail over the serializer's. */
+  static StorageFormat readHiveFormat(
+      Object subject, StorageDescriptor storage, Map<String, String> tableParameters) {
+    String serde = storage.getSerdeInfo().getSerializationLib();
+    String format =
+        CLASSES.stream()
+            .filter(
+                classes ->
+                    classes.serde.equals(serde) && classes.input.equals(storage.getInputFormat()))
+            .map(HiveClasses::format)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new WillowException(
+                        ErrorCode.UNSUPPORTED,
+                        "%s has the serializer %s and the input format %s, which are not supported"
+                            .formatted(subject, serde, storage.getInputFormat())));
+    if (storage.isStoredAsSubDirectories()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED, subject + " is STORED AS DIRECTORIES, which is not supported");
+    }
+    Map<String, String> options =
+        new TreeMap<>(requireNonNullElse(storage.getSerdeInfo().getParameters(), Map.of()));
+    options.putAll(tableParameters);
+    options.keySet().removeIf(key -> !isSerializerOption(key));
+    // Hive's default, which Spark sets to the field delimiter.
+    options.remove("serialization.format", options.getOrDefault("field.delim", "1"));
+    if (format.equals("json")) {
+      options.put("case.insensitive", "true");
+    } else if (format.equals("avro")) {
+      options.put("avro.hive-serde", "true");
+    }
+    return new StorageFormat(format, options);
+  }
+
+  /** Hive ignores Spark's options, such as {@code header}, which have no dot. */
+  static boolean isSerializerOption(String key) {
+    return (key.contains(".") && !key.matches("(spark|willow)\\..*"))
+        || key.matches("(?i)(separator|quote|escape)char");
+  }
+
+  static StorageFormat readDataSourceFormat(
+      Object subject, String provider, StorageDescriptor storage) {
+    String format =
+        provider
+            .toLowerCase(Locale.ROOT)
+            .replaceFirst(
+                "^(com\\.databricks\\.spark|org\\.apache\\.spark\\.sql(\\.execution\\.datasources|\\.hive)?)\\.(\\w+)(\\.\\w+)?$",
+                "$3");
+    if (!format.matches("parquet|orc|avro|csv|json|text")) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "%s is USING %s, which is not supported".formatted(subject, provider));
+    }
+    Map<String, String> options =
+        new TreeMap<>(requireNonNullElse(storage.getSerdeInfo().getParameters(), Map.of()));
+    options.keySet().removeIf(key -> key.matches("(?i)path|serialization\\.format"));
+    return new StorageFormat(format, options);
+  }
+}

@@ -1,0 +1,223 @@
+package io.willow.connector.hive;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParseException;
+import com.google.gson.JsonParser;
+import com.google.gson.JsonPrimitive;
+import io.trino.hive.thrift.metastore.FieldSchema;
+import io.trino.hive.thrift.metastore.Table;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.spi.TableSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The columns of a table or view. Spark keeps their exact names and types in table parameters,
+ * beside the lower-case columns that Hive sees.
+ *
+ * @param schema with the partition columns last
+ * @param rules the lengths, defaults and comments, by {@link TableSpec#formatColumnProperty}
+ */
+record TableColumns(Schema schema, List<String> partitionColumns, Map<String, String> rules) {
+  private static final String SCHEMA = "spark.sql.sources.schema";
+
+  /** The length of a parameter's value in the databases of older metastores. */
+  private static final int MAX_PART_LENGTH = 4000;
+
+  /** Willow's rules by the keys of a column's metadata in Spark. */
+  private static final Map<String, String> RULES =
+      Map.of(
+          "comment",
+          "comment",
+          "__CHAR_VARCHAR_TYPE_STRING",
+          "type",
+          "CURRENT_DEFAULT",
+          "default",
+          "EXISTS_DEFAULT",
+          TableSpec.INITIAL_DEFAULT);
+
+  /** As in Spark, the columns that Hive sees prevail unless the table {@code isDataSource}. */
+  static TableColumns readColumns(Table table, boolean isDataSource) {
+    TableColumns hive = readHiveColumns(table);
+    try {
+      return readSparkColumns(table) instanceof TableColumns spark
+              && (isDataSource || spark.formatSignature().equals(hive.formatSignature()))
+          ? spark
+          : hive;
+    } catch (JsonParseException | IllegalStateException e) {
+      throw new WillowException(
+          ErrorCode.CORRUPT_FILE,
+          "The parameter %s of table %s is not a schema: %s"
+              .formatted(SCHEMA, TableKey.fromTable(table), e.getMessage()),
+          e);
+    }
+  }
+
+  static boolean hasSparkSchema(Table table) {
+    return table.getParameters().containsKey(SCHEMA)
+        || table.getParameters().containsKey(SCHEMA + ".numParts");
+  }
+
+  private String formatSignature() {
+    return schema.fields().stream()
+        .map(
+            column ->
+                column.name()
+                    + " "
+                    + HiveTypes.formatHiveType(column.type()).replace("timestamp_ntz", "timestamp"))
+        .toList()
+        .toString()
+        .toLowerCase(Locale.ROOT);
+  }
+
+  private static TableColumns readHiveColumns(Table table) {
+    List<Field> fields = new ArrayList<>();
+    Map<String, String> rules = new TreeMap<>();
+    List<FieldSchema> keys = requireNonNullElse(table.getPartitionKeys(), List.of());
+    for (FieldSchema column :
+        Stream.concat(table.getSd().getCols().stream(), keys.stream()).toList()) {
+      fields.add(new Field(column.getName(), HiveTypes.parseHiveType(column.getType())));
+      if (HiveTypes.STRING_WITH_LENGTH.matcher(column.getType()).matches()) {
+        rules.put(TableSpec.formatColumnProperty(column.getName(), "type"), column.getType());
+      }
+      if (column.isSetComment()) {
+        rules.put(TableSpec.formatColumnProperty(column.getName(), "comment"), column.getComment());
+      }
+    }
+    return new TableColumns(
+        new Schema(fields), keys.stream().map(FieldSchema::getName).toList(), rules);
+  }
+
+  private static @Nullable TableColumns readSparkColumns(Table table) {
+    if (!hasSparkSchema(table)) {
+      return null;
+    }
+    Map<String, String> parameters = table.getParameters();
+    String json =
+        parameters.getOrDefault(
+            SCHEMA, String.join("", readList(parameters, SCHEMA + ".numParts", SCHEMA + ".part.")));
+    List<Field> fields = new ArrayList<>();
+    Map<String, String> rules = new TreeMap<>();
+    for (JsonElement element :
+        JsonParser.parseString(json).getAsJsonObject().getAsJsonArray("fields")) {
+      Field column = HiveTypes.parseJsonField(element.getAsJsonObject());
+      fields.add(column);
+      if (element.getAsJsonObject().get("metadata") instanceof JsonObject metadata) {
+        RULES.forEach(
+            (key, rule) -> {
+              if (metadata.get(key) instanceof JsonPrimitive value
+                  && (!rule.equals("type")
+                      || HiveTypes.STRING_WITH_LENGTH.matcher(value.getAsString()).matches())) {
+                rules.put(TableSpec.formatColumnProperty(column.name(), rule), value.getAsString());
+              }
+            });
+        if (metadata.has("CURRENT_DEFAULT")) {
+          rules.putIfAbsent(
+              TableSpec.formatColumnProperty(column.name(), TableSpec.INITIAL_DEFAULT), "NULL");
+        }
+      }
+    }
+    Schema declared = new Schema(fields);
+    List<Field> partitionFields = new ArrayList<>();
+    for (String name : readList(parameters, SCHEMA + ".numPartCols", SCHEMA + ".partCol.")) {
+      if (declared.indexOf(name) < 0) {
+        throw new IllegalStateException("it lacks the partition column " + name);
+      }
+      partitionFields.add(declared.field(declared.indexOf(name)));
+    }
+    fields.removeAll(partitionFields);
+    fields.addAll(partitionFields);
+    return new TableColumns(
+        new Schema(fields), partitionFields.stream().map(Field::name).toList(), rules);
+  }
+
+  static List<String> readList(Map<String, String> parameters, String countKey, String itemPrefix) {
+    return IntStream.range(
+            0, (int) Math.min(parameters.size(), Metastore.parseCount(parameters.get(countKey))))
+        .mapToObj(index -> parameters.getOrDefault(itemPrefix + index, ""))
+        .toList();
+  }
+
+  static void writeList(Table table, String countKey, String itemPrefix, List<String> items) {
+    if (!items.isEmpty()) {
+      table.putToParameters(countKey, Integer.toString(items.size()));
+    }
+    for (int index = 0; index < items.size(); index++) {
+      table.putToParameters(itemPrefix + index, items.get(index));
+    }
+  }
+
+  List<Field> getDataColumns() {
+    return schema.fields().subList(0, schema.size() - partitionColumns.size());
+  }
+
+  List<Field> getPartitionFields() {
+    return schema.fields().subList(schema.size() - partitionColumns.size(), schema.size());
+  }
+
+  List<FieldSchema> toHiveColumns(List<Field> columns) {
+    List<FieldSchema> converted = new ArrayList<>();
+    for (Field column : columns) {
+      String type =
+          rules.getOrDefault(
+              TableSpec.formatColumnProperty(column.name(), "type"),
+              HiveTypes.formatHiveType(column.type()));
+      converted.add(
+          new FieldSchema(
+              column.name().toLowerCase(Locale.ROOT),
+              type.replace("timestamp_ntz", "timestamp"),
+              rules.get(TableSpec.formatColumnProperty(column.name(), "comment"))));
+    }
+    return converted;
+  }
+
+  /** Replaces Spark's schema in the parameters of {@code table}. */
+  void writeSparkSchema(Table table) {
+    JsonArray fields = new JsonArray();
+    for (Field column : schema.fields()) {
+      JsonObject metadata = new JsonObject();
+      new TreeMap<>(RULES)
+          .forEach(
+              (key, rule) ->
+                  Optional.ofNullable(
+                          rules.get(TableSpec.formatColumnProperty(column.name(), rule)))
+                      .ifPresent(value -> metadata.addProperty(key, value)));
+      fields.add(HiveTypes.formatJsonField(column, metadata));
+    }
+    String json = "{\"type\":\"struct\",\"fields\":" + fields + "}";
+    table
+        .getParameters()
+        .keySet()
+        .removeIf(key -> key.matches(Pattern.quote(SCHEMA) + "(\\.numParts|\\.part\\.\\d+)?"));
+    if (json.length() <= MAX_PART_LENGTH) {
+      table.putToParameters(SCHEMA, json);
+    } else {
+      // Half as many code points, so that no part ends within a surrogate pair.
+      writeList(
+          table,
+          SCHEMA + ".numParts",
+          SCHEMA + ".part.",
+          Pattern.compile("(?s).{1," + MAX_PART_LENGTH / 2 + "}")
+              .matcher(json)
+              .results()
+              .map(java.util.regex.MatchResult::group)
+              .toList());
+    }
+    writeList(table, SCHEMA + ".numPartCols", SCHEMA + ".partCol.", partitionColumns);
+  }
+}

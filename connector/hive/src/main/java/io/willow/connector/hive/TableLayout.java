@@ -1,0 +1,166 @@
+package io.willow.connector.hive;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.trino.hive.thrift.metastore.Partition;
+import io.trino.hive.thrift.metastore.Table;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.TypeKind;
+import io.willow.columnar.WillowException;
+import io.willow.spi.PartitionField;
+import io.willow.spi.TableRecord;
+import io.willow.spi.TableSpec;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a metastore's entry says about a table of plain files, for Hive or as a Spark data source.
+ */
+record TableLayout(
+    Table table, TableColumns columns, StorageFormat format, String uri, boolean isDataSource) {
+  static final String PROVIDER = "spark.sql.sources.provider";
+  static final String PARTITION_PROVIDER = "spark.sql.partitionProvider";
+  static final String OVERWRITE_MODE = "partitionOverwriteMode";
+  static final String COMMENT = "willow.comment";
+
+  /** The parameters that are not the user's properties. */
+  static final Pattern INTERNAL_PARAMETER =
+      Pattern.compile(
+          "spark\\.sql\\..*|willow\\..*|EXTERNAL|comment|transient_lastDdlTime|last_modified_(by|time)|"
+              + TableStatistics.HIVE_PARAMETERS);
+
+  /** Throws unless Willow reads the table's rows exactly. */
+  static TableLayout readLayout(Table table) {
+    String subject = "Table " + TableKey.fromTable(table);
+    Map<String, String> parameters = table.getParameters();
+    if (isTransactional(table)) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED, subject + " is transactional (Hive ACID), which is not supported");
+    }
+    if (parameters.get("storage_handler") instanceof String handler) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED, subject + " is STORED BY " + handler + ", which is not supported");
+    }
+    String provider = parameters.getOrDefault(PROVIDER, "hive");
+    boolean isDataSource = !provider.equalsIgnoreCase("hive");
+    StorageFormat format =
+        isDataSource
+            ? StorageFormat.readDataSourceFormat(subject, provider, table.getSd())
+            : StorageFormat.readHiveFormat(subject, table.getSd(), parameters);
+    TableColumns columns = TableColumns.readColumns(table, isDataSource);
+    if (columns.getDataColumns().isEmpty()
+        || (isDataSource && !TableColumns.hasSparkSchema(table))
+        || !(findUri(table) instanceof String uri)) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          subject + " has no columns or no location in the metastore. Create it again with both");
+    }
+    return new TableLayout(table, columns, format, uri, isDataSource);
+  }
+
+  static boolean isTransactional(Table table) {
+    return Boolean.parseBoolean(table.getParameters().get("transactional"));
+  }
+
+  /**
+   * Returns the location of the files. That of a data source is an option, since Hive's may be a
+   * placeholder.
+   */
+  static @Nullable String findUri(Table table) {
+    String uri =
+        table.getParameters().containsKey(PROVIDER) && findPathOption(table) instanceof String key
+            ? table.getSd().getSerdeInfo().getParameters().get(key)
+            : table.getSd().getLocation();
+    return uri == null ? null : Metastore.toUri(uri);
+  }
+
+  static @Nullable String findPathOption(Table table) {
+    return requireNonNullElse(
+            table.getSd().getSerdeInfo().getParameters(), Map.<String, String>of())
+        .keySet()
+        .stream()
+        .filter("path"::equalsIgnoreCase)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether dropping the table or a partition deletes its files. */
+  static boolean ownsFiles(Table table) {
+    return table.getTableType().equals("MANAGED_TABLE")
+        || Boolean.parseBoolean(table.getParameters().get("external.table.purge"));
+  }
+
+  TableKey getKey() {
+    return TableKey.fromTable(table);
+  }
+
+  /** False also for a data source of Spark 2.0 or earlier, whose directories are its partitions. */
+  boolean hasRegisteredPartitions() {
+    return !columns.partitionColumns().isEmpty()
+        && (!isDataSource || "catalog".equals(table.getParameters().get(PARTITION_PROVIDER)));
+  }
+
+  /** Spark reads all partitions of a data source alike. */
+  StorageFormat readFormat(Partition partition) {
+    return isDataSource
+        ? format
+        : StorageFormat.readHiveFormat(
+            "Partition " + partition.getValues() + " of table " + getKey(),
+            partition.getSd(),
+            table.getParameters());
+  }
+
+  TableSpec createSpec(String location, StorageFormat filesFormat) {
+    Map<String, String> properties = new TreeMap<>(filesFormat.options());
+    properties.putAll(columns.rules());
+    return new TableSpec(
+        columns.schema(),
+        columns.partitionColumns().stream().map(PartitionField::ofColumn).toList(),
+        filesFormat.name(),
+        location,
+        properties,
+        false);
+  }
+
+  /** Returns the properties that the planner applies and DESCRIBE shows. */
+  Map<String, String> listProperties() {
+    Map<String, String> properties = new TreeMap<>(table.getParameters());
+    properties
+        .keySet()
+        .removeIf(
+            key ->
+                INTERNAL_PARAMETER.matcher(key).matches() || key.equalsIgnoreCase(OVERWRITE_MODE));
+    properties.putAll(format.options());
+    properties.putAll(columns.rules());
+    Optional.ofNullable(table.getParameters().get("comment"))
+        .ifPresent(comment -> properties.put(COMMENT, comment));
+    if (!isDataSource && !columns.partitionColumns().isEmpty()) {
+      // Spark's Hive tables keep the partitions that receive no rows, whatever the session's mode.
+      properties.put(OVERWRITE_MODE, "dynamic");
+    }
+    properties.put(TableRecord.LOCATION, uri);
+    properties.put("provider", format.name());
+    return properties;
+  }
+
+  /** Throws if other engines would misread the files that Willow writes. */
+  void checkWritable() {
+    String problem = null;
+    if (table.getSd().getNumBuckets() > 0
+        || table.getParameters().containsKey("spark.sql.sources.schema.numBuckets")) {
+      problem = "it is bucketed, and Willow writes no buckets";
+    } else if (format.options().keySet().stream().anyMatch(key -> key.startsWith("avro.schema."))) {
+      problem = "it has an Avro schema of its own";
+    } else if (columns.schema().types().stream()
+        .anyMatch(type -> type.kind() == TypeKind.UNREADABLE)) {
+      problem = "the type of a column is not supported";
+    }
+    if (problem != null) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED, "Cannot write to table " + getKey() + ": " + problem);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The tables and views of a Hive Metastore. Their files belong to the other connectors. */
+package io.willow.connector.hive;

@@ -1,0 +1,32 @@
+# Commits and names in a Hive Metastore
+
+## Problem
+
+A metastore commit has two parts, files and entries, and the Thrift protocol has almost no conditional requests. The earlier work on REST catalogs showed what goes wrong: an error was taken for "not applied", and delayed requests met later tables.
+
+## Order of files and entries
+
+| Option | Result |
+|---|---|
+| Add partitions, then commit files | One atomic step for readers, but schedulers wait for a partition's existence and would read an empty one. A failed job leaves partitions behind. Not built. |
+| A new directory per commit, then `alter_partition` | The request is unconditional, so a delayed copy points back to deleted files. It is also a second commit protocol. Not built. |
+| Commit files, then add partitions | Chosen. The directory protocol's intent also carries the metastore's steps, which are idempotent, and any driver completes them. Willow's readers wait for the job's locks, so they see both parts. |
+
+The cost: a refusal after the files' commit cannot be rolled back. Names, types and the database are therefore checked before any task runs.
+
+## Delayed requests
+
+- `alter_table` takes an expected parameter value since 2.3.10 and 4.0. Every change sets `willow.job`, and expects its former value. `transient_lastDdlTime` is only the fallback: a table can be dropped and created again within one second.
+- `drop_table` has no condition. A conditional rename to a unique name comes first. Renaming into a temporary database would fence older servers too, but needs permission to create databases.
+- `drop_partitions_req` has no condition either. With `ifExists=false` it fails as a whole if one name is missing, so a unique guard partition would fence it. But Spark sees that partition, and its casts fail on a value that is no date; a delayed request to add the guard leaves it forever. `exchange_partition` to a temporary table moves the files of external tables. Chosen: the request is sent once and deletes no file, and the job is acknowledged only after a reply or a visible effect.
+- Iceberg's own Hive catalog uses the metastore's lock without the condition, or the reverse, so Willow uses both. The Iceberg connector is unchanged: it swaps a record through a `CommitLog` that writes to the metastore.
+
+`MetastoreFaultTest` applies seven faults to each update of nine kinds of commit, and two to each read that follows.
+
+## The default catalog
+
+Names are resolved and locked before the catalogs are known. A setting such as `default-catalog=hive` would give each table two names, `db.t` and `hive.db.t`, which locks would not match. So the default catalog is the one called `spark_catalog`, a prefix that name resolution already removes.
+
+## Planning one day of 100,000 partitions
+
+The estimator asked for the pruned fraction of each column's conjuncts alone. With `day = '...' AND id > 0` that listed every partition for `id`. For directory tables it now keeps the conjuncts on partition columns in each such question.

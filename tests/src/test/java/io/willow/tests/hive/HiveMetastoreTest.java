@@ -1,0 +1,237 @@
+package io.willow.tests.hive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trino.hive.thrift.metastore.Table;
+import io.willow.api.JobState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each engine reads what the other has defined and written. */
+@EnabledIfSystemProperty(named = "willow.spark.python", matches = ".+")
+class HiveMetastoreTest extends SparkMetastoreFixture {
+  private static final String VALUES =
+      "SELECT 1 AS Id, CAST(named_struct('Inner', array(1.5, 2.5)) AS STRUCT<Inner: ARRAY<DOUBLE>>) AS Nested, CAST(map('k', DATE '2026-01-01') AS MAP<STRING, DATE>) AS m, TIMESTAMP '2026-01-02 03:04:05' AS ts, 7 AS Hour";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"USING parquet", "STORED AS PARQUET", "USING json", "STORED AS TEXTFILE"})
+  void exchangesNestedTypes(String format) {
+    String table = "types_" + Integer.toHexString(format.hashCode());
+    execute("CREATE TABLE " + table + "_w " + format + " PARTITIONED BY (Hour) AS " + VALUES);
+    executeInSpark(
+        "CREATE TABLE " + table + "_s " + format + " PARTITIONED BY (Hour) AS " + VALUES);
+    for (String name : List.of(table + "_w", "spark_catalog.default." + table + "_s")) {
+      execute("INSERT INTO " + name + " " + VALUES);
+      assertBothRead(
+          "SELECT count(*), max(Nested.Inner[1]), max(m['k']), max(ts) FROM "
+              + name
+              + " WHERE hour = 7",
+          "2|2.5|2026-01-01|2026-01-02 03:04:05");
+      assertThat(queryRows("DESCRIBE " + name)).isEqualTo(querySpark("DESCRIBE " + name));
+    }
+  }
+
+  @Test
+  void keepsColumnRulesAndWideSchemas() {
+    String padding =
+        IntStream.range(0, 100)
+            .mapToObj(index -> ", column_" + index + " INT")
+            .collect(Collectors.joining());
+    String columns =
+        " (c CHAR(3) COMMENT 'code', v VARCHAR(2) DEFAULT 'x', n TIMESTAMP_NTZ"
+            + padding
+            + ") USING parquet COMMENT 'rules' TBLPROPERTIES ('team'='etl')";
+    execute("CREATE TABLE rules_w" + columns);
+    executeInSpark("CREATE TABLE rules_s" + columns);
+    for (String table : List.of("rules_w", "rules_s")) {
+      execute(
+          "INSERT INTO " + table + " (c) VALUES ('a')",
+          "ALTER TABLE " + table + " ADD COLUMNS (Later INT)",
+          "ALTER TABLE " + table + " SET TBLPROPERTIES ('tier'='1')");
+      executeInSpark("INSERT INTO " + table + " (c, later) VALUES ('b', 2)");
+      assertBothRead("SELECT c, v, later FROM " + table, "a  |x|null", "b  |x|2");
+      assertThat(querySpark("SHOW TBLPROPERTIES " + table)).contains("team|etl", "tier|1");
+      assertThat(queryRows("SHOW TBLPROPERTIES " + table)).containsExactly("team|etl", "tier|1");
+    }
+  }
+
+  @Test
+  void readsAndWritesOnlyRegisteredPartitions() {
+    executeInSpark(
+        "CREATE TABLE placed (a INT) PARTITIONED BY (p STRING) STORED AS TEXTFILE LOCATION '"
+            + directory
+            + "/placed'",
+        "ALTER TABLE placed ADD PARTITION (p='far') LOCATION '" + directory + "/far'",
+        "INSERT INTO placed VALUES (1, 'far'), (2, 'near')");
+    execute(
+        "INSERT INTO placed PARTITION (p='far') VALUES (3)",
+        "INSERT OVERWRITE DIRECTORY '" + directory + "/placed/p=new' STORED AS TEXTFILE SELECT 4");
+    assertBothRead("SELECT * FROM placed", "1|far", "2|near", "3|far");
+    assertFails("INSERT OVERWRITE placed VALUES (5, 'far')", "has its own location");
+    execute(
+        "MSCK REPAIR TABLE placed",
+        "INSERT OVERWRITE placed PARTITION (p='far') VALUES (6)",
+        "ALTER TABLE placed DROP PARTITION (p='near')");
+    assertBothRead("SELECT * FROM placed", "4|new", "6|far");
+    assertFails("ALTER TABLE placed ADD PARTITION (p='new')", "already exists");
+    execute("DROP TABLE placed");
+    assertThat(directory.resolve("placed/p=near")).isNotEmptyDirectory();
+    assertThat(directory.resolve("far")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void readsPartitionsInTheirOwnFormat() {
+    execute(
+        "CREATE TABLE migrated (a INT, b STRING) PARTITIONED BY (p INT) STORED AS TEXTFILE",
+        "INSERT INTO migrated VALUES (1, 'text', 1)",
+        "CREATE TABLE migrated_model (a INT, b STRING) STORED AS PARQUET");
+    callMetastore(
+        client -> {
+          Table table = client.getTable("default", "migrated");
+          table.setSd(client.getTable("default", "migrated_model").getSd());
+          table.getSd().setLocation("file:" + directory.resolve("warehouse/migrated"));
+          client.alterTable("default", "migrated", table);
+          return table;
+        });
+    execute("INSERT INTO migrated VALUES (2, 'parquet', 2)");
+    assertThat(queryRows("SELECT * FROM migrated")).containsExactly("1|text|1", "2|parquet|2");
+    assertFails("INSERT INTO migrated VALUES (3, 'x', 1)", "has another format");
+  }
+
+  @Test
+  void fetchesOnlyThePartitionsOfAFilter() {
+    execute(
+        "CREATE TABLE pruned USING parquet PARTITIONED BY (day, hour) AS SELECT id, DATE '2026-01-01' + CAST(id % 20 AS INT) AS day, CAST(id % 3 AS INT) AS hour FROM range(60)");
+    List<Integer> partitionCounts = new CopyOnWriteArrayList<>();
+    proxy.setInterceptor(
+        request -> {
+          MetastoreProxy.Message reply = proxy.forwardRequest(request);
+          if (request.header().name.startsWith("get_partitions")) {
+            partitionCounts.add(
+                new String(reply.bytes(), UTF_8).split("/pruned/day=", -1).length - 1);
+          }
+          return reply;
+        });
+    assertThat(
+            queryRows(
+                "SELECT count(*) FROM pruned a JOIN range(100) b ON a.id = b.id WHERE day = '2026-01-02' AND hour < 2 AND a.id > 0"))
+        .containsExactly("2");
+    proxy.setInterceptor(proxy::forwardRequest);
+    // The first request is a sample for the table's size.
+    assertThat(partitionCounts).containsExactly(8, 2);
+  }
+
+  @Test
+  void sharesViewsAndOrdersJobsThroughThem() {
+    execute("CREATE DATABASE views COMMENT 'shared'");
+    executeInSpark(
+        "USE views",
+        "CREATE TABLE base (a INT) USING parquet",
+        "CREATE VIEW doubled (x, y) AS SELECT a * 2 AS twice, * FROM base",
+        "ALTER TABLE base ADD COLUMNS (b INT)",
+        "USE default");
+    // The reader is listed first, and only the metastore knows that it depends on the writer.
+    assertThat(
+            cluster
+                .runJobs(
+                    "CREATE TABLE views.copied AS SELECT * FROM views.doubled",
+                    "INSERT INTO views.base SELECT max(id), 0 FROM range(5000000)")
+                .jobs())
+        .allMatch(job -> job.state() == JobState.COMMITTED);
+    assertBothRead("SELECT * FROM views.copied", "9999998|4999999");
+    execute(
+        "USE views; CREATE VIEW own AS SELECT 1 AS z",
+        "USE views; CREATE OR REPLACE VIEW own AS SELECT y + 1 AS z FROM doubled");
+    assertBothRead("SELECT * FROM views.own", "5000000");
+    assertThat(queryRows("SELECT * FROM hms.views.own")).containsExactly("5000000");
+    assertBothRead("SHOW VIEWS IN views", "views|doubled|false", "views|own|false");
+    assertFails("DROP TABLE views.own", "is a view");
+    execute("DROP VIEW views.own");
+    assertBothRead(
+        "SHOW TABLES IN views", "views|base|false", "views|copied|false", "views|doubled|false");
+    assertFails("DROP DATABASE views CASCADE", "CASCADE is not supported");
+    execute(
+        "DROP VIEW views.doubled",
+        "DROP TABLE views.base",
+        "DROP TABLE views.copied",
+        "DROP DATABASE views");
+    assertBothRead("SHOW DATABASES LIKE 'views'");
+  }
+
+  @Test
+  void sharesIcebergTables() {
+    executeInSpark("CREATE TABLE ice.default.ice_s (a INT) USING iceberg");
+    execute("CREATE TABLE ice_w (a INT) USING iceberg");
+    for (String table : List.of("default.ice_s", "default.ice_w")) {
+      execute("INSERT INTO " + table + " VALUES (1), (2)");
+      executeInSpark("INSERT INTO ice." + table + " VALUES (3)");
+      execute("DELETE FROM hms." + table + " WHERE a = 2");
+      assertThat(querySpark("SELECT * FROM ice." + table)).containsExactly("1", "3");
+      assertThat(queryRows("SELECT * FROM " + table)).containsExactly("1", "3");
+      execute("DROP TABLE " + table);
+    }
+  }
+
+  @Test
+  void renamesAndDropsManagedTables() throws IOException {
+    execute(
+        "CREATE TABLE old_name PARTITIONED BY (p) AS SELECT 1 AS a, 2 AS p",
+        "ALTER TABLE old_name RENAME TO new_name",
+        "INSERT INTO new_name VALUES (3, 2)");
+    assertBothRead("SELECT * FROM new_name", "1|2", "3|2");
+    assertFails("CREATE OR REPLACE TABLE new_name AS SELECT 1 AS a", "only an Iceberg table");
+    execute("DROP TABLE new_name");
+    assertThat(directory.resolve("warehouse"))
+        .isDirectoryNotContaining("regex:.*/(old_name|new_name|willow_dropped.*)");
+    Files.writeString(
+        Files.createDirectory(directory.resolve("warehouse/new_name")).resolve("foreign.csv"), "1");
+    assertFails("CREATE TABLE new_name (a INT)", "is not empty");
+    assertFails("CREATE TABLE absent.t (a INT)", "Database absent does not exist");
+  }
+
+  @Test
+  void refusesWhatItWouldMisreadOrCorrupt() {
+    executeInSpark(
+        "CREATE TABLE bucketed USING parquet CLUSTERED BY (a) INTO 2 BUCKETS AS SELECT 1 AS a",
+        "CREATE TABLE sequences (a INT) STORED AS SEQUENCEFILE",
+        "CREATE TABLE acid (a INT) CLUSTERED BY (a) INTO 2 BUCKETS STORED AS ORC TBLPROPERTIES ('transactional'='true')");
+    assertBothRead("SELECT * FROM bucketed", "1");
+    assertFails("INSERT INTO bucketed VALUES (2)", "it is bucketed");
+    assertFails("CREATE TABLE buckets (a INT) CLUSTERED BY (a) INTO 2 BUCKETS", "CLUSTERED BY");
+    assertFails("SELECT * FROM acid", "is transactional");
+    assertFails("SELECT * FROM sequences", "SequenceFileInputFormat");
+    execute("DROP TABLE sequences");
+  }
+
+  @Test
+  void removesStatisticsThatAWriteMakesWrong() {
+    executeInSpark(
+        "CREATE TABLE analyzed USING parquet AS SELECT 1 AS a",
+        "ANALYZE TABLE analyzed COMPUTE STATISTICS FOR ALL COLUMNS");
+    execute("INSERT INTO analyzed SELECT a + 1 FROM analyzed");
+    assertThat(
+            callMetastore(client -> client.getTable("default", "analyzed"))
+                .getParameters()
+                .keySet())
+        .noneMatch(key -> key.contains("statistics") || key.equals("totalSize"));
+    assertBothRead("SELECT * FROM analyzed", "1", "2");
+  }
+
+  @Test
+  void keepsAttachedTablesInItsOwnCatalog() throws IOException {
+    cluster.attachTable(
+        "attached", Files.writeString(directory.resolve("attached.csv"), "a,b\n1,2\n"));
+    execute("CREATE TABLE from_attached AS SELECT * FROM attached");
+    assertBothRead("SELECT * FROM from_attached", "1|2");
+    assertThat(querySpark("SHOW TABLES LIKE 'attached'")).isEmpty();
+  }
+}

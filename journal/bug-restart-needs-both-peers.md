@@ -14,11 +14,15 @@ used the disk fails too: that peer may have been down while a later process ran.
 Five coordinators tolerate the case, and `--force-rejoin` lets an operator vouch for the disk.
 
 **Fix.** The two together suffice, if the peer vouches only from memory. Each start has a random incarnation, which a clean stop writes to the disk once the log has caught up and is closed.
-With three coordinators every start asks both peers for their status, so a peer that has been running has seen all starts since the first that it saw. If the incarnation on the disk is the
-last but one in that sequence, no process ran in between, and even a snapshot of that disk is current. A crash leaves no marker, since a snapshot of a running node would have it too.
+The marker also names a witness: the first peer that answers a last status request. A start takes part only once both peers or its marker's witness have answered, so the witness sees the next start that takes part. If the incarnation on the disk is the
+last but one that the witness has seen, no process ran in between, and even a snapshot of that disk is current. A crash leaves no marker, since a snapshot of a running node would have it too.
+
+The first version let either peer vouch, on the ground that every start asks both. The fix itself had ended that: with A cut off, C vouched for B, and the two committed.
+After C failed and B's disk was rolled back to the clean stop, A vouched for the same marker, and A and B formed a majority without those commits.
+The price of one witness is that B waits if exactly that peer fails while B is stopped.
 
 A start with `--force-rejoin` can avoid one peer. If that peer later vouches for an older snapshot of the disk, while the third is down, it is wrong. That takes a partition, a forced start and a rollback together.
 
 **Cost.** A coordinator closes its log on SIGTERM, for at most 3 s.
 
-**Test.** `RaftNodeTest.majorityCommitsAfterOneOfItsMembersRestarts`, `cleanlyStoppedDiskIsNotTrustedOnceALaterIncarnationHasRun`, `RecoveryTest.coordinatorRestartsWhileAnotherIsDown`.
+**Test.** `RaftNodeTest.majorityCommitsAfterOneOfItsMembersRestarts`, `cleanlyStoppedDiskIsNotTrustedOnceALaterIncarnationHasRun`, `peerThatMissedAnIncarnationDoesNotVouchForAnOlderDisk`, `RecoveryTest.coordinatorRestartsWhileAnotherIsDown`.

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The starts of the other members that this process has witnessed, in order. In a group of three,
- * each start asks both peers for their status before it takes part, so a process that has seen one
- * incarnation of a peer has seen every later one. It is never stored, since a restart leaves a gap.
- * Thread-safe.
+ * The starts of the other members that this process has witnessed, in order. In a group of three, a
+ * start takes part only once both peers or the witness of its {@link ShutdownMarker} have replied,
+ * so the witness of an incarnation sees the next one that takes part. It is never stored, since a
+ * restart leaves a gap. Thread-safe.
  */
 final class PeerIncarnations {
   static final long NONE = 0;

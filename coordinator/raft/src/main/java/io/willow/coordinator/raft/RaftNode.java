@@ -200,7 +200,7 @@ public final class RaftNode implements AutoCloseable {
     return member.isResponsive(memberId);
   }
 
-  /** Steps down without blocking. This node can win the next election. */
+  /** Hands the leadership to {@code successorId}, without blocking. */
   public void transferLeadership(String successorId) {
     member.transferLeadership(successorId);
   }

@@ -15,10 +15,13 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
@@ -54,6 +57,7 @@ final class RatisMember implements AutoCloseable {
   static final RaftGroupId GROUP_ID =
       RaftGroupId.valueOf(UUID.nameUUIDFromBytes("willow".getBytes(StandardCharsets.UTF_8)));
   private static final int PEER_TIMEOUT_MILLIS = 2_000;
+  private static final int WITNESS_TIMEOUT_MILLIS = 1_000;
   private static final int RECOVERY_RETRY_MILLIS = 50;
   private static final int SNAPSHOT_TIMEOUT_MILLIS = 60_000;
 
@@ -73,8 +77,8 @@ final class RatisMember implements AutoCloseable {
   private final PeerIncarnations peerIncarnations;
   private final long incarnation = new SecureRandom().nextLong(1, 1_000_000_000_000_000_000L);
 
-  /** The incarnation that left the directory at a clean shutdown. */
-  private volatile long predecessor = PeerIncarnations.NONE;
+  /** What the previous incarnation left in the directory at a clean shutdown. */
+  private volatile @Nullable ShutdownMarker shutdownMarker;
 
   private volatile boolean isCaughtUp;
   private final StorageSync sync;
@@ -144,7 +148,7 @@ final class RatisMember implements AutoCloseable {
 
   void start() throws IOException {
     directory.prepareFiles();
-    predecessor = new ShutdownMarker(options.directory()).takeIncarnation();
+    shutdownMarker = ShutdownMarker.takeFile(options.directory());
     server.start();
     RaftServer.Division started = server.getDivision(GROUP_ID);
     lastProgressTerm.set(started.getInfo().getCurrentTerm());
@@ -227,15 +231,9 @@ final class RatisMember implements AutoCloseable {
   }
 
   private Map<String, PeerStatus> collectReports() throws InterruptedException {
-    RaftRequest request =
-        new RaftRequest(
-            RaftRequest.Kind.GET_STATUS,
-            new StatusExchange.Request(incarnation, options.nodeId()).encode());
     List<Future<PeerStatus>> calls =
         executor.invokeAll(
-            peerIds.stream()
-                .<Callable<PeerStatus>>map(id -> () -> requestStatus(id, request))
-                .toList());
+            peerIds.stream().<Callable<PeerStatus>>map(id -> () -> requestStatus(id)).toList());
     Map<String, PeerStatus> reports = new TreeMap<>();
     for (int index = 0; index < calls.size(); index++) {
       if (calls.get(index).state() == Future.State.SUCCESS) {
@@ -246,10 +244,14 @@ final class RatisMember implements AutoCloseable {
     return reports;
   }
 
-  private PeerStatus requestStatus(String peerId, RaftRequest request) throws IOException {
+  private PeerStatus requestStatus(String peerId) throws IOException {
+    RaftRequest request =
+        new RaftRequest(
+            RaftRequest.Kind.GET_STATUS,
+            new StatusExchange.Request(incarnation, options.nodeId()).encode());
     StatusExchange.Reply reply = StatusExchange.Reply.decode(transport.call(peerId, request));
     peerIncarnations.recordReply(peerId, reply.incarnation());
-    if (predecessor != PeerIncarnations.NONE && reply.callerPredecessor() == predecessor) {
+    if (new ShutdownMarker(reply.callerPredecessor(), peerId).equals(shutdownMarker)) {
       guard.markDiskCurrent();
     }
     return reply.status();
@@ -535,11 +537,36 @@ final class RatisMember implements AutoCloseable {
 
   /** Closes the server, and lets the next start prove that the directory is current. */
   void closeCleanly() throws IOException {
-    boolean isIntact = isCaughtUp && findFailure() == null;
+    String witnessId =
+        isCaughtUp && options.memberIds().size() == RejoinGuard.WITNESSED_CLUSTER_SIZE
+            ? findWitness()
+            : null;
+    boolean isIntact = findFailure() == null;
     close();
-    if (isIntact && options.memberIds().size() == RejoinGuard.WITNESSED_CLUSTER_SIZE) {
-      new ShutdownMarker(options.directory()).writeIncarnation(incarnation);
+    if (isIntact && witnessId != null) {
+      new ShutdownMarker(incarnation, witnessId).writeFile(options.directory());
     }
+  }
+
+  /** Returns the first peer that has recorded this incarnation and replied, or null. */
+  private @Nullable String findWitness() {
+    List<Callable<String>> calls =
+        peerIds.stream()
+            .<Callable<String>>map(
+                id ->
+                    () -> {
+                      requestStatus(id);
+                      return id;
+                    })
+            .toList();
+    try {
+      return executor.invokeAny(calls, WITNESS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
+      LOG.debug("No peer witnesses the shutdown of {}", options.nodeId(), e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return null;
   }
 
   @Override

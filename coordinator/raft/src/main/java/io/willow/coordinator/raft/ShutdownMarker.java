@@ -5,24 +5,35 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Names the incarnation whose final state a Raft directory holds. A backup has it too. */
-record ShutdownMarker(Path directory) {
-  private Path getFile() {
-    return directory.resolve("clean-shutdown");
+/**
+ * Names the incarnation whose final state a Raft directory holds. A backup has it too.
+ *
+ * @param witnessId the only peer that may confirm that no later incarnation has run. If either peer
+ *     could, one would admit the directory, and the other an older copy of it afterwards
+ */
+record ShutdownMarker(long incarnation, String witnessId) {
+  private static final String FILE_NAME = "clean-shutdown";
+  private static final Pattern CONTENT = Pattern.compile("([1-9]\\d{0,17}) (.+)");
+
+  void writeFile(Path directory) throws IOException {
+    StorageSync.replaceFile(
+        directory.resolve(FILE_NAME), (incarnation + " " + witnessId).getBytes(ISO_8859_1));
   }
 
-  void writeIncarnation(long incarnation) throws IOException {
-    StorageSync.replaceFile(getFile(), Long.toString(incarnation).getBytes(ISO_8859_1));
-  }
-
-  /** Deletes the marker, and returns its incarnation or {@link PeerIncarnations#NONE}. */
-  long takeIncarnation() throws IOException {
-    if (!Files.exists(getFile())) {
-      return PeerIncarnations.NONE;
+  /** Deletes the marker of {@code directory}, and returns it if it was valid. */
+  static @Nullable ShutdownMarker takeFile(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      return null;
     }
-    String text = Files.readString(getFile(), ISO_8859_1);
-    Files.delete(getFile());
-    return text.matches("\\d{1,18}") ? Long.parseLong(text) : PeerIncarnations.NONE;
+    Matcher content = CONTENT.matcher(Files.readString(file, ISO_8859_1));
+    Files.delete(file);
+    return content.matches()
+        ? new ShutdownMarker(Long.parseLong(content.group(1)), content.group(2))
+        : null;
   }
 }

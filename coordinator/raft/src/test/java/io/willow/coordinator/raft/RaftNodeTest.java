@@ -588,6 +588,47 @@ class RaftNodeTest {
   }
 
   @Test
+  void peerThatMissedAnIncarnationDoesNotVouchForAnOlderDisk() throws Exception {
+    startAllMembers();
+    commitValue("first", 0);
+    waitUntil(() -> members.values().stream().allMatch(member -> member.node().isCaughtUp()));
+    isolatedId = "a";
+    isBlockedFromIsolated = _ -> true;
+    stopMember("b");
+    // Like a volume snapshot, the copy has no identity file that would reveal it.
+    copyDirectory("b", "snapshot");
+    startMember("b", "b");
+    RaftNode restarted = members.get("b").node();
+    waitUntil(
+        () -> {
+          restarted.append(() -> encodeValue("second", 0));
+          return members.get("b").state().values.contains("second");
+        });
+    stopMember("c");
+    stopMember("b");
+    isBlockedFromIsolated = _ -> false;
+    startMember("b", "snapshot");
+
+    RaftNode outdated = members.get("b").node();
+    waitUntil(
+        () ->
+            getStatus(outdated).hasRejoined()
+                || String.valueOf(outdated.getRejoinWaitReason()).contains("c does not answer"));
+    assertThat(getStatus(outdated).hasRejoined()).isFalse();
+    startMember("c", "c");
+    commitValue("third", 0);
+    assertThat(members.values()).allMatch(member -> member.state().values.contains("second"));
+  }
+
+  private void copyDirectory(String sourceName, String targetName) throws IOException {
+    for (Path file : findFiles(sourceName, "(?!identity).*")) {
+      Files.copy(
+          file,
+          directory.resolve(targetName).resolve(directory.resolve(sourceName).relativize(file)));
+    }
+  }
+
+  @Test
   void leaderIsElectedAlthoughStoringAVoteExceedsTheElectionTimeout() throws Exception {
     voteDelay = Duration.ofMillis(1_500);
     startAllMembers();

@@ -68,13 +68,14 @@ record ResidentSizeMonitor(
           poolResizer.accept(poolBytes);
         }
         // A minimum counts from its grant, because its task can make it resident within
-        // milliseconds.
+        // milliseconds. Those of several tasks can fill the pool, beyond its guaranteed part.
         long requiredBytes =
-            overheadBytes + limit.guaranteedPoolBytes() > targetBytes
+            overheadBytes + maxPoolBytes > targetBytes
                 ? overheadBytes + irrevocableBytes.getAsLong()
                 : 0;
         long sinceTrimNanos = System.nanoTime() - lastTrimNanos;
-        if (trimmer == null && requiredBytes > 0) {
+        if (trimmer == null
+            && Math.max(requiredBytes, overheadBytes + limit.guaranteedPoolBytes()) > targetBytes) {
           // Its creation takes too long for the moment at which it is first needed.
           trimmer =
               CompletableFuture.supplyAsync(

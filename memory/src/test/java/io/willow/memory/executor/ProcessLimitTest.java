@@ -3,6 +3,7 @@ package io.willow.memory.executor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.willow.memory.AdmissionRefusedException;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
@@ -13,12 +14,16 @@ import io.willow.memory.Reservation;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.pool.PagePool;
 import io.willow.memory.spill.SpillBuffers;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +95,48 @@ class ProcessLimitTest {
       assertThat(manager.submit(TaskSpec.of("largest", maxBytes), _ -> 1).result().join()).isOne();
       assertThatThrownBy(() -> manager.submit(TaskSpec.of("too large", maxBytes + 1), _ -> 1))
           .isInstanceOf(AdmissionRefusedException.class);
+    }
+  }
+
+  @Test
+  void jvmIsTrimmedWhileSeveralMinimumsExceedTheGuaranteedPool() throws InterruptedException {
+    long limitBytes = 1L << 40;
+    AtomicLong minimumBytes = new AtomicLong(limitBytes);
+    MemoryConfig config = MemoryConfig.builder(32 * MEGABYTE, directory).cores(1).build();
+    try (PagePool pool =
+        new PagePool(
+            config, SpillBuffers.forPool(config.poolBytes()), MEGABYTE, CompletableFuture::join)) {
+      AtomicBoolean isStopped = new AtomicBoolean();
+      HotSpotDiagnosticMXBean options =
+          ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+      options.setVMOption("MaxHeapFreeRatio", "70");
+      BooleanSupplier isTrimming =
+          () -> !options.getVMOption("MaxHeapFreeRatio").getValue().equals("70");
+      Thread monitor =
+          Thread.ofPlatform()
+              .daemon()
+              .start(
+                  new ResidentSizeMonitor(
+                      new ProcessLimit(limitBytes, 0, MEGABYTE),
+                      limitBytes,
+                      pool,
+                      _ -> {},
+                      minimumBytes::get,
+                      () -> false,
+                      new Semaphore(0),
+                      isStopped::get));
+      try {
+        while (!isTrimming.getAsBoolean()) {
+          Thread.sleep(1);
+        }
+        minimumBytes.set(0);
+        while (isTrimming.getAsBoolean()) {
+          Thread.sleep(1);
+        }
+      } finally {
+        isStopped.set(true);
+        monitor.join();
+      }
     }
   }
 

@@ -18,6 +18,14 @@ The driver keeps only the copies that it can trust, and commits with two. The le
 
 On one host the target follows the workers that are up and have space. Counting stopped ones, as is done for hosts, would keep a drain waiting for a worker that no copy needs.
 
+The first version made third copies until 64 MB were free. A one-host cluster of release 0b763326 on a 1,200 MB disk, 65% full, was 97% full 30 s after its upgrade,
+and a job of 61 MB that had fitted before waited for good. Third copies on one host now stop while the disks have fewer free than stored bytes, so they take at most a quarter of the space that two copies left free.
+
+| Alternative | Why not |
+|---|---|
+| A fixed fraction of the file system | A small cluster on a large, mostly full disk would get no third copy |
+| Delete third copies when a job needs space | The job first fails and waits, and no copy of a live file is deleted anywhere else |
+
 `PlacementPolicy` replaced the rules in `Members`, `WorkerRegistry` and `DiskSeparation`. A `Location` has a rack, which no rule uses yet.
 
 ## Cost
@@ -38,6 +46,6 @@ A cluster of three or more hosts stores no more than before, and saves the repai
 
 Two faults can still destroy two copies: with two failure domains, or with three workers whose copies share two disks. No placement avoids that, so it is a documented limit.
 
-Tests: `BlockStoreTest.streamsToTwoReplicas`, `continuesWithTwoCopiesWhenEitherReplicaDies`, `skipsASilentReplicaAfterItsFirstBlock`, `ClusterSimulationTest.commitNamesThreeCopies`,
+Tests: `BlockStoreTest.streamsToTwoReplicas`, `continuesWithTwoCopiesWhenEitherReplicaDies`, `skipsASilentReplicaAfterItsFirstBlock`, `ClusterSimulationTest.commitNamesThreeCopies`, `ThirdCopySpaceTest`,
 `ReplicaPlacementTest.commitHasThreeCopiesAndProceedsWithTwoWhileAWorkerIsPaused`. Two tests assumed two copies: `copyThatIsErasedBeforeItsTaskIsReportedDoesNotCount` now erases both
 replicas, and `lossOfAThirdCopyLeavesNoPairOnOneDisk` no longer needs a drain to get a third.

@@ -248,6 +248,7 @@ public final class ControlPlane {
     }
     proposer.resendIfOverdue();
     workers.detectFailures();
+    workers.getPlacementPolicy().checkDiskSpace();
     admission.reviewCandidates();
     reachability.onTick();
     drivers.onTick();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.willow.coordinator.state.Members;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.DiskId;
+import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,12 +15,15 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides which copies fail together, how many a file needs, and which workers get them. Commits,
  * repair, drains and the status all ask here. See journal/three-copies.md.
  */
 public final class PlacementPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(PlacementPolicy.class);
   private static final int MAX_COPY_COUNT = 3;
 
   /** The workers that a writer may try for the replicas of a file. */
@@ -31,6 +35,7 @@ public final class PlacementPolicy {
   private final Members members;
   private final Supplier<WorkerTopology> topology;
   private final RandomGenerator random;
+  private boolean hasSpaceForThirdCopies = true;
 
   PlacementPolicy(Members members, Supplier<WorkerTopology> topology, RandomGenerator random) {
     this.members = members;
@@ -77,17 +82,44 @@ public final class PlacementPolicy {
   /**
    * Returns the number of failure domains that a writer tries to reach, and to which repair brings
    * each file. A host counts while it is down; the worker of a one-host cluster counts only while
-   * it can take a copy.
+   * it can take a copy, and a third one only if {@link #checkDiskSpace} allows.
    */
   public int getTargetCopyCount() {
     long domainCount =
         members.isSingleHost()
             ? topology.get().getRing().stream()
                 .filter(WorkerRegistry::hasDiskSpace)
-                .limit(MAX_COPY_COUNT)
+                .limit(hasSpaceForThirdCopies ? MAX_COPY_COUNT : MAX_COPY_COUNT - 1)
                 .count()
             : members.getActiveHostCount();
     return Math.clamp(domainCount, getMinCopyCount(), MAX_COPY_COUNT);
+  }
+
+  /**
+   * On one host, allows third copies only while the disks have more free than stored bytes. Copies
+   * are never reclaimed, so they would otherwise take the space that jobs need to commit.
+   */
+  public void checkDiskSpace() {
+    if (!members.isSingleHost()) {
+      return;
+    }
+    long storedBytes = 0;
+    long freeBytes = 0;
+    for (WorkerSession worker : topology.get().getRing()) {
+      if (worker.getHeartbeat() instanceof WorkerEvent.Heartbeat heartbeat) {
+        storedBytes += heartbeat.storedBytes();
+        // The workers of a host share its disks, and each reports all of their free space.
+        freeBytes = Math.max(freeBytes, heartbeat.freeDiskBytes());
+      }
+    }
+    boolean hasSpace = freeBytes >= storedBytes;
+    if (hasSpaceForThirdCopies && !hasSpace && getTargetCopyCount() == MAX_COPY_COUNT) {
+      LOG.warn(
+          "Files get no third copy while the disks have fewer free bytes ({}) than stored ({})",
+          freeBytes,
+          storedBytes);
+    }
+    hasSpaceForThirdCopies = hasSpace;
   }
 
   public boolean hasMinCopyCount(List<WorkerSession> holders) {

@@ -76,6 +76,15 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void commitsEveryJobExactlyOnceOnOneHostUnderRandomFaults() {
+    for (long seed = 0; seed < Long.getLong("willow.simulation.seeds", 100); seed++) {
+      assertThatCode(new RandomFaultScenario(SimulatedCluster.createOnOneHost(seed))::run)
+          .as("seed %d", seed)
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
   void smallJobsOnABusyClusterShuffleWithinOneWorkerGroup() {
     SimulatedCluster cluster =
         new SimulatedCluster(1, ProtocolBug.NONE, new PushMergePolicy(Integer.MAX_VALUE, 1), 16);

@@ -129,11 +129,12 @@ final class InvariantChecker implements StateListener {
 
   boolean isFullyReplicated() {
     long expectedCount =
-        Math.min(
-            3,
+        Math.clamp(
             countDomains(
                 cluster.workers.stream()
-                    .filter(worker -> !state.getMembers().isDraining(worker.id))));
+                    .filter(worker -> !state.getMembers().isDraining(worker.id))),
+            2,
+            3);
     return StoredBlocks.listBlockIds(state).stream()
         .allMatch(blockId -> countCopies(blockId) >= expectedCount);
   }

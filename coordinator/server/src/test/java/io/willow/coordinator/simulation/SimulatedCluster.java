@@ -81,12 +81,27 @@ final class SimulatedCluster {
       PushMergePolicy pushMergePolicy,
       int workerCoreCount,
       long lazyProposalMillis) {
+    this(seed, bug, pushMergePolicy, workerCoreCount, lazyProposalMillis, false);
+  }
+
+  static SimulatedCluster createOnOneHost(long seed) {
+    PushMergePolicy policy = new PushMergePolicy(PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT, 1);
+    return new SimulatedCluster(seed, ProtocolBug.NONE, policy, 1, 0, /* isSingleHost= */ true);
+  }
+
+  private SimulatedCluster(
+      long seed,
+      ProtocolBug bug,
+      PushMergePolicy pushMergePolicy,
+      int workerCoreCount,
+      long lazyProposalMillis,
+      boolean isSingleHost) {
     this.lazyProposalMillis = lazyProposalMillis;
     this.workerCoreCount = workerCoreCount;
     this.pushMergePolicy = pushMergePolicy;
     this.bug = bug;
     random = new SplittableRandom(seed);
-    int hostCount = random.nextInt(2, 6);
+    int hostCount = isSingleHost ? 1 : random.nextInt(2, 6);
     coordinators =
         IntStream.range(0, 3)
             .mapToObj(index -> new SimulatedCoordinator(this, "coordinator-" + index))
@@ -94,7 +109,9 @@ final class SimulatedCluster {
     workers =
         IntStream.range(0, 5)
             .mapToObj(
-                index -> new SimulatedWorker(this, "worker-" + index, "host-" + index % hostCount))
+                index ->
+                    new SimulatedWorker(
+                        this, "worker-" + index, "host-" + index % hostCount, isSingleHost))
             .toList();
     nodes.addAll(coordinators);
     nodes.addAll(workers);

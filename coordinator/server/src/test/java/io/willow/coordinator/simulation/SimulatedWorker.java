@@ -68,6 +68,7 @@ final class SimulatedWorker extends SimulatedNode {
     }
   }
 
+  private final String host;
   final String failureDomain;
   final Map<BlockId, List<Long>> disk = new LinkedHashMap<>();
   private final Set<BlockId> unsyncedBlocks = new HashSet<>();
@@ -83,22 +84,24 @@ final class SimulatedWorker extends SimulatedNode {
   boolean isQuarantined;
 
   long diskBytes = 1L << 40;
+  long storedBytes;
   long maxPoolBytes = Long.MAX_VALUE;
   long maxMinimumBytes = Long.MAX_VALUE;
 
   /** Whether the worker has half the memory, so that the rows of the last stage do not fit. */
   boolean isSmall;
 
-  SimulatedWorker(SimulatedCluster cluster, String id, String failureDomain) {
+  SimulatedWorker(SimulatedCluster cluster, String id, String host, boolean isSingleHost) {
     super(cluster, id);
-    this.failureDomain = failureDomain;
+    this.host = host;
+    failureDomain = isSingleHost ? id : host;
   }
 
   @Override
   void onStart() {
     WorkerInfo stub =
         StubMessages.createWorkerInfo(
-            id, failureDomain, cluster.random.nextLong(), cluster.workerCoreCount, 4);
+            id, host, cluster.random.nextLong(), cluster.workerCoreCount, 4);
     WorkerInfo info =
         new WorkerInfo(
             stub.address(),
@@ -185,7 +188,7 @@ final class SimulatedWorker extends SimulatedNode {
         stub.memory(),
         freeDiskBytes,
         List.of(),
-        0,
+        storedBytes,
         hasTaskState(),
         List.of(),
         stub.forecast(),

@@ -10,6 +10,10 @@ import java.util.List;
  * @param spillUsedBytes the disk space of the spilled pages
  * @param safePointP99Micros from a revocation request until its victim is at a safe point
  * @param firstFreedP99Micros from a revocation request until its victim returns memory
+ * @param admissionCount the tasks that were admitted, including restarts
+ * @param killCount the tasks that the {@code kill} baseline has killed; 0 under any other policy
+ * @param spillWrittenBytes the part of {@code spilledBytes} that is left after compression
+ * @param spillReadCount reads from the spill disks; consecutive, contiguous reads count as one
  * @param drained whether a draining worker can stop without any loss of work or redundancy
  */
 public record WorkerLoad(
@@ -28,6 +32,12 @@ public record WorkerLoad(
     long revocationCount,
     long safePointP99Micros,
     long firstFreedP99Micros,
+    long admissionCount,
+    long killCount,
+    long spillWrittenBytes,
+    long spillReadBytes,
+    long spillReadCount,
+    long meanSpillReadBytes,
     boolean draining,
     boolean drained,
     List<DiskStatus> disks) {

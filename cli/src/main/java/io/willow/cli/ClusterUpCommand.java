@@ -115,7 +115,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Option(
       names = "--memory-policy",
       paramLabel = "POLICY",
-      description = "elastic (default), shrink-all, or the baselines peak and equal-share.")
+      description = "elastic (default), shrink-all, or the baselines peak, equal-share and kill.")
   void setMemoryPolicy(String value) {
     overrides.setProperty("memory-policy", value);
   }

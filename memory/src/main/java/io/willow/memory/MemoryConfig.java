@@ -49,6 +49,8 @@ public record MemoryConfig(
    * @param budgetBytes the largest size of each disk's spill file
    * @param maxPageCount the most pages that may exist, since each has a handle on the heap
    * @param bytesPerSecond throttles each disk, for tests and benchmarks; 0 for no throttle
+   * @param operationsPerSecond likewise limits the reads and writes that need a seek. See
+   *     journal/density-experiment.md
    * @param codec compresses pages while a disk is the bottleneck; null for no compression
    * @param health tells which disks have failed
    */
@@ -57,11 +59,17 @@ public record MemoryConfig(
       long budgetBytes,
       long maxPageCount,
       long bytesPerSecond,
+      long operationsPerSecond,
       @Nullable SpillCodec codec,
       DiskHealth health) {
     public Spill {
       directories = List.copyOf(directories);
       requirePositive("the number of spill directories", directories.size());
+      if (bytesPerSecond < 0 || operationsPerSecond < 0) {
+        throw new IllegalArgumentException(
+            "The spill limits bytesPerSecond=%d and operationsPerSecond=%d must not be negative"
+                .formatted(bytesPerSecond, operationsPerSecond));
+      }
     }
   }
 
@@ -120,6 +128,7 @@ public record MemoryConfig(
     private long maxPageCount = Runtime.getRuntime().maxMemory() / 140;
 
     private long spillBytesPerSecond;
+    private long spillOperationsPerSecond;
     private @Nullable SpillCodec spillCodec;
     private DiskHealth diskHealth = DiskHealth.UNMONITORED;
     private @Nullable ProcessLimit processLimit;
@@ -191,6 +200,11 @@ public record MemoryConfig(
       return this;
     }
 
+    public Builder spillOperationsPerSecond(long spillOperationsPerSecond) {
+      this.spillOperationsPerSecond = spillOperationsPerSecond;
+      return this;
+    }
+
     public Builder spillCodec(@Nullable SpillCodec spillCodec) {
       this.spillCodec = spillCodec;
       return this;
@@ -232,6 +246,7 @@ public record MemoryConfig(
               spillBudgetBytes,
               maxPageCount,
               spillBytesPerSecond,
+              spillOperationsPerSecond,
               spillCodec,
               diskHealth),
           processLimit,

@@ -19,7 +19,25 @@ public enum MemoryPolicy {
   /** Baseline: admission reserves each task's predicted peak for its whole run. */
   PEAK,
   /** Baseline: each task slot has a fixed share of the pool, and tasks spill within it. */
-  EQUAL_SHARE;
+  EQUAL_SHARE,
+  /**
+   * Baseline for a scheduler without elasticity: admission reserves the previous night's peak, and
+   * a task that requests more ends with {@link TaskKilledException}, to be restarted with twice the
+   * reservation. A task that already reserves the whole budget spills instead. Off by default
+   * because it repeats work and idles cores; choose it only to measure what {@link #ELASTIC} gains.
+   * See journal/density-experiment.md.
+   */
+  KILL;
+
+  /** Returns whether admission reserves a predicted peak for each task's whole run. */
+  public boolean reservesPeaks() {
+    return this == PEAK || this == KILL;
+  }
+
+  /** Returns whether shuffle output is freed early, compressed and planned for. */
+  public boolean usesPacking() {
+    return this == ELASTIC || reservesPeaks();
+  }
 
   /** Parses an option value such as {@code equal-share}. */
   public static MemoryPolicy parse(String text) {

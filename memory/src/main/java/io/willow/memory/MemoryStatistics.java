@@ -37,6 +37,8 @@ public record MemoryStatistics(
    * @param activeTaskSeconds the sum, over all seconds, of the distinct tasks that ran in it
    * @param activeSeconds the number of seconds in which any task ran
    * @param watchdogReportCount stalls that the watchdog reported
+   * @param admissionCount admissions so far, including restarts
+   * @param killCount tasks that {@link MemoryPolicy#KILL} has killed; 0 under any other policy
    */
   public record Tasks(
       int queuedCount,
@@ -47,7 +49,9 @@ public record MemoryStatistics(
       long busyCoreNanos,
       long activeTaskSeconds,
       long activeSeconds,
-      long watchdogReportCount) {}
+      long watchdogReportCount,
+      long admissionCount,
+      long killCount) {}
 
   /**
    * The page pool's accounts.
@@ -69,6 +73,7 @@ public record MemoryStatistics(
    * @param usedBytes disk space that holds live pages
    * @param budgetBytes the limit of {@code usedBytes}
    * @param writeBytesPerSecond the bandwidth that recent writes achieved, or 0 before the first
+   * @param readCount disk reads. One that starts where the disk's previous read ended continues it
    */
   public record Spill(
       long spilledBytes,
@@ -76,7 +81,8 @@ public record MemoryStatistics(
       long readBytes,
       long usedBytes,
       long budgetBytes,
-      long writeBytesPerSecond) {
+      long writeBytesPerSecond,
+      long readCount) {
     /**
      * At this rate, writing and reading a byte idles the cores for 50 ns, several times what it
      * costs to avoid it by compression or by smaller tasks. See journal/slow-disks.md.

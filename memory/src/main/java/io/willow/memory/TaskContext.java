@@ -46,6 +46,7 @@ public interface TaskContext {
    * otherwise. Call it about every millisecond, and with an empty scratch where possible.
    *
    * @throws TaskCancelledException if the task was cancelled
+   * @throws TaskKilledException only under {@link MemoryPolicy#KILL}
    */
   void safePoint();
 

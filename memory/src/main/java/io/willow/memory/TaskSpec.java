@@ -9,7 +9,7 @@ package io.willow.memory;
  * @param minimumBytes the sum of the minimums of the reservations that are open at the same time
  * @param privateScratchBytes 0 to use the executor's scratch regions; otherwise the capacity of a
  *     scratch of the task's own, rounded up to a page size and added to the minimum
- * @param demand the prediction. {@link MemoryPolicy#PEAK} reserves its peak at admission
+ * @param demand the prediction. See {@link MemoryPolicy#reservesPeaks}
  * @param heapShare the fraction that the task needs of the Java heap that is set aside for tasks.
  *     The shares of the admitted tasks add up to at most 1, unless a task is alone
  */

@@ -32,7 +32,7 @@ class PressureTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "KILL")
   void everyTaskFinishesWithinThePool(MemoryPolicy policy) {
     int pageCount = 80;
     try (MemoryManager manager = createManager(policy)) {

@@ -209,7 +209,7 @@ class TaskExecutorTest extends ManagerTestBase {
     TaskSpec spec = new TaskSpec("task", 0, PAGE_BYTES, 0, 10 * POOL_BYTES);
     TaskHandle<Long> first = manager.submit(spec, task -> task.await(input));
     TaskHandle<Long> second = manager.submit(spec, _ -> 2L);
-    assertThat(first.getStatistics().grantedBytes()).isEqualTo(POOL_BYTES / 2);
+    assertThat(first.getStatistics().grantedBytes()).isEqualTo(POOL_BYTES / 2 / 32 * 31);
     assertThat(second.getStatistics().state()).isEqualTo(TaskState.QUEUED);
     input.complete(1L);
     assertThat(second.result().join()).isEqualTo(2);

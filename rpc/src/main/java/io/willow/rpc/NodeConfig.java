@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The configuration of one node process, read from the properties file that the launcher writes.
  *
  * @param host the address that the node binds and advertises
- * @param memoryPolicy {@code elastic}, {@code shrink-all}, {@code peak} or {@code equal-share}
+ * @param memoryPolicy {@code elastic}, {@code shrink-all}, {@code peak}, {@code equal-share} or
+ *     {@code kill}
  * @param tlsKeystore a PKCS12 file with the cluster's key and certificate, or null for no TLS
  * @param properties every key in the file, including those of a single role
  */

@@ -1,18 +1,19 @@
 package io.willow.scheduler;
 
+import io.willow.memory.MemoryPolicy;
 import io.willow.memory.TaskDemand;
 
 /**
  * Predicts a task's demand from finished tasks of its stage, or else from the stage's last run, or
  * else from its input size. Predictions affect speed, never safety: a worker decides every grant.
  *
- * @param usesStagePeak for the {@code peak} baseline: every task gets its stage's largest peak
+ * @param policy under a baseline that reserves peaks, every task gets its stage's largest peak
  * @param usesHistory true in production. Benchmarks clear it to time a first night with a warm JIT
  * @param errorFactor 1 in production. Benchmarks set 0 to place by task count alone, or another
  *     value to make every prediction wrong by that factor; see journal/packing.md
  */
-public record DemandPredictor(boolean usesStagePeak, boolean usesHistory, double errorFactor) {
-  public static final DemandPredictor DEFAULT = new DemandPredictor(false, true, 1);
+public record DemandPredictor(MemoryPolicy policy, boolean usesHistory, double errorFactor) {
+  public static final DemandPredictor DEFAULT = new DemandPredictor(MemoryPolicy.ELASTIC, true, 1);
 
   static final TaskDemand NO_PREDICTION = new TaskDemand(1, 0);
 
@@ -28,7 +29,10 @@ public record DemandPredictor(boolean usesStagePeak, boolean usesHistory, double
     }
     StageProfile profile = current.taskCount() > 0 || !usesHistory ? current : history;
     TaskDemand demand = profile.predictDemand(slice.inputBytes());
-    if (usesStagePeak) {
+    if (policy == MemoryPolicy.KILL && history.taskCount() > 0) {
+      // Reservations are fixed before the night begins.
+      demand = new TaskDemand(demand.cpuNanos(), history.maxPeakBytes());
+    } else if (policy.reservesPeaks()) {
       demand =
           new TaskDemand(
               demand.cpuNanos(), Math.max(current.maxPeakBytes(), history.maxPeakBytes()));

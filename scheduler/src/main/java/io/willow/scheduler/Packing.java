@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The mechanisms that keep shuffle output in memory. The {@code elastic} policy uses all of them;
+ * The mechanisms that keep shuffle output in memory. Policies that use packing use all of them;
  * {@code scheduler.packing} selects some, to measure each. See journal/job-packing.md.
  */
 public enum Packing {

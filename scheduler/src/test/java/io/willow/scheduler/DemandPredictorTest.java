@@ -3,6 +3,7 @@ package io.willow.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.memory.MemoryCurve;
+import io.willow.memory.MemoryPolicy;
 import io.willow.memory.TaskDemand;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +32,7 @@ class DemandPredictorTest {
   @Test
   void reducerWithoutHistoryIsPredictedToHoldItsInput() {
     assertThat(
-            new DemandPredictor(false, false, 1)
+            new DemandPredictor(MemoryPolicy.ELASTIC, false, 1)
                 .predictDemand(StageProfile.EMPTY, HISTORY, SLICE)
                 .getPeakBytes())
         .isEqualTo(GIGABYTE);
@@ -50,10 +51,19 @@ class DemandPredictorTest {
   @Test
   void peakBaselineReservesTheLargestTaskForEveryTask() {
     assertThat(
-            new DemandPredictor(true, true, 1)
+            new DemandPredictor(MemoryPolicy.PEAK, true, 1)
                 .predictDemand(StageProfile.EMPTY, HISTORY, new TaskSlice.Partitions(0, 1, 1))
                 .getPeakBytes())
         .isEqualTo(300);
+  }
+
+  @Test
+  void killBaselineReservesThePreviousNightsPeakIfThereIsOne() {
+    DemandPredictor predictor = new DemandPredictor(MemoryPolicy.KILL, true, 1);
+    StageProfile current = StageProfile.EMPTY.addTask(createTask(50, 9_000, false));
+    assertThat(predictor.predictDemand(current, HISTORY, SLICE).getPeakBytes()).isEqualTo(300);
+    assertThat(predictor.predictDemand(current, StageProfile.EMPTY, SLICE).getPeakBytes())
+        .isEqualTo(9_000);
   }
 
   private static TaskObservation createTask(long cpuNanos, long peakBytes, boolean wasShort) {

@@ -51,6 +51,7 @@ public final class WorkerMain {
         .spillBudgetBytes(
             config.getLong("worker.spill.budget-bytes", Long.MAX_VALUE) / spillDirectories.size())
         .spillBytesPerSecond(config.getLong("worker.spill.bytes-per-second", 0))
+        .spillOperationsPerSecond(config.getLong("worker.spill.operations-per-second", 0))
         .watchdogTimeout(
             Duration.ofSeconds(
                 config.getLong(

@@ -40,7 +40,7 @@ public record HostSettings(
   private static final long MIN_WORKER_MEMORY_BYTES = 256L << 20;
   private static final long MIN_HDFS_WORKER_MEMORY_BYTES = 384L << 20;
   private static final List<String> MEMORY_POLICIES =
-      List.of("elastic", "shrink-all", "peak", "equal-share");
+      List.of("elastic", "shrink-all", "peak", "equal-share", "kill");
 
   public HostSettings {
     if (workerMemoryBytes < MIN_WORKER_MEMORY_BYTES) {

@@ -44,6 +44,7 @@ import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.InputFile;
 import io.willow.filesystem.StoreCredentials;
 import io.willow.format.table.FileCatalog;
+import io.willow.memory.MemoryPolicy;
 import io.willow.plan.file.DataFile;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.CoordinatorAddress;
@@ -209,7 +210,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         .toProperties()
                         .getProperty(
                             "scheduler.packing",
-                            config.memoryPolicy().equals("elastic")
+                            MemoryPolicy.parse(config.memoryPolicy()).usesPacking()
                                 ? "free,admit,size,passes"
                                 : ""))),
             new PushMergePolicy(
@@ -222,7 +223,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         "coordinator.forwarding-min-hosts",
                         PushMergePolicy.DEFAULT_MIN_FORWARDING_HOST_COUNT))),
             new DemandPredictor(
-                config.memoryPolicy().equals("peak"),
+                MemoryPolicy.parse(config.memoryPolicy()),
                 config.getLong("scheduler.history-nights", 1) > 0,
                 config.getLong("scheduler.prediction-percent", 100) / 100.0));
     access = new EventLoopClient(loop, controlPlane.getProposer(), controlPlane::findLeaderId);

@@ -45,9 +45,10 @@ public final class StubMessages {
     MemoryStatistics memory =
         new MemoryStatistics(
             new MemoryStatistics.Grants(POOL_BYTES, POOL_BYTES, 0, 0, 0, 0, 0, 0),
-            new MemoryStatistics.Tasks(0, 0, 0, 0, 0, 0, 0, 0, 0),
+            new MemoryStatistics.Tasks(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Pages(0, 0, 0, 0),
-            new MemoryStatistics.Spill(0, 0, 0, spillBytes, spillBudgetBytes, spillBytesPerSecond),
+            new MemoryStatistics.Spill(
+                0, 0, 0, spillBytes, spillBudgetBytes, spillBytesPerSecond, 0),
             null);
     return new WorkerEvent.Heartbeat(
         memory, 1L << 40, List.of(), 0, false, List.of(), Forecast.IDLE, isHostOverloaded, 0);

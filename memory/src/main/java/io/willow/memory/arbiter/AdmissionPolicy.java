@@ -11,6 +11,9 @@ final class AdmissionPolicy {
   /** Tasks beyond the target concurrency may bring the minimums to this fraction of the budget. */
   private static final int OPTIONAL_MINIMUMS_DIVISOR = 3;
 
+  /** Reserved peaks leave this fraction of the budget free for building shared join tables. */
+  private static final int SHARED_HEADROOM_DIVISOR = 32;
+
   /** Tasks that all wait for input, one of them this long, must not keep others from starting. */
   private static final long INPUT_STALL_NANOS = 1_000_000_000;
 
@@ -62,10 +65,29 @@ final class AdmissionPolicy {
     long policyBytes =
         switch (settings.policy()) {
           case ELASTIC, SHRINK_ALL -> 0;
-          case PEAK -> Math.min(spec.predictedPeakBytes(), maxBytes);
+          case PEAK, KILL -> Math.min(spec.predictedPeakBytes(), getMaxReservationBytes(maxBytes));
           case EQUAL_SHARE -> maxBytes / settings.taskSlots();
         };
     return Math.max(spec.getTotalMinimumBytes(), policyBytes);
+  }
+
+  /** Returns whether a task is killed for exceeding {@code guaranteedBytes}. */
+  boolean isKillable(long guaranteedBytes, long maxBytes) {
+    return settings.policy() == MemoryPolicy.KILL
+        && guaranteedBytes < getMaxReservationBytes(maxBytes);
+  }
+
+  private long getMaxReservationBytes(long maxBytes) {
+    return maxBytes - arbiter.getBudgetBytes() / SHARED_HEADROOM_DIVISOR;
+  }
+
+  /** Returns the limit of the sum of the minimums. Reserved peaks never displace shared tables. */
+  private long getMinimumsLimitBytes() {
+    long budgetBytes = arbiter.getBudgetBytes();
+    return settings.policy().reservesPeaks()
+        ? budgetBytes
+            - Math.max(arbiter.getSharedRevocableBytes(), budgetBytes / SHARED_HEADROOM_DIVISOR)
+        : budgetBytes;
   }
 
   /**
@@ -112,7 +134,7 @@ final class AdmissionPolicy {
   }
 
   private boolean fitsBeside(ScheduledTask task, long minimumsBytes, double heapShare) {
-    return minimumsBytes + task.minimumBytes <= arbiter.getBudgetBytes()
+    return minimumsBytes + task.minimumBytes <= getMinimumsLimitBytes()
         && heapShare + task.spec.heapShare() <= 1;
   }
 
@@ -129,7 +151,7 @@ final class AdmissionPolicy {
             ? Math.clamp(minimumsBytes, arbiter.getBudgetBytes(), settings.capacityBytes())
             : arbiter.getBudgetBytes();
     if ((admittedCount >= settings.taskSlots() && !hasPrecedence(task))
-        || minimumsBytes > limitBytes
+        || minimumsBytes > (admittedCount == 0 ? limitBytes : getMinimumsLimitBytes())
         || !isWorthStarting(task, minimumsBytes)
         || !arbiter.claimForAdmission(task.minimumBytes, limitBytes)) {
       return false;
@@ -176,7 +198,7 @@ final class AdmissionPolicy {
   }
 
   private boolean isBaseline() {
-    return settings.policy() == MemoryPolicy.PEAK || settings.policy() == MemoryPolicy.EQUAL_SHARE;
+    return settings.policy().reservesPeaks() || settings.policy() == MemoryPolicy.EQUAL_SHARE;
   }
 
   /**

@@ -24,6 +24,7 @@ final class Arbiter {
   private long budgetBytes;
   private long grantedBytes;
   private long sharedBytes;
+  private long sharedMinimumBytes;
   private long peakGrantedBytes;
   private long minimumBytes;
   private long pendingBytes;
@@ -42,14 +43,14 @@ final class Arbiter {
   /** Grants the account's minimum, which must fit in the capacity. */
   void openAccount(Account account) {
     accounts.add(account);
-    minimumBytes += account.minimumBytes;
+    addMinimumBytes(account, account.minimumBytes);
     addGrantedBytes(account, account.minimumBytes);
   }
 
   void closeAccount(Account account) {
     if (accounts.remove(account)) {
       refusePendingRequest(account);
-      minimumBytes -= account.minimumBytes;
+      addMinimumBytes(account, -account.minimumBytes);
       addGrantedBytes(account, -account.minimumBytes);
       account.clearRevocation();
       release(account, account.revocableBytes);
@@ -201,6 +202,11 @@ final class Arbiter {
     account.revocableBytes = totalBytes;
   }
 
+  private void addMinimumBytes(Account account, long bytes) {
+    sharedMinimumBytes += account instanceof ScheduledTask ? 0 : bytes;
+    minimumBytes += bytes;
+  }
+
   private void addGrantedBytes(Account account, long bytes) {
     sharedBytes += account instanceof ScheduledTask ? 0 : bytes;
     grantedBytes += bytes;
@@ -220,6 +226,14 @@ final class Arbiter {
   /** Returns the part of the budget that shared accounts leave to tasks. */
   long getTaskBudgetBytes() {
     return Math.max(0, budgetBytes - sharedBytes);
+  }
+
+  long getSharedMinimumBytes() {
+    return sharedMinimumBytes;
+  }
+
+  long getSharedRevocableBytes() {
+    return sharedBytes - sharedMinimumBytes;
   }
 
   int getTargetConcurrency() {

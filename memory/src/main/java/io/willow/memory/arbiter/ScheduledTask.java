@@ -43,6 +43,11 @@ public final class ScheduledTask extends Account {
   /** Whether a request of the task was not granted at once, or its memory was revoked. */
   boolean wasShort;
 
+  /** Whether a request above the minimum kills the task. */
+  boolean isKillable;
+
+  volatile boolean hasExceededReservation;
+
   /** The memory that would be missing if this queued task started, and how long that holds. */
   long overflowBytes;
 
@@ -74,6 +79,11 @@ public final class ScheduledTask extends Account {
 
   public boolean isYieldRequested() {
     return yieldRequested;
+  }
+
+  /** Returns whether the task is to be killed at its next safe point. */
+  public boolean hasExceededReservation() {
+    return hasExceededReservation;
   }
 
   public int getScratchRegion() {

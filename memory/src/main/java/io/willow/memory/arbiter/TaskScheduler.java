@@ -54,7 +54,7 @@ public final class TaskScheduler {
   private final ArrayDeque<Integer> freeScratchRegions = new ArrayDeque<>();
 
   private long nextSequence;
-  private long sharedMinimumBytes;
+  private long killCount;
   private long retainedBytes;
 
   /** Creates a scheduler; {@code clock} returns monotonic, non-negative nanoseconds. */
@@ -81,12 +81,12 @@ public final class TaskScheduler {
       throw new AdmissionRefusedException(
           "Task " + spec.name(), spec.getTotalMinimumBytes(), maxBytes);
     }
-    return new ScheduledTask(
-        spec,
-        nextSequence++,
-        admission.computeGuaranteedBytes(spec, arbiter.getBudgetBytes() - sharedMinimumBytes),
-        driver,
-        clock.getAsLong());
+    long budgetBytes = arbiter.getBudgetBytes() - arbiter.getSharedMinimumBytes();
+    long guaranteedBytes = admission.computeGuaranteedBytes(spec, budgetBytes);
+    ScheduledTask task =
+        new ScheduledTask(spec, nextSequence++, guaranteedBytes, driver, clock.getAsLong());
+    task.isKillable = admission.isKillable(guaranteedBytes, budgetBytes);
+    return task;
   }
 
   public void submit(ScheduledTask task) {
@@ -134,13 +134,11 @@ public final class TaskScheduler {
             minimumBytes,
             SHARED_WEIGHT_PER_CORE * settings.cores());
     account.listener = listener;
-    sharedMinimumBytes += minimumBytes;
     arbiter.openAccount(account);
     return account;
   }
 
   public void closeSharedAccount(Account account) {
-    sharedMinimumBytes -= account.minimumBytes;
     arbiter.closeAccount(account);
     assignCores();
   }
@@ -150,6 +148,11 @@ public final class TaskScheduler {
    * GrantResult#PENDING} a task suspends as {@code WAITING_FOR_GRANT}.
    */
   public GrantResult request(Account account, long bytes, long preferredBytes) {
+    if (account instanceof ScheduledTask task && task.isKillable) {
+      task.hasExceededReservation = true;
+      task.driver.signal();
+      return GrantResult.REFUSED;
+    }
     long requestedBytes = account.revocableBytes + bytes;
     GrantResult result =
         arbiter.request(
@@ -162,6 +165,11 @@ public final class TaskScheduler {
       assignCores();
     }
     return result;
+  }
+
+  /** Reports that a task has ended because it exceeded its reservation. */
+  public void countKill() {
+    killCount++;
   }
 
   private boolean isReleasedSoon(Account requester, long deficitBytes) {
@@ -464,7 +472,7 @@ public final class TaskScheduler {
 
   /** Returns the largest minimum that a task can have. */
   public long getMaxMinimumBytes() {
-    return settings.capacityBytes() - sharedMinimumBytes;
+    return settings.capacityBytes() - arbiter.getSharedMinimumBytes();
   }
 
   /**
@@ -484,7 +492,7 @@ public final class TaskScheduler {
 
   /** Reports the size of the unpinned pages that are still to be read. */
   public void setRetainedBytes(long residentBytes, long diskBytes, boolean hasSlowDisks) {
-    retainedBytes = settings.policy() == MemoryPolicy.ELASTIC ? residentBytes + diskBytes : 0;
+    retainedBytes = settings.policy().usesPacking() ? residentBytes + diskBytes : 0;
     admission.setDiskState(hasSlowDisks, residentBytes);
   }
 
@@ -529,7 +537,7 @@ public final class TaskScheduler {
   }
 
   public MemoryStatistics.Tasks getTaskStatistics(long watchdogReportCount) {
-    return tasks.getStatistics(watchdogReportCount);
+    return tasks.getStatistics(watchdogReportCount, killCount);
   }
 
   /** Returns the sum of the minimums of all admitted tasks and shared reservations. */

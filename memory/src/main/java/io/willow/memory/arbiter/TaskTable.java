@@ -25,6 +25,7 @@ final class TaskTable {
   private long admittedPeakBytes;
   private long admittedHeapUnits;
   private long admissionVersion;
+  private long admissionCount;
   private long pauseCount;
   private long busyCoreNanos;
   private long activeTaskSeconds;
@@ -109,6 +110,7 @@ final class TaskTable {
       getTasks(newState).addTask(task);
       if (task.getState() == TaskState.QUEUED) {
         admittedTasks.addTask(task);
+        admissionCount++;
         admittedPeakBytes += task.spec.predictedPeakBytes();
         admittedHeapUnits += (long) (task.spec.heapShare() / HEAP_UNIT);
         admissionVersion++;
@@ -135,7 +137,7 @@ final class TaskTable {
     }
   }
 
-  MemoryStatistics.Tasks getStatistics(long watchdogReportCount) {
+  MemoryStatistics.Tasks getStatistics(long watchdogReportCount, long killCount) {
     long nowNanos = clock.getAsLong();
     long totalBusyNanos = busyCoreNanos;
     for (ScheduledTask task : getTasks(TaskState.RUNNING)) {
@@ -150,6 +152,8 @@ final class TaskTable {
         totalBusyNanos,
         activeTaskSeconds,
         activeSeconds,
-        watchdogReportCount);
+        watchdogReportCount,
+        admissionCount,
+        killCount);
   }
 }

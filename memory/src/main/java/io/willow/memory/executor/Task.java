@@ -8,6 +8,7 @@ import io.willow.memory.TaskBody;
 import io.willow.memory.TaskCancelledException;
 import io.willow.memory.TaskContext;
 import io.willow.memory.TaskHandle;
+import io.willow.memory.TaskKilledException;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
 import io.willow.memory.TaskStatistics;
@@ -106,6 +107,13 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
       }
       bindScratchRegion();
       return body.run(this);
+    } catch (Exception e) {
+      if (cancelled || !scheduled.hasExceededReservation()) {
+        throw e;
+      }
+      // An operator may have failed on the refused grant before it reached a safe point.
+      schedulerLock.run(TaskScheduler::countKill);
+      throw createKillException();
     } finally {
       try {
         memory.closeReservations();
@@ -113,6 +121,10 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
         schedulerLock.run(scheduler -> scheduler.finish(scheduled));
       }
     }
+  }
+
+  private TaskKilledException createKillException() {
+    return new TaskKilledException(spec.name(), scheduled.getMinimumBytes());
   }
 
   private R runWithPrivateScratch(TaskBody<R> body) throws Exception {
@@ -169,6 +181,9 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
       requestDeferred = true;
       if (cancelled) {
         throw new TaskCancelledException(spec.name());
+      }
+      if (scheduled.hasExceededReservation()) {
+        throw createKillException();
       }
       memory.releaseUnusedIfVictim();
       if (memory.isRevoking()) {

@@ -228,7 +228,8 @@ public final class PagePool implements AutoCloseable {
         spill.readBytes(),
         spill.usedBytes(),
         budgetBytes,
-        spill.writeBytesPerSecond());
+        spill.writeBytesPerSecond(),
+        spill.readCount());
   }
 
   /** Returns unused spill file space to the file system, in the background. */

@@ -51,13 +51,12 @@ final class SpillFile implements Closeable {
   private final long maxBudgetBytes;
   private final LongSupplier usableBytes;
   private volatile long budgetBytes;
-  private final long bytesPerSecond;
+  private final DiskThrottle throttle;
   private final FreeRanges freeRanges = new FreeRanges();
 
   /** Excludes allocation during truncation and hole punching, without blocking {@link #free}. */
   private final ReentrantLock growthLock = new ReentrantLock();
 
-  private final AtomicLong throttleEndNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong writtenBytes = new AtomicLong();
   private final AtomicLong readBytes = new AtomicLong();
 
@@ -80,7 +79,8 @@ final class SpillFile implements Closeable {
       }
     }
     maxBudgetBytes = config.budgetBytes();
-    bytesPerSecond = config.bytesPerSecond();
+    throttle =
+        new DiskThrottle(config.bytesPerSecond(), config.operationsPerSecond(), System.nanoTime());
     this.usableBytes = usableBytes;
     growBudget();
   }
@@ -213,7 +213,7 @@ final class SpillFile implements Closeable {
     DirectIo.checkUsableSpace(path, bytes);
     FileChannel output =
         !hasWriteFailed && channel instanceof FileChannel opened ? opened : openChannel();
-    long endNanos = reserveBandwidth(bytes);
+    long endNanos = throttle.scheduleWrite(new Extent(offset, bytes), System.nanoTime());
     ByteBuffer buffer = NativeMemory.asByteBuffer(address, bytes);
     try {
       while (buffer.hasRemaining()) {
@@ -234,7 +234,9 @@ final class SpillFile implements Closeable {
     for (Transfer transfer : transfers) {
       bytes += transfer.extent.bytes();
     }
-    long endNanos = reserveBandwidth(bytes);
+    long endNanos =
+        throttle.scheduleReads(
+            transfers.stream().map(Transfer::extent).toList(), System.nanoTime());
     BitSet completeIndexes =
         transfers.size() > 1 ? AsyncReadContext.readExtents(descriptor, transfers) : new BitSet();
     for (int index = 0; index < transfers.size(); index++) {
@@ -253,16 +255,6 @@ final class SpillFile implements Closeable {
         throw new EOFException(path + " ends before offset " + (extent.offset() + extent.bytes()));
       }
     }
-  }
-
-  /** Returns when a transfer that starts now ends on the throttled disk. */
-  private long reserveBandwidth(int bytes) {
-    long nowNanos = System.nanoTime();
-    if (bytesPerSecond == 0) {
-      return nowNanos;
-    }
-    long transferNanos = bytes * 1_000_000_000L / bytesPerSecond;
-    return throttleEndNanos.updateAndGet(endNanos -> Math.max(endNanos, nowNanos) + transferNanos);
   }
 
   private static void sleepUntil(long endNanos) {
@@ -285,6 +277,10 @@ final class SpillFile implements Closeable {
 
   long getWrittenBytes() {
     return writtenBytes.get();
+  }
+
+  long getReadCount() {
+    return throttle.getReadCount();
   }
 
   long readBytes() {

@@ -135,18 +135,26 @@ public final class SpillStore<T> implements AutoCloseable {
   public MemoryStatistics.Spill getStatistics() {
     long writtenBytes = 0;
     long readBytes = 0;
+    long readCount = 0;
     long usedBytes = 0;
     long budgetBytes = 0;
     long bytesPerSecond = 0;
     for (Disk disk : disks) {
       writtenBytes += disk.file.getWrittenBytes();
       readBytes += disk.file.readBytes();
+      readCount += disk.file.getReadCount();
       usedBytes += disk.file.getUsedBytes();
       budgetBytes += disk.getBudgetBytes();
       bytesPerSecond += disk.writer.getBytesPerSecond();
     }
     return new MemoryStatistics.Spill(
-        spilledBytes.get(), writtenBytes, readBytes, usedBytes, budgetBytes, bytesPerSecond);
+        spilledBytes.get(),
+        writtenBytes,
+        readBytes,
+        usedBytes,
+        budgetBytes,
+        bytesPerSecond,
+        readCount);
   }
 
   private boolean haveAllDisksFailed() {

@@ -47,6 +47,9 @@ public record ClusterModel(
     if (workerCount < 1) {
       throw new IllegalArgumentException("workers must be positive, but is " + workerCount);
     }
+    if (worker.policy() == MemoryPolicy.KILL) {
+      throw new IllegalArgumentException("The simulator does not model the policy 'kill'");
+    }
     if (worker.policy() == MemoryPolicy.PEAK && prediction == Prediction.NONE) {
       throw new IllegalArgumentException(
           "The policy 'peak' reserves predicted peaks, so prediction cannot be 'none'");
@@ -59,7 +62,7 @@ public record ClusterModel(
   }
 
   SizingOptions createSizingOptions() {
-    return worker.policy() == MemoryPolicy.ELASTIC
+    return worker.policy().usesPacking()
         ? SizingOptions.DEFAULT
         : new SizingOptions(Long.MAX_VALUE, 100, Set.of());
   }
@@ -73,8 +76,7 @@ public record ClusterModel(
   }
 
   DemandPredictor createPredictor() {
-    return new DemandPredictor(
-        worker.policy() == MemoryPolicy.PEAK, true, prediction == Prediction.NONE ? 0 : 1);
+    return new DemandPredictor(worker.policy(), true, prediction == Prediction.NONE ? 0 : 1);
   }
 
   long getFairShareBytes() {

@@ -43,7 +43,7 @@ public final class NightSimulation {
   public static SimulationResult simulateNight(
       ClusterModel cluster, List<JobModel> jobs, long seed) {
     NightSimulation night = new NightSimulation(cluster, jobs, seed);
-    if (cluster.createPredictor().usesStagePeak()) {
+    if (cluster.createPredictor().policy().reservesPeaks()) {
       // This baseline reserves the peaks that it observed on the same cluster, under pressure.
       NightSimulation previousNight = new NightSimulation(cluster, jobs, seed + 1);
       previousNight.runJobs(jobs.size());

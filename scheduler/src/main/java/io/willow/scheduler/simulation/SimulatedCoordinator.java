@@ -181,7 +181,8 @@ final class SimulatedCoordinator {
     TaskDemand learned =
         predictor.predictDemand(work.stage().profile, work.stage().history, work.slice());
     TaskDemand real = work.demand();
-    return cluster.prediction() == ClusterModel.Prediction.PERFECT && !predictor.usesStagePeak()
+    return cluster.prediction() == ClusterModel.Prediction.PERFECT
+            && !predictor.policy().reservesPeaks()
         ? new TaskDemand(
             real.cpuNanos(), real.memory(), learned.spillSlowdown(), real.outputBytes())
         : learned;

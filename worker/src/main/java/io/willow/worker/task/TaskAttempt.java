@@ -4,7 +4,9 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.MemoryManager;
 import io.willow.memory.Page;
+import io.willow.memory.TaskDemand;
 import io.willow.memory.TaskHandle;
+import io.willow.memory.TaskKilledException;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskStatistics;
 import io.willow.plan.node.InputRange;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt on this worker. If a row is too wide for its minimum, the attempt releases all memory
  * and runs again with its rank and a larger minimum, which its driver does not notice. If that
- * exceeds the pool, its operators run one after another. Thread-safe.
+ * exceeds the pool, its operators run one after another. An attempt that the {@code kill} baseline
+ * has killed runs again in the same way, with twice the reservation. Thread-safe.
  */
 final class TaskAttempt {
   private static final int MIN_WAIT_TO_WORK_RATIO = 10;
@@ -41,11 +44,13 @@ final class TaskAttempt {
 
   private volatile @Nullable TaskRunner startedRunner;
   private volatile boolean isAbandoned;
+  private volatile TaskDemand demand;
 
   TaskAttempt(TaskAssignment assignment, TaskEnvironment environment, CrashRecorder crashes) {
     id = assignment.attemptId();
     range = assignment.range();
     resources = assignment.resources();
+    demand = resources.demand();
     this.crashes = crashes;
     this.environment = environment;
   }
@@ -116,7 +121,7 @@ final class TaskAttempt {
         resources.rank(),
         minimumBytes,
         privateScratchBytes,
-        resources.demand(),
+        demand,
         // A task that needs the whole heap is admitted alone.
         resources.isIsolated() ? 1 : runner.estimateHeapShare());
   }
@@ -126,6 +131,9 @@ final class TaskAttempt {
     if (isAbandoned) {
       outcome.completeExceptionally(
           new AttemptAbandonedException(TaskFailure.Abandoned.Reason.DISPLACED));
+    } else if (failure instanceof TaskKilledException killed) {
+      demand = killed.doubleReservation(resources.demand());
+      submit(runner, sizing);
     } else if (larger == null) {
       outcome.completeExceptionally(failure);
     } else {

@@ -77,9 +77,9 @@ final class StubWorker {
     MemoryStatistics memory =
         new MemoryStatistics(
             new MemoryStatistics.Grants(info.poolBytes(), info.poolBytes(), 0, 0, 0, 0, 0, 0),
-            new MemoryStatistics.Tasks(0, taskCount.get(), 0, 0, 0, 0, 0, 0, 0),
+            new MemoryStatistics.Tasks(0, taskCount.get(), 0, 0, 0, 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Pages(0, 0, 0, 0),
-            new MemoryStatistics.Spill(0, 0, 0, 0, DISK_BYTES, 0),
+            new MemoryStatistics.Spill(0, 0, 0, 0, DISK_BYTES, 0, 0),
             new MemoryStatistics.Latencies(latency, latency, latency));
     return new WorkerEvent.Heartbeat(
         memory, DISK_BYTES, List.of(), 0, false, List.of(), Forecast.IDLE, false, 0);

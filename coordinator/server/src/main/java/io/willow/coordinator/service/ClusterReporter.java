@@ -186,6 +186,12 @@ public final class ClusterReporter {
         memory.grants().revocationCount(),
         memory.latencies().safePoint().p99Nanos() / 1000,
         memory.latencies().firstFreedBytes().p99Nanos() / 1000,
+        tasks.admissionCount(),
+        tasks.killCount(),
+        memory.spill().writtenBytes(),
+        memory.spill().readBytes(),
+        memory.spill().readCount(),
+        memory.spill().readBytes() / Math.max(1, memory.spill().readCount()),
         isDraining,
         isDrained,
         heartbeat.disks().stream()

@@ -126,7 +126,7 @@ class WorkerTelemetryTest {
   private void sendHeartbeat(String workerId, int queuedCount, long busyMillis) {
     MemoryStatistics idle = StubMessages.createHeartbeat(0, 0, false).memory();
     var tasks =
-        new MemoryStatistics.Tasks(queuedCount, 0, 0, 0, 0, busyMillis * 1_000_000, 0, 0, 0);
+        new MemoryStatistics.Tasks(queuedCount, 0, 0, 0, 0, busyMillis * 1_000_000, 0, 0, 0, 0, 0);
     var memory =
         new MemoryStatistics(idle.grants(), tasks, idle.pages(), idle.spill(), idle.latencies());
     sendStatistics(workerId, memory);

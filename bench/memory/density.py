@@ -1,0 +1,137 @@
+"""Compare memory policies on one large worker with a standing backlog and hot keys. Every output is checked.
+
+Each measurement starts a cluster, runs a learning night and times the next one, so only one pool exists at a time.
+`peak` learns on the timed night itself, which is perfect knowledge. The other policies learn on the previous seed.
+Prints one JSON line for each measurement, and then the medians of each variant.
+"""
+
+import argparse
+import json
+import os
+import shlex
+import sys
+import tempfile
+from copy import copy
+from pathlib import Path
+from statistics import median
+from typing import Any
+
+from engines.willow_cluster import WillowCluster
+from harness.runner import parse_positive_integer
+from memory.density_workload import MAX_SKEW, TASK_INPUT_BYTES, Night, write_night
+from memory.single_worker import USER_MEMORY_MIB_PER_CORE, Measurement, add_worker_options, create_cluster, measure_jobs
+
+CORES_PER_JOB_GROUP = 4
+LEARNING_MIB_PER_JOB = 10_000
+
+# Chosen once, so that `peak` idles 40% of the cores. See journal/density-experiment.md before changing it.
+CALIBRATED_SKEW = 20.0
+# Tasks stay whole. Dividing one depends on its measured speed, so its peak would vary with the machine's load.
+COMMON_OPTIONS = [f"--set=coordinator.max-task-bytes={TASK_INPUT_BYTES}", "--set=worker.checkpoint.interval-seconds=0"]
+DEFAULT_VARIANTS = ["elastic", "peak", "kill --set=scheduler.prediction-percent=125"]
+
+
+def run_night(
+    cluster: WillowCluster, night: Night, max_job_count: int | None = None
+) -> tuple[Measurement, list[dict[str, Any]]]:
+    """Return the measurement and the stages of all jobs. Raise RuntimeError for a wrong output."""
+    for name, directory in night.table_directories.items():
+        cluster.query_rows(f"CREATE TABLE {name} USING parquet LOCATION '{directory}'")
+    measurement = measure_jobs(cluster, night.directory / "jobs", max_job_count=max_job_count)
+    measurement.require_commits()
+    for name, expected_row in night.expected_rows.items():
+        rows = cluster.query_rows(f"SELECT * FROM {name}")
+        if [[int(value) for value in row] for row in rows] != [expected_row]:
+            raise RuntimeError(f"job {name} with seed {night.seed} returned {rows}, expected {expected_row}")
+    for name in (*night.table_directories, *night.expected_rows):
+        cluster.query_rows(f"DROP TABLE {name}")
+    return measurement, [
+        {"job": job["name"], **stage}
+        for job in measurement.report["jobs"]
+        for stage in cluster.call_api(f"jobs/{job['id']}")["stages"]
+    ]
+
+
+def summarize_night(measurement: Measurement, stages: list[dict[str, Any]]) -> dict[str, float]:
+    report = measurement.report
+    load = measurement.samples[-1].load
+    state_bytes = sum(stage["mean_peak_task_bytes"] * stage["task_count"] for stage in stages)
+    return {
+        "seconds": round(report["seconds"], 1),
+        "jobs_per_hour": round(len(report["jobs"]) * 3600 / report["seconds"]),
+        **measurement.summarize_cores(),
+        **{key: measurement.compute_increase(key) for key in ("admission_count", "kill_count", "pause_count")},
+        # These three include the learning night, because the worker reports percentiles since its start.
+        **{key: load[key] for key in ("revocation_count", "safe_point_p99_micros", "first_freed_p99_micros")},
+        **measurement.summarize_disks(),
+        "state_to_pool_ratio": round(state_bytes / load["pool_bytes"], 1),
+        "max_task_bytes": max(stage["peak_task_bytes"] for stage in stages),
+        "peak_rss_bytes": measurement.peak_rss_bytes,
+        "load_average": round(os.getloadavg()[0], 1),
+    }
+
+
+def measure_variant(
+    arguments: argparse.Namespace, variant: str, previous_night: Night, night: Night
+) -> tuple[dict[str, float], list[dict[str, Any]]]:
+    policy, *options = shlex.split(variant)
+    variant_parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+    add_worker_options(variant_parser, arguments.cores, arguments.memory_mib_per_core)
+    worker_arguments, cluster_options = variant_parser.parse_known_args(options, copy(arguments))
+    cluster_options = [*COMMON_OPTIONS, *cluster_options]
+    with (
+        tempfile.TemporaryDirectory(prefix="willow-") as directory,
+        create_cluster(worker_arguments, Path(directory), night.directory.parent, policy, cluster_options) as cluster,
+    ):
+        # A task that is short of memory records too low a peak, so few jobs learn at a time.
+        max_job_count = max(1, cluster.settings.worker_memory_mib // LEARNING_MIB_PER_JOB)
+        learning, _ = run_night(cluster, night if policy == "peak" else previous_night, max_job_count)
+        print(f"The learning night took {learning.report['seconds']:.1f} s", file=sys.stderr)
+        measurement, stages = run_night(cluster, night)
+    limit_bytes = cluster.settings.worker_memory_mib << 20
+    if measurement.peak_rss_bytes > limit_bytes:
+        raise RuntimeError(f"the worker's resident size {measurement.peak_rss_bytes} exceeded {limit_bytes} bytes")
+    return summarize_night(measurement, stages), stages
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument(
+        "variants",
+        nargs="*",
+        default=DEFAULT_VARIANTS,
+        help="a policy, then worker options of this script or options of `cluster up`, as one argument",
+    )
+    add_worker_options(parser, len(os.sched_getaffinity(0)), USER_MEMORY_MIB_PER_CORE)
+    parser.add_argument("--seed", type=int, required=True, help="of the first timed night; use one not tuned on")
+    parser.add_argument("--nights", type=parse_positive_integer, default=3, help="timed nights, with consecutive seeds")
+    parser.add_argument("--skew", type=float, default=CALIBRATED_SKEW, help="a hot key's size, in ordinary tasks")
+    parser.add_argument(
+        "--job-groups", type=parse_positive_integer, help=f"of six jobs; by default one for {CORES_PER_JOB_GROUP} cores"
+    )
+    parser.add_argument("--stages", type=Path, metavar="FILE", help="append each timed night's stages, as JSON lines")
+    arguments = parser.parse_args()
+    if not 0 <= arguments.skew <= MAX_SKEW:
+        parser.error(f"--skew must be between 0 and {MAX_SKEW}, got {arguments.skew}")
+    group_count = arguments.job_groups or max(1, arguments.cores // CORES_PER_JOB_GROUP)
+    summaries: dict[str, list[dict[str, float]]] = {variant: [] for variant in arguments.variants}
+    with tempfile.TemporaryDirectory(prefix="willow-nights-") as directory:
+        nights = [
+            write_night(Path(directory, str(seed)), seed, group_count, arguments.skew)
+            for seed in range(arguments.seed - 1, arguments.seed + arguments.nights)
+        ]
+        for previous_night, night in zip(nights, nights[1:]):
+            for variant in summaries:
+                print(f"Running {variant} on seed {night.seed}", file=sys.stderr)
+                summary, stages = measure_variant(arguments, variant, previous_night, night)
+                summaries[variant].append(summary)
+                print(json.dumps({"variant": variant, "seed": night.seed, **summary}), flush=True)
+                if arguments.stages is not None:
+                    with arguments.stages.open("a") as file:
+                        print(json.dumps({"variant": variant, "seed": night.seed, "stages": stages}), file=file)
+    for variant, rows in summaries.items():
+        print(json.dumps({"variant": variant, "median": {key: median(row[key] for row in rows) for key in rows[0]}}))
+
+
+if __name__ == "__main__":
+    main()

@@ -54,7 +54,7 @@ final class TableCommand {
     printAddedTable(cluster.createClient().importTable(source.toTableSource()));
   }
 
-  @Command(name = "export", description = "Write Parquet files whose name order is the row order.")
+  @Command(name = "export", description = "Write files whose name order is the row order.")
   void exportTable(
       @Mixin ClusterOption cluster,
       @Parameters(index = "0", paramLabel = "NAME") String name,
@@ -62,13 +62,23 @@ final class TableCommand {
       @Option(
               names = "--partitioned",
               description = "Write a name=value directory for each partition.")
-          boolean isPartitioned)
+          boolean isPartitioned,
+      @Option(
+              names = "--format",
+              paramLabel = "FORMAT",
+              defaultValue = "parquet",
+              description = "parquet (the default), orc or avro.")
+          String format)
       throws IOException {
     cluster
         .createClient()
         .exportTable(
             new ExportRequest(
-                RunIds.generateId(), name, Locations.resolveLocation(directory), isPartitioned));
+                RunIds.generateId(),
+                name,
+                Locations.resolveLocation(directory),
+                isPartitioned,
+                format));
   }
 
   @Command(name = "list", description = "List tables and views.")

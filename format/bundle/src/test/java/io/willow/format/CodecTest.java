@@ -64,7 +64,12 @@ record CodecTest(String format, String codec) {
   void rejectsCorruptFilesClearly(@TempDir Path directory) throws IOException {
     RandomRows random = new RandomRows(5);
     Schema schema = random.createSchema(5);
-    Path file = writeFile(directory, schema, random.createRows(schema, 60));
+    List<List<Object>> rows = random.createRows(schema, 60);
+    // Few distinct strings get a dictionary.
+    rows.forEach(
+        row ->
+            row.set(schema.types().indexOf(DataType.VARCHAR), "a".repeat(rows.indexOf(row) % 20)));
+    Path file = writeFile(directory, schema, rows);
 
     FileFuzzer.fuzzFile(file, Memory.AMPLE, codec.matches("none|uncompressed") ? 1 : 2);
   }

@@ -50,6 +50,21 @@ class OrcAvroTableTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"orc", "avro"})
+  void exportsATableWithOrWithoutRows(String format) {
+    for (int rowCount : new int[] {0, 5}) {
+      String name = "formats_export_" + format + rowCount;
+      cluster.queryRows("CREATE TABLE %s AS SELECT id FROM range(%d)".formatted(name, rowCount));
+
+      cluster.runCommand("table", "export", name, getPath(name), "--format", format);
+
+      assertThat(
+              cluster.queryRows("SELECT count(id) FROM %s.`%s`".formatted(format, getPath(name))))
+          .containsExactly(List.of(Integer.toString(rowCount)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"orc", "avro"})
   void namesATruncatedFile(String format) throws IOException {
     Path directory = writeFiles("truncated_" + format, format, "SELECT id FROM range(1000)");
     Path file;

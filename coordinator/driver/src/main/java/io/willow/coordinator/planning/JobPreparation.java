@@ -272,7 +272,7 @@ final class JobPreparation {
         new TableSpec(
             copy.spec().schema(),
             copy.spec().partitionFields(),
-            "parquet",
+            parameters.getOrDefault(JobSpec.Export.FORMAT, "parquet"),
             requireNonNull(parameters.get(JobSpec.Export.DIRECTORY)),
             Map.of(),
             true);

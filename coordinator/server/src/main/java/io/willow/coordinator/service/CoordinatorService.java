@@ -23,6 +23,7 @@ import io.willow.api.RunSummary;
 import io.willow.api.SessionState;
 import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.DriverManager;
@@ -44,6 +45,9 @@ import io.willow.coordinator.state.TableVersion;
 import io.willow.coordinator.submission.QuerySubmitter;
 import io.willow.coordinator.submission.RunSubmitter;
 import io.willow.coordinator.submission.SubmissionLimits;
+import io.willow.format.Formats;
+import io.willow.format.SelfDescribingFormat;
+import io.willow.plan.file.FileFormat;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.DataClient;
 import io.willow.spi.FileConnector;
@@ -438,6 +442,16 @@ public final class CoordinatorService implements CoordinatorApi {
         new HashMap<>(Map.of(JobSpec.Export.DIRECTORY, request.directory()));
     if (request.partitioned()) {
       parameters.put(JobSpec.Export.PARTITIONED, "true");
+    }
+    if (!(Formats.getFormat(request.format()) instanceof SelfDescribingFormat)) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "A table cannot be exported as " + request.format() + "; use INSERT OVERWRITE DIRECTORY");
+    }
+    // The default has no parameter, so that a request from before this option still repeats its
+    // run.
+    if (!request.format().equals(FileFormat.PARQUET.getName())) {
+      parameters.put(JobSpec.Export.FORMAT, request.format());
     }
     JobSpec job =
         new JobSpec(

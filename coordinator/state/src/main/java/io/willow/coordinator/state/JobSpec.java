@@ -193,6 +193,7 @@ public record JobSpec(
   public record Export(String table) implements Statement {
     public static final String DIRECTORY = "willow.export.directory";
     public static final String PARTITIONED = "willow.export.partitioned";
+    public static final String FORMAT = "willow.export.format";
   }
 
   /** Merges the small files that recent appends have added to the target. */

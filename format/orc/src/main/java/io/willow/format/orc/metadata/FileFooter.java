@@ -145,7 +145,7 @@ public final class FileFooter {
             readColumnStatistics(stripe, columnIds, result.get(index));
           }
         });
-    // Hive's CONCATENATE of files with and without statistics leaves too few, of unknown stripes.
+    // With another count, it is unknown which stripes they describe.
     if (stripeCount[0] != stripes.size()) {
       result.forEach(Map::clear);
     }

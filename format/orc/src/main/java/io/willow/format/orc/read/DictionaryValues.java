@@ -6,6 +6,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
+import io.willow.columnar.row.LongArrays;
 import io.willow.format.MalformedDataException;
 import io.willow.format.ScanContext;
 import io.willow.format.buffer.BufferAllocator;
@@ -71,11 +72,17 @@ final class DictionaryValues implements ValueReader {
     int size = source.size;
     long dataBytes = 0;
     long emptyCount = 0;
-    for (int index = 0; index < size && emptyCount <= ColumnReader.STEP_VALUES; index++) {
-      long length = StringValues.checkLength(NativeMemory.getLong(source.lengths.take(1)));
-      maxEntryBytes = Math.max(maxEntryBytes, length);
-      dataBytes += length;
-      emptyCount += length == 0 ? 1 : 0;
+    for (long done = 0;
+        done < size && emptyCount <= ColumnReader.STEP_VALUES;
+        done += ColumnReader.STEP_VALUES) {
+      int count = (int) Math.min(ColumnReader.STEP_VALUES, size - done);
+      long lengths = source.lengths.take(count);
+      for (int index = 0; index < count; index++) {
+        long length = StringValues.checkLength(LongArrays.get(lengths, index));
+        maxEntryBytes = Math.max(maxEntryBytes, length);
+        dataBytes += length;
+        emptyCount += length == 0 ? 1 : 0;
+      }
     }
     // Only one entry can be empty, so the data bounds the size.
     if (size <= 0 || emptyCount > ColumnReader.STEP_VALUES) {

@@ -4,7 +4,6 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.LegacyCalendar;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
-import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
 import io.willow.format.MalformedDataException;
@@ -29,8 +28,11 @@ final class FixedWidthValues {
       long bitmap = bits.readBitmap(count, scratch);
       Vector vector = Vector.allocate(DataType.BOOLEAN, count, scratch);
       long values = vector.values();
-      for (int index = 0; index < count; index++) {
-        NativeMemory.putByte(values + index, (byte) Validity.getBit(bitmap, index));
+      // Scratch is aligned, so whole words fit.
+      for (int index = 0; index < count; index += Byte.SIZE) {
+        NativeMemory.putLong(
+            values + index,
+            Long.expand(NativeMemory.getByte(bitmap + (index >>> 3)), 0x0101_0101_0101_0101L));
       }
       return vector;
     }

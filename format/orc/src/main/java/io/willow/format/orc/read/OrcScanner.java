@@ -175,7 +175,7 @@ public final class OrcScanner {
                                 column,
                                 _ -> message,
                                 Math.min(stride, stripe.rowCount() - group * stride))));
-        // Hive's CONCATENATE keeps stripes whose stride differs from that of the footer.
+        // A column may have no index.
         if (entries.size() == groupCount) {
           indexes.put(column, entries);
         }

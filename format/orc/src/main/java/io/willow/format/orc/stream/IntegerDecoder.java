@@ -65,11 +65,9 @@ public final class IntegerDecoder extends RunDecoder {
   }
 
   private void readDirectRun(int width, int count, long target) {
-    long source = takeBits(width, count);
+    unpack(takeBits(width, count), width, count, target);
     if (isSigned) {
-      unpackSigned(source, width, count, target);
-    } else {
-      unpack(source, width, count, target);
+      decodeSigns(count, target);
     }
   }
 
@@ -135,15 +133,48 @@ public final class IntegerDecoder extends RunDecoder {
     }
   }
 
+  /** Writes {@code count} rounded up to a multiple of 8, for which a run's buffer has room. */
   private static void unpack(long source, int width, int count, long target) {
+    if (width <= Byte.SIZE) {
+      unpackNarrow(source, width, count, target);
+    } else if (width % Byte.SIZE == 0) {
+      unpackBytes(source, width, count, target);
+    } else {
+      unpackSingly(source, width, count, target);
+    }
+  }
+
+  /** Eight values fit in one load. */
+  private static void unpackNarrow(long source, int width, int count, long target) {
+    long mask = (1L << width) - 1;
+    for (int group = 0, end = Loops.boundCount((count + 7) >>> 3); group < end; group++) {
+      long word = Long.reverseBytes(NativeMemory.getLong(source + (long) group * width));
+      for (int index = 0; index < 8; index++) {
+        word = Long.rotateLeft(word, width);
+        NativeMemory.putLong(target + 64L * group + 8L * index, word & mask);
+      }
+    }
+  }
+
+  private static void unpackBytes(long source, int width, int count, long target) {
+    long position = source;
+    for (int index = 0, end = Loops.boundCount(count);
+        index < end;
+        index++, position += width >>> 3) {
+      LongArrays.set(
+          target, index, Long.reverseBytes(NativeMemory.getLong(position)) >>> (Long.SIZE - width));
+    }
+  }
+
+  private static void unpackSingly(long source, int width, int count, long target) {
     for (int index = 0, end = Loops.boundCount(count); index < end; index++) {
       LongArrays.set(target, index, loadValue(source, width, index));
     }
   }
 
-  private static void unpackSigned(long source, int width, int count, long target) {
+  private static void decodeSigns(int count, long values) {
     for (int index = 0, end = Loops.boundCount(count); index < end; index++) {
-      LongArrays.set(target, index, Varints.decodeZigzag(loadValue(source, width, index)));
+      LongArrays.set(values, index, Varints.decodeZigzag(LongArrays.get(values, index)));
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.apache.orc.OrcProto;
+import org.jspecify.annotations.Nullable;
 
 /** The streams, row index and statistics of one node of the type tree, and the nodes beneath it. */
 final class ColumnWriter implements AutoCloseable {
@@ -44,6 +45,14 @@ final class ColumnWriter implements AutoCloseable {
   /** The stripe's index entries, with offsets before compression. */
   private final PagedBytes entries;
 
+  // For a column of text: what a dictionary is built from, and the indices that result.
+  private final PagedBytes stringLengths;
+  private final List<Long> groupEnds = new ArrayList<>();
+  private final StreamWriter indices;
+
+  /** Of the last stripe; 0 if it has no dictionary. */
+  private int dictionarySize;
+
   private List<Long> groupPositions = List.of();
   private Statistics groupStatistics = new Statistics();
   private Statistics stripeStatistics = new Statistics();
@@ -61,6 +70,8 @@ final class ColumnWriter implements AutoCloseable {
     id = nodes.size();
     message = messages.get(id);
     entries = storage.get();
+    stringLengths = storage.get();
+    indices = new StreamWriter(OrcProto.Stream.Kind.DATA, StreamWriter.Layout.RUNS, storage.get());
     nodes.add(this);
     BiConsumer<OrcProto.Stream.Kind, StreamWriter.Layout> adder =
         (kind, layout) -> streams.add(new StreamWriter(kind, layout, storage.get()));
@@ -124,8 +135,19 @@ final class ColumnWriter implements AutoCloseable {
             encoder.encodeValues(
                 values, valueCount, streams.subList(1, streams.size()), groupStatistics);
       }
+      if (type.equals(DataType.VARCHAR)) {
+        recordLengths(values, valueCount, scratch);
+      }
     }
     scratch.release(mark);
+  }
+
+  private void recordLengths(Vector values, int count, Scratch scratch) {
+    long lengths = scratch.allocate(8L * count);
+    for (int index = 0; index < count; index++) {
+      LongArrays.set(lengths, index, StringView.length(values.valueAddress(index)));
+    }
+    stringLengths.append(lengths, 8L * count);
   }
 
   private void writeStructs(Vector values, int count, Scratch scratch) {
@@ -194,12 +216,15 @@ final class ColumnWriter implements AutoCloseable {
             .setStatistics(groupStatistics.toMessage(message));
     // Concatenated messages parse as one with all their entries.
     entries.append(OrcProto.RowIndex.newBuilder().addEntry(entry).build().toByteArray());
+    if (type.equals(DataType.VARCHAR)) {
+      groupEnds.add(stringLengths.getLength() / Long.BYTES);
+    }
     stripeStatistics.merge(groupStatistics);
     groupStatistics = new Statistics();
   }
 
   long getBufferedBytes() {
-    long bytes = entries.getLength();
+    long bytes = entries.getLength() + stringLengths.getLength();
     for (StreamWriter stream : streams) {
       bytes += stream.getBytes().getLength();
     }
@@ -211,32 +236,37 @@ final class ColumnWriter implements AutoCloseable {
    *
    * @param blockBytes the size of a block before compression; 0 without compression
    */
-  OrcProto.ColumnStatistics finishStripe(StreamSink sink, int blockBytes) {
+  OrcProto.ColumnStatistics finishStripe(
+      StreamSink sink, int blockBytes, DictionaryBuilder dictionary) {
     List<OrcProto.RowIndexEntry> rawEntries = parseEntries();
     List<OrcProto.RowIndexEntry.Builder> storedEntries =
         rawEntries.stream().map(entry -> entry.toBuilder().clearPositions()).toList();
+    List<List<Long>> indexPositions = tryUseDictionary(dictionary);
     int firstPosition = 0;
-    for (StreamWriter stream : streams) {
+    for (StreamWriter stream : indexPositions == null ? streams : streams.subList(0, 1)) {
+      int start = firstPosition;
       stream.flushBits();
       if (stream.getKind() != OrcProto.Stream.Kind.PRESENT || stripeStatistics.hasNull()) {
-        long[] blockOffsets = sink.addStream(id, stream.getKind(), stream.getBytes());
-        for (int group = 0; group < rawEntries.size(); group++) {
-          List<Long> positions =
-              rawEntries
-                  .get(group)
-                  .getPositionsList()
-                  .subList(firstPosition, firstPosition + stream.getPositionCount());
-          long offset = positions.getFirst();
-          storedEntries
-              .get(group)
-              .addAllPositions(
-                  blockBytes == 0
-                      ? List.of(offset)
-                      : List.of(blockOffsets[(int) (offset / blockBytes)], offset % blockBytes))
-              .addAllPositions(positions.subList(1, positions.size()));
-        }
+        addPositions(
+            storedEntries,
+            rawEntries.stream()
+                .map(
+                    entry ->
+                        entry.getPositionsList().subList(start, start + stream.getPositionCount()))
+                .toList(),
+            sink.addStream(id, stream.getKind(), stream.getBytes()),
+            blockBytes);
       }
       firstPosition += stream.getPositionCount();
+    }
+    if (indexPositions != null) {
+      addPositions(
+          storedEntries,
+          indexPositions,
+          sink.addStream(id, indices.getKind(), indices.getBytes()),
+          blockBytes);
+      sink.addStream(id, OrcProto.Stream.Kind.LENGTH, streams.getLast().getBytes());
+      sink.addStream(id, OrcProto.Stream.Kind.DICTIONARY_DATA, streams.get(1).getBytes());
     }
     close();
     storedEntries.forEach(
@@ -248,6 +278,40 @@ final class ColumnWriter implements AutoCloseable {
     fileStatistics.merge(stripeStatistics);
     stripeStatistics = new Statistics();
     return statistics;
+  }
+
+  /** If it returns the positions of the indices, the streams of the strings have the entries. */
+  private @Nullable List<List<Long>> tryUseDictionary(DictionaryBuilder dictionary) {
+    dictionarySize = 0;
+    List<List<Long>> positions =
+        type.equals(DataType.VARCHAR)
+            ? dictionary.encodeIndices(streams.get(1).getBytes(), stringLengths, groupEnds, indices)
+            : null;
+    if (positions != null) {
+      streams.get(1).getBytes().close();
+      streams.getLast().getBytes().close();
+      dictionarySize = dictionary.writeEntries(streams.get(1), streams.getLast());
+    }
+    return positions;
+  }
+
+  /** Adds one stream's positions in each row group, with the offset converted to a stored one. */
+  private static void addPositions(
+      List<OrcProto.RowIndexEntry.Builder> storedEntries,
+      List<List<Long>> rawPositions,
+      long[] blockOffsets,
+      int blockBytes) {
+    for (int group = 0; group < storedEntries.size(); group++) {
+      List<Long> positions = rawPositions.get(group);
+      long offset = positions.getFirst();
+      storedEntries
+          .get(group)
+          .addAllPositions(
+              blockBytes == 0
+                  ? List.of(offset)
+                  : List.of(blockOffsets[(int) (offset / blockBytes)], offset % blockBytes))
+          .addAllPositions(positions.subList(1, positions.size()));
+    }
   }
 
   private List<OrcProto.RowIndexEntry> parseEntries() {
@@ -266,6 +330,12 @@ final class ColumnWriter implements AutoCloseable {
 
   /** Only the types with streams of integers have a version 2. */
   OrcProto.ColumnEncoding getEncoding() {
+    if (dictionarySize > 0) {
+      return OrcProto.ColumnEncoding.newBuilder()
+          .setKind(OrcProto.ColumnEncoding.Kind.DICTIONARY_V2)
+          .setDictionarySize(dictionarySize)
+          .build();
+    }
     boolean hasIntegers =
         switch (type.kind()) {
           case BOOLEAN, TINYINT, FLOAT, DOUBLE, STRUCT -> false;
@@ -283,6 +353,9 @@ final class ColumnWriter implements AutoCloseable {
   @Override
   public void close() {
     streams.forEach(stream -> stream.getBytes().close());
+    indices.getBytes().close();
+    stringLengths.close();
+    groupEnds.clear();
     entries.close();
   }
 }

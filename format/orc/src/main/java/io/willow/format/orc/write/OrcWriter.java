@@ -184,9 +184,11 @@ public final class OrcWriter extends CompressingWriter {
           }
           return offsets;
         };
+    DictionaryBuilder dictionary = new DictionaryBuilder(task, block, compressedBlock);
     for (ColumnWriter node : nodes) {
       statistics.addColStats(
-          node.finishStripe(streamSink, codec == OrcProto.CompressionKind.NONE ? 0 : BLOCK_BYTES));
+          node.finishStripe(
+              streamSink, codec == OrcProto.CompressionKind.NONE ? 0 : BLOCK_BYTES, dictionary));
       footer.addColumns(node.getEncoding());
     }
     stripeStatistics.append(

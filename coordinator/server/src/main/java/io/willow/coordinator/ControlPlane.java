@@ -348,7 +348,7 @@ public final class ControlPlane {
       boolean writesExternalData = environment.preparer().writesOutsideCluster(spec);
       boolean usesExternalData =
           !spec.locks().locations().isEmpty() || spec.inputs().stream().anyMatch(isOutsideName);
-      boolean isQuery = state.getJobs().getRun(job).spec().hasOwner();
+      boolean isQuery = state.getJobs().getRun(job).spec().hasResultSession();
       if (job.execution() != null && job.id() <= lastKeptJobId) {
         // Only the operator knows whether the original cluster has run the job since the backup.
         if (!isQuery && (writesExternalData || usesExternalData)) {

@@ -147,7 +147,7 @@ public final class JobDriver implements ShuffleAdmission.Job {
   }
 
   boolean isQuery() {
-    return run.hasOwner();
+    return run.hasResultSession();
   }
 
   void prepareJob() {

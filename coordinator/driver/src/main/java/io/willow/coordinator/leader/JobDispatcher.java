@@ -108,8 +108,8 @@ public final class JobDispatcher {
       admission.updateQueue(queueName, queue -> queue.removeJob(job.id(), job.runId()));
       queryOwners.remove(job.id());
       removeAssignment(job.id());
-    } else if (run.spec().hasOwner()) {
-      queryOwners.put(job.id(), run.spec().ownerSessionId());
+    } else if (run.spec().hasResultSession()) {
+      queryOwners.put(job.id(), run.spec().resultSessionId());
     } else if (execution != null) {
       admission.updateQueue(queueName, queue -> queue.markRunning(job.id(), job.runId()));
       putAssignment(new Command.AssignDriver(job.id(), execution.epoch(), execution.sessionId()));

@@ -117,7 +117,7 @@ public final class JobOrdering {
     committedFinder.apply(listedJobs).stream()
         .forEach(index -> nodes.get(index).isCommitted = true);
     orderByName(nodes, definitions.copyDefinitions());
-    if (orderBranches(files, run.request().parameters())) {
+    if (orderInsertClauses(files, run.request().parameters())) {
       resolveImpliedInputs(files, definitions);
       nodes.sort(Comparator.comparingInt(node -> node.index));
       orderByName(nodes, definitions.copyDefinitions());
@@ -132,7 +132,8 @@ public final class JobOrdering {
   }
 
   /** Returns whether any multi-insert has changed. Its jobs must have their locks. */
-  private static boolean orderBranches(List<ParsedFile> files, Map<String, String> parameters) {
+  private static boolean orderInsertClauses(
+      List<ParsedFile> files, Map<String, String> parameters) {
     boolean hasChanged = false;
     for (ParsedFile file : files) {
       List<Script.Job> jobs = file.nodes().getFirst().file.jobs();
@@ -140,14 +141,14 @@ public final class JobOrdering {
         int end = start + jobs.get(start).getBranchCount();
         hasChanged |=
             end > start + 1
-                && orderBranches(
+                && orderInsertClauses(
                     file.nodes().subList(start, end), jobs.subList(start, end), parameters);
       }
     }
     return hasChanged;
   }
 
-  private static boolean orderBranches(
+  private static boolean orderInsertClauses(
       List<JobNode> nodes, List<Script.Job> jobs, Map<String, String> parameters) {
     int firstIndex = nodes.getFirst().index;
     List<JobNode> invalidNodes =

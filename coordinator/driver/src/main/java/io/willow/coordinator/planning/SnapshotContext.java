@@ -124,7 +124,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     // A query ends with its driver.
     versions.put(
         ExternalUse.DIRECTORY_LISTINGS,
-        request.run().hasOwner() ? "" : directories.encodeListings());
+        request.run().hasResultSession() ? "" : directories.encodeListings());
     versions.remove(ExternalUse.DIRECTORY_LISTINGS, "");
     return new ExternalUse(
         versions,

@@ -110,7 +110,7 @@ public final class RequestFence {
   public Command guardSubmission(RunSpec run, Command submission) {
     caller.checkConnected();
     return new Command.CompareAndSet(
-        run.hasOwner()
+        run.hasResultSession()
             ? Map.of(cancellationKey, cancellationVersion)
             : Map.of(cancellationKey, expiredCancellation, subjectKey, subjectVersion, callKey, 0L),
         Map.of(),
@@ -120,7 +120,7 @@ public final class RequestFence {
   /** Throws the reason why a guarded submission of {@code run} has no effect, if there is one. */
   public void checkGuard(RunSpec run) {
     if (readRegister(cancellationKey)
-        != (run.hasOwner() ? cancellationVersion : expiredCancellation)) {
+        != (run.hasResultSession() ? cancellationVersion : expiredCancellation)) {
       throw new ApiException(ApiException.Kind.CONFLICT, JobErrors.CANCELLATION_REASON);
     }
     checkCallHasNotFailed();

@@ -147,7 +147,7 @@ public final class CoordinatorService implements CoordinatorApi {
           access.callOnLoop(
               () ->
                   Objects.requireNonNullElse(
-                      state.getMembers().findDrainRefusal(workerId),
+                      state.getMembers().findDrainRejection(workerId),
                       "too few workers remained during another drain"));
       throw new ApiException(
           ApiException.Kind.CONFLICT,

@@ -206,7 +206,7 @@ final class QueryRunner {
       return _ -> jobs.getFirst().sql();
     }
     BranchOrder order =
-        submitter.orderBranches(
+        submitter.orderInsertClauses(
             jobs,
             jobs.stream().map(job -> summarizeStatement(job.sql(), request.parameters())).toList(),
             IntStream.range(0, jobs.size())

@@ -126,7 +126,7 @@ public final class QuerySubmitter {
                 0,
                 INTERACTIVE_PRIORITY,
                 parameters,
-                RunSpec.NO_OWNER,
+                RunSpec.NO_RESULT_SESSION,
                 RunSpec.Scheduling.DEFAULT));
     return awaitCommit(
         id,
@@ -154,13 +154,14 @@ public final class QuerySubmitter {
   }
 
   /**
-   * Orders the branches of a multi-insert whose jobs take {@code runIds}. Those that a copy of the
-   * request has submitted keep their position, since its later statements may have changed a view.
+   * Orders the insert clauses of a multi-insert whose jobs take {@code runIds}. Those that a copy
+   * of the request has submitted keep their position, since its later statements may have changed a
+   * view.
    */
-  public BranchOrder orderBranches(
+  public BranchOrder orderInsertClauses(
       List<Script.Job> jobs, List<StatementSummary> summaries, List<String> runIds) {
     access.commit(new Command.Barrier());
-    List<JobSpec> branches =
+    List<JobSpec> clauses =
         summaries.stream()
             .map(summary -> definitions.addLocks(createJob("", summary), summary.targetFiles()))
             .toList();
@@ -182,7 +183,7 @@ public final class QuerySubmitter {
           .findFirst()
           .ifPresent(submittedIndexes::add);
     }
-    return BranchOrder.orderBranches(branches, submittedIndexes);
+    return BranchOrder.orderBranches(clauses, submittedIndexes);
   }
 
   private Job awaitCommit(String runId, long jobId) {

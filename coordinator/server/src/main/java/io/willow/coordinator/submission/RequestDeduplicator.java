@@ -73,7 +73,7 @@ public final class RequestDeduplicator {
       }
       return run.get().firstJobId();
     } catch (ApiException rejection) {
-      if (spec.hasOwner()
+      if (spec.hasResultSession()
           || rejection.getKind() == ApiException.Kind.UNAVAILABLE
           || tryFailBefore(fence, spec.id())) {
         throw rejection;
@@ -109,7 +109,7 @@ public final class RequestDeduplicator {
       RunSpec spec,
       Supplier<List<JobSpec>> jobs,
       Supplier<Optional<Run>> lookup) {
-    if (spec.hasOwner()) {
+    if (spec.hasResultSession()) {
       access.commit(fence.guardSubmission(spec, new Command.SubmitRun(spec, jobs.get())));
       return access.callOnLoop(lookup);
     }

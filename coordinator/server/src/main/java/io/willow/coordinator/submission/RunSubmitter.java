@@ -62,7 +62,7 @@ public final class RunSubmitter {
                 request.maxJobs(),
                 request.priority(),
                 request.parameters(),
-                RunSpec.NO_OWNER,
+                RunSpec.NO_RESULT_SESSION,
                 new RunSpec.Scheduling(
                     request.queue(), request.deadlineMillis(), request.jobTimeoutMillis()))
             .withClusterDefaults(sparkDefaults);

@@ -62,7 +62,7 @@ public final class SubmissionLimits {
 
   /** Throws unless a new run fits. Call on the event loop. */
   void checkCapacity(RunSpec spec, int jobCount) {
-    if (!spec.hasOwner()
+    if (!spec.hasResultSession()
         && !jobTable.getRetention().canRetainId(spec.id(), System.currentTimeMillis())) {
       throw new ApiException(
           ApiException.Kind.QUEUE_FULL,

@@ -188,7 +188,13 @@ class SubmissionTest {
         Duration.ZERO,
         new Command.SubmitRun(
             new RunSpec(
-                runId, fingerprint, 0, 10, Map.of(), RunSpec.NO_OWNER, RunSpec.Scheduling.DEFAULT),
+                runId,
+                fingerprint,
+                0,
+                10,
+                Map.of(),
+                RunSpec.NO_RESULT_SESSION,
+                RunSpec.Scheduling.DEFAULT),
             List.of(new JobSpec("t", new JobSpec.Sql(sql), "t", List.of(), 0))),
         new Command.AssignDriver(jobId, 1, 1),
         new Command.EndJob(

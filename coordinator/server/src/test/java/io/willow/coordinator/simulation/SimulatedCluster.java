@@ -191,7 +191,13 @@ final class SimulatedCluster {
       propose(
           new Command.SubmitRun(
               new RunSpec(
-                  key, 0, 0, priority, Map.of(), RunSpec.NO_OWNER, RunSpec.Scheduling.DEFAULT),
+                  key,
+                  0,
+                  0,
+                  priority,
+                  Map.of(),
+                  RunSpec.NO_RESULT_SESSION,
+                  RunSpec.Scheduling.DEFAULT),
               jobs),
           () -> unacknowledgedRunIds.remove(runId));
       time.schedule(2_000, () -> sendRun(runId, jobs, priority));

@@ -124,7 +124,7 @@ public final class ClusterState {
         listener.onWorkerChanged(drain.workerId());
       }
       case Command.TryDrain(String workerId) -> {
-        if (members.findDrainRefusal(workerId) == null) {
+        if (members.findDrainRejection(workerId) == null) {
           applyCommand(new Command.SetDraining(workerId, true), timeMillis);
         }
       }

@@ -22,7 +22,7 @@ public sealed interface Command {
 
   record SetDraining(String workerId, boolean draining) implements Command {}
 
-  /** Starts a drain, unless {@link Members#findDrainRefusal} has a reason against it. */
+  /** Starts a drain, unless {@link Members#findDrainRejection} has a reason against it. */
   record TryDrain(String workerId) implements Command {}
 
   /** Appends an epoch to the catalog's history. {@code epochId} is random and not 0. */

@@ -250,8 +250,8 @@ public final class JobTable {
     for (long jobId : jobIds) {
       if (getJob(jobId).spec().statement() instanceof JobSpec.Invalid invalid) {
         endJob(jobId, JobOutcome.ofError(JobState.FAILED, invalid.error()), timeMillis);
-      } else if (spec.hasOwner()) {
-        assignDriver(new Command.AssignDriver(jobId, 1, spec.ownerSessionId()), timeMillis);
+      } else if (spec.hasResultSession()) {
+        assignDriver(new Command.AssignDriver(jobId, 1, spec.resultSessionId()), timeMillis);
       }
     }
     readyQueue.notifyReadyJobs(jobIds);

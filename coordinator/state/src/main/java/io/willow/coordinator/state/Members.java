@@ -109,7 +109,7 @@ public final class Members {
   }
 
   /** Returns why files would survive fewer failures without the worker, or null. */
-  public @Nullable String findDrainRefusal(String workerId) {
+  public @Nullable String findDrainRejection(String workerId) {
     Topology remaining =
         Topology.of(streamActiveWorkers().filter(worker -> !worker.id().equals(workerId)));
     if (remaining.hostCount() == 1 && !isSingleHost()) {

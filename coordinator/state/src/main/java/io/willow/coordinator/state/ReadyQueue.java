@@ -84,6 +84,6 @@ final class ReadyQueue {
   }
 
   private boolean isQuery(Job job) {
-    return runs.getRun(job.runId()).spec().hasOwner();
+    return runs.getRun(job.runId()).spec().hasResultSession();
   }
 }

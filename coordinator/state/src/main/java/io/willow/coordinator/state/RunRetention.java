@@ -98,7 +98,7 @@ public final class RunRetention {
               continue;
             }
             removeFinishedRun(runId);
-            if (!remover.apply(runId).spec().hasOwner()) {
+            if (!remover.apply(runId).spec().hasResultSession()) {
               getExpiredIds(runId).addId(runId, timeMillis);
             }
           }

@@ -14,8 +14,8 @@ import java.util.TreeMap;
  * @param id the idempotency key
  * @param fingerprint a hash of the request, which detects reuse of {@code id} for other jobs
  * @param maxJobs the most jobs of this run that execute at once, or 0 for no limit
- * @param ownerSessionId for a query or an export, the coordinator process that streams the result
- *     and therefore drives the job; otherwise {@link #NO_OWNER}
+ * @param resultSessionId for a query or an export, the coordinator process that streams the result
+ *     and therefore drives the job; otherwise {@link #NO_RESULT_SESSION}
  * @param owner the user who submitted the latest attempt
  */
 public record RunSpec(
@@ -24,10 +24,10 @@ public record RunSpec(
     int maxJobs,
     int priority,
     Map<String, String> parameters,
-    long ownerSessionId,
+    long resultSessionId,
     Scheduling scheduling,
     @Since(8) Identity owner) {
-  public static final long NO_OWNER = 0;
+  public static final long NO_RESULT_SESSION = 0;
 
   private static final int MAX_FINISHED_PARAMETER_CHARACTERS = 256;
 
@@ -54,7 +54,7 @@ public record RunSpec(
       int maxJobs,
       int priority,
       Map<String, String> parameters,
-      long ownerSessionId,
+      long resultSessionId,
       Scheduling scheduling) {
     this(
         id,
@@ -62,7 +62,7 @@ public record RunSpec(
         maxJobs,
         priority,
         parameters,
-        ownerSessionId,
+        resultSessionId,
         scheduling,
         Identity.ADMINISTRATOR);
   }
@@ -82,26 +82,26 @@ public record RunSpec(
 
   /** Returns the settings of a run that no user has submitted. */
   public static RunSpec createDefault(String id) {
-    return new RunSpec(id, 0, 0, 0, Map.of(), NO_OWNER, Scheduling.DEFAULT);
+    return new RunSpec(id, 0, 0, 0, Map.of(), NO_RESULT_SESSION, Scheduling.DEFAULT);
   }
 
   /** Returns whether the run is a query, or a statement whose id its user never sees. */
   public boolean isInteractive() {
-    return hasOwner() || RunIds.isGenerated(id);
+    return hasResultSession() || RunIds.isGenerated(id);
   }
 
   /**
    * Returns whether this is the run {@code requestId}, or a statement of the script with that id.
    */
   public boolean isPartOfRequest(String requestId) {
-    String parentId = hasOwner() ? RunIds.removeSuffix(id) : id;
+    String parentId = hasResultSession() ? RunIds.removeSuffix(id) : id;
     return id.equals(requestId)
         || parentId.equals(requestId)
         || (RunIds.isWriteId(parentId) && RunIds.removeSuffix(parentId).equals(requestId));
   }
 
-  public boolean hasOwner() {
-    return ownerSessionId != NO_OWNER;
+  public boolean hasResultSession() {
+    return resultSessionId != NO_RESULT_SESSION;
   }
 
   /** Records the cluster's SQL defaults until the run's current attempt has finished. */
@@ -146,7 +146,7 @@ public record RunSpec(
 
   public RunSpec withParameters(Map<String, String> values) {
     return new RunSpec(
-        id, fingerprint, maxJobs, priority, values, ownerSessionId, scheduling, owner);
+        id, fingerprint, maxJobs, priority, values, resultSessionId, scheduling, owner);
   }
 
   /** Returns the length of the parameters and of the statements of {@code jobs}. */

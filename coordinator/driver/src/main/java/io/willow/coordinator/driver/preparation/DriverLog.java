@@ -270,7 +270,7 @@ public final class DriverLog {
         other ->
             other.id() < job.id()
                 && (other.spec().target() != null
-                    || !state.getJobs().getRun(other).spec().hasOwner())
+                    || !state.getJobs().getRun(other).spec().hasResultSession())
                 && readsTarget.test(other),
         _ -> false,
         () -> new UnplannedQueries(loop, state, proposer, job).awaitPlans(readsTarget, action));

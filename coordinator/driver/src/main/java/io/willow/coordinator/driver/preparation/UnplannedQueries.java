@@ -51,7 +51,7 @@ public final class UnplannedQueries {
   public static boolean mayDelayWriters(JobTable jobs, Job job) {
     List<String> inputs = job.spec().inputs();
     return job.spec().target() == null
-        && jobs.getRun(job).spec().hasOwner()
+        && jobs.getRun(job).spec().hasResultSession()
         && inputs.size() > 1
         && (!job.spec().locks().locations().isEmpty()
             || !getSnapshot(job).keySet().containsAll(inputs));

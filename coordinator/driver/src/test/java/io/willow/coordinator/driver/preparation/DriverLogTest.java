@@ -69,7 +69,7 @@ class DriverLogTest {
             0,
             0,
             Map.of(),
-            target == null ? SESSION_ID : RunSpec.NO_OWNER,
+            target == null ? SESSION_ID : RunSpec.NO_RESULT_SESSION,
             RunSpec.Scheduling.DEFAULT);
     commitCommand(
         new Command.SubmitRun(

@@ -126,7 +126,7 @@ public final class FormatHistory {
       int maxJobs,
       int priority,
       Map<String, String> parameters,
-      long ownerSessionId) {
+      long resultSessionId) {
     RunSpec migrate() {
       return new RunSpec(
           id,
@@ -134,7 +134,7 @@ public final class FormatHistory {
           maxJobs,
           priority,
           parameters,
-          ownerSessionId,
+          resultSessionId,
           RunSpec.Scheduling.DEFAULT);
     }
   }

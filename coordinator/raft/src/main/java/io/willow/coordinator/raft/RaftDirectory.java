@@ -130,6 +130,11 @@ final class RaftDirectory {
 
   private void repairFiles() throws IOException {
     restoreQuarantinedLog();
+    if (options.memberIds().size() == 1
+        && Files.exists(mirror.getDirectory())
+        && (mirror.isRestoring() || !hasEntries() || !createStrictChecker(null).tryPrepareLog())) {
+      restoreFromMirror();
+    }
     if (listFiles(logDirectory, _ -> true).isEmpty() && !hasEntries()) {
       if (options.startMode() != RaftNode.StartMode.BOOTSTRAP) {
         markLost(directory + " is missing", /* keepsEntries= */ false);
@@ -140,9 +145,6 @@ final class RaftDirectory {
       LOG.warn("Moved {} to {}", directory, Files.move(directory, quarantine));
       return;
     }
-    if (options.memberIds().size() == 1 && Files.exists(mirror.getDirectory())) {
-      restoreFromMirrorIfDamaged();
-    }
     prepareLog();
     prepareVote(initialLogTerm);
   }
@@ -151,12 +153,15 @@ final class RaftDirectory {
     return mirror;
   }
 
-  private void restoreFromMirrorIfDamaged() throws IOException {
-    RaftNode.Options strict = options.withStartMode(RaftNode.StartMode.REJOIN);
-    if (!mirror.isRestoring() && new RaftDirectory(strict, isSnapshotIntact).tryPrepareLog()) {
-      return;
-    }
-    RaftDirectory copy = new RaftDirectory(strict, isSnapshotIntact, mirror.getDirectory());
+  /** Returns a view of the log, or of {@code mirrorDirectory}, that accepts no loss of entries. */
+  private RaftDirectory createStrictChecker(@Nullable Path mirrorDirectory) {
+    return new RaftDirectory(
+        options.withStartMode(RaftNode.StartMode.REJOIN), isSnapshotIntact, mirrorDirectory);
+  }
+
+  /** Does nothing if the mirror is damaged or empty. */
+  private void restoreFromMirror() throws IOException {
+    RaftDirectory copy = createStrictChecker(mirror.getDirectory());
     if (!copy.tryPrepareLog() || !copy.hasEntries()) {
       return;
     }
@@ -165,6 +170,8 @@ final class RaftDirectory {
     for (Path file : listLogFiles()) {
       quarantineFile(file);
     }
+    Files.createDirectories(logDirectory);
+    Files.createDirectories(snapshotDirectory);
     for (Path file : copy.listLogFiles()) {
       Path target = SegmentFile.isSegment(file) ? logDirectory : snapshotDirectory;
       StorageSync.syncPath(Files.copy(file, target.resolve(file.getFileName())));

@@ -666,6 +666,23 @@ class RaftNodeTest {
   }
 
   @Test
+  void singleMemberRecoversAMissingLogDirectoryFromItsMirror() throws Exception {
+    Path disk = directory.resolve("single");
+    startSingleMember(disk, RaftNode.StartMode.BOOTSTRAP);
+    // The second round has a snapshot.
+    for (int round = 1; round <= 2; round++) {
+      for (int index = 0; index < 3; index++) {
+        commitValue(round + "-" + index, round == 2 ? 400_000 : 0);
+      }
+      stopMember("a");
+      FileUtils.deleteFully(findLogDirectories().getFirst());
+      startSingleMember(disk, RaftNode.StartMode.REJOIN);
+      commitValue("restarted-" + round, 0);
+      assertThat(members.get("a").state().values).hasSize(4 * round);
+    }
+  }
+
+  @Test
   void leadershipGoesToTheNamedSuccessor() throws Exception {
     startAllMembers();
     for (int round = 0; round < 3; round++) {

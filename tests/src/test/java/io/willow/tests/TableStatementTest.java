@@ -78,6 +78,7 @@ class TableStatementTest {
           """
           INSERT OVERWRITE $t PARTITION (n, p) VALUES (2, 'a')          | not a partition column
           INSERT OVERWRITE $t PARTITION (p = 'a', p = NULL) VALUES (2) | named twice
+          ALTER TABLE $t DROP PARTITION (p = 'a', P = 'b') | named twice
           TRUNCATE TABLE $t PARTITION (p = '')                         | empty string
           ALTER TABLE $t DROP PARTITION (p = '')                       | empty string
           """)

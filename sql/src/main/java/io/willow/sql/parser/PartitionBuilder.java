@@ -12,6 +12,8 @@ import io.willow.sql.syntax.Statement.PartitionCondition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +31,21 @@ record PartitionBuilder(ParseContext context) {
 
   Statement buildDrop(String target, DropTablePartitionsContext tree) {
     return new Statement.DeletePartitions(
-        target,
-        Lists.map(
-            tree.partitionSpec(), spec -> Lists.map(spec.partitionVal(), this::readCondition)),
-        /* isTruncate= */ false);
+        target, Lists.map(tree.partitionSpec(), this::readConditions), /* isTruncate= */ false);
+  }
+
+  /** A range names its column twice. Two equalities are a mistake for two partitions. */
+  private List<PartitionCondition> readConditions(PartitionSpecContext tree) {
+    List<PartitionCondition> conditions = Lists.map(tree.partitionVal(), this::readCondition);
+    Set<String> fixedColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (PartitionCondition condition : conditions) {
+      if (condition.operator() == Operator.IS_NOT_DISTINCT_FROM
+          && !fixedColumns.add(condition.column())) {
+        throw context.createInvalid(
+            tree, "The partition column " + condition.column() + " is named twice");
+      }
+    }
+    return conditions;
   }
 
   private PartitionCondition readCondition(PartitionValContext tree) {

@@ -85,7 +85,8 @@ final class ClusterCommand {
       startedIds = launcher.startNodes(List.of(id));
     }
     if (!launcher.canBecomeReady(id)) {
-      System.err.println(id + " started; it becomes ready once more coordinators run.");
+      System.err.println(
+          id + " started; a coordinator is down, so 'cluster status' shows whether it is ready.");
     } else if (!noWait) {
       launcher.awaitNodes(startedIds);
     }

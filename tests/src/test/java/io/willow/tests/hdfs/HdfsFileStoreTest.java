@@ -13,6 +13,7 @@ import io.willow.columnar.WillowException;
 import io.willow.filesystem.BlockHosts;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
+import io.willow.filesystem.InputFile;
 import io.willow.filesystem.OutputFile;
 import io.willow.filesystem.minicluster.HdfsTestCluster;
 import io.willow.filesystem.testing.FileStoreContract;
@@ -96,6 +97,19 @@ class HdfsFileStoreTest extends FileStoreContract {
         () -> createStorage(Map.of(), directory.toString()).checkAllowed(ALLOWED),
         ErrorCode.PERMISSION_DENIED,
         "--allow-path");
+  }
+
+  @Test
+  void openFileSurvivesTheRestartOfADataNode() throws IOException {
+    DataFile file = writeText(storage, ALLOWED + "/restart", "12");
+    ByteBuffer content = ByteBuffer.allocate(2);
+    try (InputFile input = storage.open(file)) {
+      input.read(0, content.limit(1));
+      hdfs.restartDataNode();
+      input.read(1, content.limit(2));
+    }
+
+    assertThat(content.array()).asString(UTF_8).isEqualTo("12");
   }
 
   @Test

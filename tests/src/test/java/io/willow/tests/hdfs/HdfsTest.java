@@ -9,9 +9,11 @@ import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.minicluster.HdfsTestCluster;
 import io.willow.tests.TestCluster;
 import io.willow.tests.random.SparkOracle;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -189,6 +191,26 @@ class HdfsTest {
               List.of("0", "10", "135"), List.of("1", "11", "2155"), List.of("2", "10", "155"))
           .isEqualTo(querySpark.apply(query));
     }
+  }
+
+  @Test
+  void workerLoadsTheClientAtItsFirstUse() {
+    List<String> workerIds = List.of("worker-1", "worker-2");
+    workerIds.forEach(id -> cluster.runCommand("cluster", "restart-node", id));
+    cluster.queryRows(
+        "INSERT OVERWRITE DIRECTORY '%s/local' USING csv SELECT 1"
+            .formatted(cluster.getFilesDirectory()));
+    assertThat(listOpenFilesOfWorkers()).noneMatch(name -> name.contains("hadoop-client"));
+
+    cluster.queryRows("INSERT OVERWRITE DIRECTORY 'hdfs:///data/first_use' USING csv SELECT 1");
+    assertThat(listOpenFilesOfWorkers()).anyMatch(name -> name.contains("hadoop-client"));
+  }
+
+  private static List<String> listOpenFilesOfWorkers() {
+    return cluster.listProcesses("worker").stream()
+        .flatMap(worker -> Arrays.stream(new File("/proc/" + worker.pid() + "/fd").listFiles()))
+        .map(descriptor -> ConcurrentIo.callUnchecked(descriptor::getCanonicalPath))
+        .toList();
   }
 
   @Test

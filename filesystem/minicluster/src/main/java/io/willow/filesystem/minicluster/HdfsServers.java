@@ -155,7 +155,10 @@ public final class HdfsServers {
         cluster.transitionToActive(activeIndex);
         cluster.restartNameNode(1 - activeIndex, /* waitActive= */ false);
       }
-      case "restart-data-node" -> cluster.restartDataNode(0, /* keepPort= */ true);
+      case "restart-data-node" -> {
+        cluster.restartDataNode(0, /* keepPort= */ true);
+        cluster.waitActive();
+      }
       case "port" -> {
         return Integer.toString(cluster.getNameNodePort(Integer.parseInt(words.get(1))));
       }

@@ -113,6 +113,7 @@ public final class HdfsTestCluster implements AutoCloseable {
     executeCommand("restart-active");
   }
 
+  /** Interrupts the reads and write pipelines of one DataNode. */
   public void restartDataNode() {
     executeCommand("restart-data-node");
   }

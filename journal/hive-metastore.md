@@ -21,7 +21,7 @@ The cost: a refusal after the files' commit cannot be rolled back. Names, types 
 - `drop_partitions_req` has no condition either. With `ifExists=false` it fails as a whole if one name is missing, so a unique guard partition would fence it. But Spark sees that partition, and its casts fail on a value that is no date; a delayed request to add the guard leaves it forever. `exchange_partition` to a temporary table moves the files of external tables. Chosen: the request is sent once and deletes no file, and the job is acknowledged only after a reply or a visible effect.
 - Iceberg's own Hive catalog uses the metastore's lock without the condition, or the reverse, so Willow uses both. The Iceberg connector is unchanged: it swaps a record through a `CommitLog` that writes to the metastore.
 
-`MetastoreFaultTest` applies seven faults to each update of nine kinds of commit, and two to each read that follows.
+`MetastoreFaultFixture` applies seven faults to each update of nine kinds of commit, and two to each read that follows.
 
 ## The default catalog
 
@@ -30,3 +30,7 @@ Names are resolved and locked before the catalogs are known. A setting such as `
 ## Planning one day of 100,000 partitions
 
 The estimator asked for the pruned fraction of each column's conjuncts alone. With `day = '...' AND id > 0` that listed every partition for `id`. For directory tables it now keeps the conjuncts on partition columns in each such question.
+
+## Found by taking turns with Spark
+
+Hive's Avro serializer matches field names with case. Hive gives it lower-case names, and Spark its own spelling, so Spark read NULL for `Amount` from files with `amount`. Files of a metastore's table now have the spelling of its entry.

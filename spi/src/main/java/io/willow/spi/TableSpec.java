@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasQuery whether the statement has AS and a query
  * @param isHiveTable whether Spark would create a Hive table, as for STORED AS
  * @param isBucketed whether the statement has CLUSTERED BY
+ * @param isExternal whether the statement has the keyword EXTERNAL
  */
 public record TableSpec(
     Schema schema,
@@ -24,7 +25,8 @@ public record TableSpec(
     Map<String, String> properties,
     boolean hasQuery,
     boolean isHiveTable,
-    boolean isBucketed) {
+    boolean isBucketed,
+    boolean isExternal) {
   public TableSpec(
       Schema schema,
       List<PartitionField> partitionFields,
@@ -32,7 +34,7 @@ public record TableSpec(
       @Nullable String location,
       Map<String, String> properties,
       boolean hasQuery) {
-    this(schema, partitionFields, format, location, properties, hasQuery, false, false);
+    this(schema, partitionFields, format, location, properties, hasQuery, false, false, false);
   }
 
   public static final String COLUMN_PROPERTY_PREFIX = "willow.column.";

@@ -151,7 +151,9 @@ final class TableClauses {
         clauses.properties,
         hasQuery,
         hasHiveSyntax,
-        !clauses.bucketColumns.isEmpty());
+        !clauses.bucketColumns.isEmpty(),
+        statement instanceof CreateTableContext create
+            && create.createTableHeader().EXTERNAL() != null);
   }
 
   static Map<String, String> readProperties(ParseContext context, PropertyListContext list) {

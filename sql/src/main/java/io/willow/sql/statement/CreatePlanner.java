@@ -203,7 +203,8 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             properties,
             false,
             clauses.isHiveTable(),
-            clauses.isBucketed());
+            clauses.isBucketed(),
+            clauses.isExternal());
     var create =
         (PlannedStatement.CreateTable)
             planTable(new Statement.CreateTable(like.target(), like.ifExists(), spec, null));

@@ -7,6 +7,7 @@ import io.trino.hive.thrift.metastore.Table;
 import io.willow.api.JobState;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -23,7 +24,15 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
       "SELECT 1 AS Id, CAST(named_struct('Inner', array(1.5, 2.5)) AS STRUCT<Inner: ARRAY<DOUBLE>>) AS Nested, CAST(map('k', DATE '2026-01-01') AS MAP<STRING, DATE>) AS m, TIMESTAMP '2026-01-02 03:04:05' AS ts, 7 AS Hour";
 
   @ParameterizedTest
-  @ValueSource(strings = {"USING parquet", "STORED AS PARQUET", "USING json", "STORED AS TEXTFILE"})
+  @ValueSource(
+      strings = {
+        "USING parquet",
+        "STORED AS PARQUET",
+        "USING json",
+        "STORED AS TEXTFILE",
+        "STORED AS ORC",
+        "STORED AS AVRO"
+      })
   void exchangesNestedTypes(String format) {
     String table = "types_" + Integer.toHexString(format.hashCode());
     execute("CREATE TABLE " + table + "_w " + format + " PARTITIONED BY (Hour) AS " + VALUES);
@@ -195,6 +204,7 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
     Files.writeString(
         Files.createDirectory(directory.resolve("warehouse/new_name")).resolve("foreign.csv"), "1");
     assertFails("CREATE TABLE new_name (a INT)", "is not empty");
+    assertFails("CREATE EXTERNAL TABLE kept (a INT)", "needs a LOCATION");
     assertFails("CREATE TABLE absent.t (a INT)", "Database absent does not exist");
   }
 
@@ -224,6 +234,65 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
                 .keySet())
         .noneMatch(key -> key.contains("statistics") || key.equals("totalSize"));
     assertBothRead("SELECT * FROM analyzed", "1", "2");
+  }
+
+  @Test
+  void commitsConcurrentJobsOfOneTable() {
+    executeInSpark(
+        "CREATE TABLE parallel STORED AS ORC PARTITIONED BY (p) AS SELECT 0 AS a, 0 AS p",
+        "ANALYZE TABLE parallel COMPUTE STATISTICS");
+    List<String> runIds =
+        IntStream.rangeClosed(1, 8)
+            .mapToObj(
+                index ->
+                    cluster.submitJobs(
+                        List.of(
+                            "INSERT OVERWRITE parallel PARTITION (p=%1$d) VALUES (%1$d)"
+                                .formatted(index))))
+            .toList();
+    runIds.forEach(
+        id ->
+            assertThat(cluster.awaitRun(id).jobs())
+                .allSatisfy(
+                    job -> assertThat(job.state()).as(job.error()).isEqualTo(JobState.COMMITTED)));
+    assertBothRead("SELECT count(*), sum(a) FROM parallel", "9|36");
+  }
+
+  @Test
+  void checksAndRunsAScript() throws IOException {
+    execute("CREATE TABLE script_input PARTITIONED BY (p) AS SELECT id, id % 2 AS p FROM range(4)");
+    Path script =
+        Files.writeString(
+            directory.resolve("script.sql"),
+            """
+        CREATE DATABASE IF NOT EXISTS scripts;
+        USE scripts;
+        CREATE TABLE odd LIKE default.script_input;
+        CREATE TABLE even (id BIGINT) STORED AS ORC TBLPROPERTIES ('orc.compress'='ZLIB');
+        CACHE TABLE cached AS SELECT * FROM default.script_input;
+        CREATE TEMPORARY VIEW input AS SELECT * FROM cached;
+        FROM input
+        INSERT OVERWRITE TABLE odd PARTITION (p=1) SELECT id WHERE p = 1
+        INSERT INTO even SELECT id WHERE p = 0;
+        CREATE VIEW all_ids AS SELECT id FROM odd UNION ALL SELECT id FROM even;
+        """);
+    cluster.runCommand("check", script);
+    assertBothRead("SHOW DATABASES LIKE 'scripts'");
+    cluster.runCommand("run", script);
+    assertBothRead("SELECT * FROM scripts.all_ids", "0", "1", "2", "3");
+    assertBothRead("SHOW PARTITIONS scripts.odd PARTITION (p=1)", "p=1");
+    assertThat(querySpark("SHOW TBLPROPERTIES scripts.even")).contains("orc.compress|ZLIB");
+    Path exported = cluster.exportTable("scripts.all_ids");
+    cluster.runCommand("table", "import", "scripts.imported", exported);
+    assertBothRead("SELECT count(*) FROM scripts.imported", "4");
+  }
+
+  @Test
+  void readsTheDefaultOfAColumnThatSparkHasAdded() {
+    executeInSpark(
+        "CREATE TABLE defaults USING parquet AS SELECT 1 AS a",
+        "ALTER TABLE defaults ADD COLUMNS (b STRING DEFAULT 'x', c INT DEFAULT NULL)");
+    assertBothRead("SELECT * FROM defaults", "1|x|null");
   }
 
   @Test

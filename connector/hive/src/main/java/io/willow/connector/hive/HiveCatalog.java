@@ -237,6 +237,11 @@ record HiveCatalog(
         properties.put(TableEntries.HIVE_TABLE, "true");
       }
       if (spec.location() == null) {
+        if (spec.isExternal()) {
+          throw new WillowException(
+              ErrorCode.INVALID_QUERY,
+              "As in Spark, CREATE EXTERNAL TABLE needs a LOCATION in a Hive Metastore");
+        }
         properties.put(TableEntries.MANAGED, "true");
       }
     }

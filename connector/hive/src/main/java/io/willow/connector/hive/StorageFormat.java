@@ -119,6 +119,8 @@ record StorageFormat(String name, Map<String, String> options) {
       options.put("case.insensitive", "true");
     } else if (format.equals("avro")) {
       options.put("avro.hive-serde", "true");
+      // Spark passes its own spelling to the serializer, which matches names with case.
+      options.put("avro.exact-names", "true");
     }
     return new StorageFormat(format, options);
   }

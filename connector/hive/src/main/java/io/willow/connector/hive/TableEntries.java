@@ -86,7 +86,7 @@ final class TableEntries {
           } else if (name.equals(TableLayout.COMMENT)) {
             table.putToParameters("comment", value);
           } else if (isHiveTable
-              ? isFileOption(name) && !name.startsWith("skip.")
+              ? isFileOption(name) && !name.matches("(skip|orc|parquet|avro)\\..*")
               : isFileOption(name) || name.matches("(orc|parquet|avro)\\..*")) {
             options.put(name, value);
           } else {

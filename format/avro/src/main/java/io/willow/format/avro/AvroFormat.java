@@ -54,6 +54,7 @@ public final class AvroFormat implements SelfDescribingFormat {
         Map.entry(AvroOptions.SPARK_SCHEMA_URL, ".+"),
         Map.entry(AvroOptions.HIVE_SCHEMA_URL, ".+"),
         Map.entry(AvroOptions.HIVE_SERDE, "(?i)true|false"),
+        Map.entry(AvroOptions.EXACT_NAMES, "(?i)true|false"),
         Map.entry(AvroOptions.RECORD_NAME, ".+"),
         Map.entry(AvroOptions.RECORD_NAMESPACE, ".*"),
         Map.entry("ignoreextension", "(?i)true"),

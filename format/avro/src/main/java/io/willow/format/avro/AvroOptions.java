@@ -13,6 +13,9 @@ final class AvroOptions {
   /** Marks a table that other engines read with Hive's AvroSerDe. */
   static final String HIVE_SERDE = "avro.hive-serde";
 
+  /** With {@link #HIVE_SERDE}: the columns are spelled as a metastore gives them to the reader. */
+  static final String EXACT_NAMES = "avro.exact-names";
+
   /** Set by the coordinator: the schema of whichever option gives one. */
   static final String RESOLVED_SCHEMA = "avro.resolved-schema";
 

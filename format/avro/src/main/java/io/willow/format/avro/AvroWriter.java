@@ -60,6 +60,7 @@ final class AvroWriter extends CompressingWriter {
             FileOptions.FORMAT,
             AvroOptions.RESOLVED_SCHEMA,
             AvroOptions.HIVE_SERDE,
+            AvroOptions.EXACT_NAMES,
             AvroOptions.RECORD_NAME,
             AvroOptions.RECORD_NAMESPACE)) {
       options.get(name).ifPresent(value -> values.put(name, value));

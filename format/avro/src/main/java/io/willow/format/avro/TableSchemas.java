@@ -189,7 +189,9 @@ final class TableSchemas {
     for (Field field : fields) {
       avroFields.add(
           new Schema.Field(
-              isForHive ? field.name().toLowerCase(Locale.ROOT) : field.name(),
+              isForHive && !options.getFlag(AvroOptions.EXACT_NAMES, false)
+                  ? field.name().toLowerCase(Locale.ROOT)
+                  : field.name(),
               createNullable(field.type()),
               null,
               JsonProperties.NULL_VALUE));

@@ -12,20 +12,15 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Injects each fault into each request of each kind of commit. */
-@EnabledIfSystemProperty(named = "willow.spark.python", matches = ".+")
-class MetastoreFaultTest extends MetastoreFixture {
-  private static final Pattern UPDATE = Pattern.compile("(create|alter|add|drop)_.*|lock|unlock");
-  private static final String CREATE =
-      "CREATE TABLE $t (a INT, p INT) USING parquet PARTITIONED BY (p)";
-  private static final String FILL =
-      CREATE.replace(" (a INT, p INT)", "") + " AS SELECT 1 AS a, 1 AS p";
-  private static final String APPEND = "INSERT INTO $t VALUES (9, 1)";
+/** Injects each fault into each request of the commits of a subclass. */
+abstract class MetastoreFaultFixture extends MetastoreFixture {
+  static final Pattern UPDATE = Pattern.compile("(create|alter|add|drop)_.*|lock|unlock");
+  static final String CREATE = "CREATE TABLE $t (a INT, p INT) USING parquet PARTITIONED BY (p)";
+  static final String FILL = CREATE.replace(" (a INT, p INT)", "") + " AS SELECT 1 AS a, 1 AS p";
+  static final String APPEND = "INSERT INTO $t VALUES (9, 1)";
 
   enum Fault {
     LOST,
@@ -49,36 +44,7 @@ class MetastoreFaultTest extends MetastoreFixture {
 
   private final AtomicInteger tableCount = new AtomicInteger();
 
-  List<Scenario> listScenarios() {
-    return List.of(
-        new Scenario(List.of(), FILL, List.of(APPEND), List.of("1|1", "9|1")),
-        new Scenario(List.of(), CREATE, List.of(APPEND), List.of("9|1")),
-        new Scenario(
-            List.of(FILL, "ANALYZE"),
-            "INSERT INTO $t VALUES (2, 1), (3, 2)",
-            List.of("ALTER TABLE $t ADD COLUMNS (b INT)"),
-            List.of("1|null|1", "2|null|1", "3|null|2")),
-        new Scenario(
-            List.of(FILL),
-            "SET spark.sql.sources.partitionOverwriteMode=static; INSERT OVERWRITE $t VALUES (2, 2)",
-            List.of(APPEND),
-            List.of("2|2", "9|1")),
-        new Scenario(
-            List.of(FILL), "ALTER TABLE $t DROP PARTITION (p=1)", List.of(APPEND), List.of("9|1")),
-        new Scenario(
-            List.of(CREATE), "ALTER TABLE $t ADD PARTITION (p=1)", List.of(APPEND), List.of("9|1")),
-        new Scenario(
-            List.of(FILL),
-            "ALTER TABLE $t ADD COLUMNS (b INT)",
-            List.of("ALTER TABLE $t ADD COLUMNS (c INT)"),
-            List.of("1|null|null|1")),
-        new Scenario(List.of(FILL), "DROP TABLE $t", List.of(CREATE, APPEND), List.of("9|1")),
-        new Scenario(
-            List.of(FILL.replace("parquet", "iceberg")),
-            "INSERT INTO $t VALUES (2, 2)",
-            List.of(APPEND),
-            List.of("1|1", "2|2", "9|1")));
-  }
+  abstract List<Scenario> listScenarios();
 
   @ParameterizedTest
   @MethodSource("listScenarios")
@@ -176,27 +142,5 @@ class MetastoreFaultTest extends MetastoreFixture {
           client.alterPartition("default", name, partition);
           return table;
         });
-  }
-
-  @Test
-  void namesAMissingPermissionAndChangesNothing() {
-    execute(FILL.replace("$t", "guarded"));
-    proxy.setInterceptor(
-        request ->
-            UPDATE.matcher(request.header().name).matches()
-                ? MetastoreProxy.createError(request, "Permission denied: user=etl")
-                : proxy.forwardRequest(request));
-    try {
-      assertFails("DROP TABLE guarded", "Permission denied: user=etl");
-      assertFails(CREATE.replace("$t", "unguarded"), "Permission denied: user=etl");
-      assertThat(queryRows("SELECT * FROM guarded")).containsExactly("1|1");
-      assertFails(
-          "INSERT INTO guarded VALUES (2, 2)",
-          "are committed, but its entries in the metastore are incomplete");
-    } finally {
-      proxy.setInterceptor(proxy::forwardRequest);
-    }
-    execute("MSCK REPAIR TABLE guarded");
-    assertThat(queryRows("SELECT * FROM guarded")).containsExactly("1|1", "2|2");
   }
 }

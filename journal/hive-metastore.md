@@ -31,6 +31,8 @@ Names are resolved and locked before the catalogs are known. A setting such as `
 
 The estimator asked for the pruned fraction of each column's conjuncts alone. With `day = '...' AND id > 0` that listed every partition for `id`. For directory tables it now keeps the conjuncts on partition columns in each such question.
 
+`EXPLAIN` then took 387 to 780 ms (first: 2,306 ms), with a listing of all names for the sample of the table's size. Caching that sample for ten minutes gave 124 to 336 ms (first: 1,936 ms). The two versions ran once each, on a loaded machine. Sampling the first names would need no listing, but they are the oldest and smallest partitions.
+
 ## Found by taking turns with Spark
 
 Hive's Avro serializer matches field names with case. Hive gives it lower-case names, and Spark its own spelling, so Spark read NULL for `Amount` from files with `amount`. Files of a metastore's table now have the spelling of its entry.

@@ -274,9 +274,11 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
         FROM input
         INSERT OVERWRITE TABLE odd PARTITION (p=1) SELECT id WHERE p = 1
         INSERT INTO even SELECT id WHERE p = 0;
-        CREATE VIEW all_ids AS SELECT id FROM odd UNION ALL SELECT id FROM even;
+        TRUNCATE TABLE default.script_input;
+            CREATE VIEW all_ids AS SELECT id FROM odd UNION ALL SELECT id FROM even;
         """);
-    cluster.runCommand("check", script);
+    assertThat(cluster.tryCommand("check", script))
+        .satisfies(result -> assertThat(result.exitCode()).as(result.output()).isZero());
     assertBothRead("SHOW DATABASES LIKE 'scripts'");
     cluster.runCommand("run", script);
     assertBothRead("SELECT * FROM scripts.all_ids", "0", "1", "2", "3");
@@ -291,8 +293,8 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
   void readsTheDefaultOfAColumnThatSparkHasAdded() {
     executeInSpark(
         "CREATE TABLE defaults USING parquet AS SELECT 1 AS a",
-        "ALTER TABLE defaults ADD COLUMNS (b STRING DEFAULT 'x', c INT DEFAULT NULL)");
-    assertBothRead("SELECT * FROM defaults", "1|x|null");
+        "ALTER TABLE defaults ADD COLUMNS (b STRING DEFAULT 'x', c INT DEFAULT NULL, d BIGINT DEFAULT -7)");
+    assertBothRead("SELECT * FROM defaults", "1|x|null|-7");
   }
 
   @Test

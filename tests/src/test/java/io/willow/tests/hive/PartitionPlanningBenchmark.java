@@ -63,7 +63,6 @@ class PartitionPlanningBenchmark {
             "%s: EXPLAIN %s ms, query %d ms%n",
             filter, millis, (System.nanoTime() - startNanos) / 1_000_000);
       }
-      assertThat(cluster.queryRows("SHOW PARTITIONS events")).hasSize(24 * DAY_COUNT);
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -130,6 +131,7 @@ record TableColumns(Schema schema, List<String> partitionColumns, Map<String, St
           rules.putIfAbsent(
               TableSpec.formatColumnProperty(column.name(), TableSpec.INITIAL_DEFAULT), "NULL");
         }
+        addInitialValue(column, rules);
       }
     }
     Schema declared = new Schema(fields);
@@ -144,6 +146,32 @@ record TableColumns(Schema schema, List<String> partitionColumns, Map<String, St
     fields.addAll(partitionFields);
     return new TableColumns(
         new Schema(fields), partitionFields.stream().map(Field::name).toList(), rules);
+  }
+
+  /**
+   * Spark stores the value in files that lack a column as a literal. Reading such a file is refused
+   * for other forms.
+   */
+  private static void addInitialValue(Field column, Map<String, String> rules) {
+    String literal = TableSpec.getInitialDefault(rules, column.name());
+    if (literal.matches("CAST\\(NULL AS .*\\)")) {
+      rules.put(TableSpec.formatColumnProperty(column.name(), TableSpec.INITIAL_DEFAULT), "NULL");
+    }
+    Matcher matcher =
+        Pattern.compile(
+                switch (column.type().kind()) {
+                  case VARCHAR -> "'([^'\\\\]+)'";
+                  case TINYINT, SMALLINT, INTEGER, BIGINT -> "(-?\\d{1,18})[YSL]?";
+                  case DOUBLE -> "(-?\\d+\\.\\d+)D";
+                  case BOOLEAN -> "(true|false)";
+                  case DATE -> "DATE '(\\d{4}-\\d\\d-\\d\\d)'";
+                  default -> "(?!)";
+                })
+            .matcher(literal);
+    if (matcher.matches()) {
+      rules.put(
+          TableSpec.formatColumnProperty(column.name(), TableSpec.INITIAL_VALUE), matcher.group(1));
+    }
   }
 
   static List<String> readList(Map<String, String> parameters, String countKey, String itemPrefix) {

@@ -10,6 +10,7 @@ import io.willow.coordinator.driver.preparation.JobPreparer;
 import io.willow.plan.file.ColumnProfile;
 import io.willow.plan.file.ScanSplit;
 import io.willow.plan.node.PlanNode;
+import io.willow.spi.ExternalCatalog;
 import io.willow.spi.ScanRequest;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableChange;
@@ -162,6 +163,18 @@ final class DryRunContext extends SnapshotContext {
                   .toList());
       default -> written;
     };
+  }
+
+  /** An external catalog cannot choose a location in a database that only the check has created. */
+  @Override
+  public TableSpec resolveSpec(String name, TableSpec spec) {
+    String database = TableScope.getDatabase(name);
+    return catalog.getDatabases().containsKey(database)
+            && findCatalog(name) instanceof ExternalCatalog external
+            && external.storesDatabases()
+            && !external.hasDatabase(database)
+        ? spec
+        : super.resolveSpec(name, spec);
   }
 
   @Override

@@ -67,6 +67,9 @@ record StatementCheck(JobSpec job, DryRunContext context, DryRunCatalog catalog)
         rejectDirectoryTable();
         var _ = rewrite.writePlanner().apply(getTarget());
       }
+      // The managed tables of a metastore are directories that can be truncated.
+      case PlannedStatement.DeletePartitions _
+          when context.getCatalogs().isOutsideName(getTarget()) -> {}
       case PlannedStatement.DeletePartitions _,
           PlannedStatement.InsertUnmatched _,
           PlannedStatement.CompactTable _ ->

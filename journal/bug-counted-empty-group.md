@@ -9,6 +9,8 @@ Found by a model that did not write the code (wdir-3).
 - **Second fix:** Text above 150 KB, and patterns of more than 12 groups, still went to the linear engine. `CountedGroups` now finds such groups in the syntax tree,
   and the linear engine only rejects texts without a match. Every other text is backtracked, within the limits of a pattern with lookarounds. A bounded repetition
   no longer reserves the 48 bytes per byte of the JDK's memo, which only unbounded ones use, so 1 MB fits a 256 MB worker.
+- **Third fix:** The second one refused ordinary patterns that had been right, such as `^([^,]*,?){3}` in 1.2 MB, or `(\d*\.?){4}` before a quoted string of 6 KB.
+  A group that tries its empty match last gives the same result in both engines, so it stays linear. 45,000 generated patterns of that kind agreed with the JDK (`CountedGroupsTest`).
 - **Rejected:** Expanding the repetition for the linear engine. No regular construct says "stop if this iteration was empty" without changing the groups.
 - **Status:** fixed. A matching text beyond [those limits](../docs/functions.md#limits) fails its row instead of giving another capture. `RLIKE` stays linear unless the group is empty only at an anchor.
 - **Test:** In `SparkCompatibilityTest`: `countedGroupDoesNotDependOnTheLengthOfTheText`, `countedGroupEndsAtAnEmptyMatchInLongText`, `countedGroupMatchesAsInJava`.

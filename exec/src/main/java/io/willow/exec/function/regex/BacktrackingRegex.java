@@ -65,7 +65,7 @@ final class BacktrackingRegex implements Regex {
       throw new RowException(
           ErrorCode.LIMIT_EXCEEDED,
           call.getRow(),
-          "A pattern with lookarounds, backreferences, possessive quantifiers, \\X or a counted group that can be empty, or with too many groups or repetitions for this --worker-memory, searches at most "
+          "A pattern with lookarounds, backreferences, possessive quantifiers, \\X or a counted group that can prefer an empty match, or with too many groups or repetitions for this --worker-memory, searches at most "
               + Invocation.MAX_STRING_BYTES
               + " bytes");
     }

@@ -17,7 +17,7 @@ import org.safere.Utf8Input;
 /**
  * Matches in linear time. The JDK locates matches, as in Spark, until it exceeds a linear budget of
  * reads. SafeRE takes over from there, and tells whether a text matches at all. Only a counted
- * group that can be empty stays with the JDK, and so can fail a row at its limits.
+ * group that can prefer an empty match stays with the JDK, and so can fail a row at its limits.
  */
 final class HybridRegex implements Regex {
   private static final Pattern END_ANCHOR = Pattern.compile("\\$|\\\\Z");

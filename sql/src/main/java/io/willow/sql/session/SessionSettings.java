@@ -201,6 +201,9 @@ public record SessionSettings(
       case "spark.wap.branch",
           "spark.wap.id",
           "spark.sql.binaryOutputStyle",
+          "mapreduce.input.pathFilter.class",
+          "mapred.input.pathFilter.class",
+          "spark.hadoop.mapreduce.input.pathFilter.class",
           "textinputformat.record.delimiter" ->
           "";
       case "spark.sql.defaultCatalog" -> "spark_catalog";

@@ -845,6 +845,12 @@ class DirectoryTableTest {
   }
 
   @Test
+  void pathFilterOfAnAddedJarIsRefused() {
+    String name = "mapreduce.input.pathFilter.class";
+    assertRefused("ADD JAR /lib/filters.jar; SET " + name + "=com.example.Filter; SELECT 1", name);
+  }
+
+  @Test
   void delimiterOfExistingHivePartitionsCannotChange() {
     queryText(
         """

@@ -109,6 +109,17 @@ class DatabaseTest {
   }
 
   @Test
+  void readerFollowsTheWriterAfterAnInitialCascade() {
+    RunReport report =
+        runFiles(
+            "DROP DATABASE IF EXISTS $db CASCADE; CREATE DATABASE $db",
+            "CREATE TABLE $db.second AS SELECT * FROM $db.first",
+            "CREATE TABLE $db.first AS SELECT 1 AS n");
+    assertThat(report.jobs()).extracting(JobStatus::state).containsOnly(JobState.COMMITTED);
+    assertThat(runScript("TABLE $db.second")).containsExactly(List.of("1"));
+  }
+
+  @Test
   void cachedViewSeesATableThatIsCreatedAgain() {
     assertThat(
             runScript(

@@ -97,6 +97,24 @@ class RunRetryTest {
         .hasMessageContaining("another writer");
   }
 
+  @Test
+  void addedDropDatabaseBeforeACommittedWriterIsRefused() {
+    String writer = "CREATE TABLE totals AS SELECT 1 AS v";
+    runAttempt(writer, "TABLE missing");
+    assertThatThrownBy(
+            () -> runAttempt("DROP DATABASE " + database + " CASCADE; " + writer, "SELECT 1"))
+        .hasMessageContaining("another writer");
+    assertThat(execute("TABLE totals")).hasSize(1);
+  }
+
+  @Test
+  void addedWriterBeforeACommittedDropDatabaseIsRefused() {
+    String drop = "DROP DATABASE " + database + " CASCADE";
+    runAttempt(drop, "SELECT missing");
+    assertThatThrownBy(() -> runAttempt("CREATE TABLE totals (v INT); " + drop, "SELECT 1"))
+        .hasMessageContaining("another writer");
+  }
+
   /** A statement of the serial model, which keeps its identity while its file is edited. */
   private static final class ModelStatement {
     final int value;

@@ -32,8 +32,9 @@ import java.util.stream.Stream;
  * <p>The writers of a table keep their listed order, and a reader keeps its position among them. A
  * reader listed before all of them runs after them instead, because files are listed by name and
  * not by dependency. That does not apply to a final DROP or to a writer from the reader's own file.
- * The statements of one file run one after another. {@link LocationOrdering} applies these rules to
- * the files behind the names.
+ * An initial DROP DATABASE of another file does not count as a writer. The statements of one file
+ * run one after another. {@link LocationOrdering} applies these rules to the files behind the
+ * names.
  */
 public final class JobOrdering {
   /** The assumed ratio of a table's decoded size to its stored size. */

@@ -185,7 +185,15 @@ final class NameOrdering {
   }
 
   static boolean keepsPosition(JobNode reader, NavigableMap<Integer, JobNode> writers) {
-    return isEarlierOrInSameFile(writers.firstEntry().getValue(), reader);
+    JobNode first = writers.firstEntry().getValue();
+    // A DROP DATABASE that prepares the run leaves nothing to read before the next writer.
+    if (DatabaseTargets.isDropTarget(first.name)
+        && !first.file.key().equals(reader.file.key())
+        && writers.higherEntry(first.index) instanceof Map.Entry<Integer, JobNode> next
+        && first.index < reader.index) {
+      first = next.getValue();
+    }
+    return isEarlierOrInSameFile(first, reader);
   }
 
   static boolean isEarlierOrInSameFile(JobNode writer, JobNode reader) {

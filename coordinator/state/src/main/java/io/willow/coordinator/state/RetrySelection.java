@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.willow.api.ApiException;
 import io.willow.spi.RowScope;
+import io.willow.sql.DatabaseTargets;
 import io.willow.sql.script.Script;
 import io.willow.sql.session.CacheOwner;
 import java.util.ArrayDeque;
@@ -326,14 +327,19 @@ public final class RetrySelection {
   /** A corrected or added writer cannot take its position before one that has committed. */
   private void checkWriterOrder() {
     Map<String, Set<RowScope>> selectedScopes = new HashMap<>();
+    Set<String> selectedDatabases = new HashSet<>();
     for (int index = 0; index < jobs.size(); index++) {
       JobSpec job = jobs.get(index);
       RowScope scope = job.locks().writeScope();
       for (String target : job.listTargets()) {
+        // DROP DATABASE writes every table of its database.
+        String dropTarget = DatabaseTargets.findDropTarget(target);
         if (!committedIndexes.get(index)) {
           selectedScopes.computeIfAbsent(target, _ -> new HashSet<>()).add(scope);
-        } else if (selectedScopes.getOrDefault(target, Set.of()).stream()
-            .anyMatch(scope::mayOverlap)) {
+          selectedDatabases.add(dropTarget);
+        } else if (selectedScopes.containsKey(dropTarget)
+            || selectedDatabases.contains(target)
+            || selectedScopes.getOrDefault(target, Set.of()).stream().anyMatch(scope::mayOverlap)) {
           throw new ApiException(
               ApiException.Kind.CONFLICT,
               "The run has committed a statement for %s in %s, and the retry has another writer of those rows before it. Move that writer after it, or submit the remaining jobs under a new id"

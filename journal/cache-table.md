@@ -14,6 +14,8 @@ evaluation can fix that, since the rows that the subquery read are gone.
 
 It costs one job and a replicated write of the rows. Readers no longer evaluate the view. Neither was timed.
 
+Its columns keep the view's types. The first design stored a nested untyped NULL as a string, as exports do, so `array()` in a union with `array(1)` gave `["1"]`.
+
 ## When they are stored again
 
 Spark evaluates a cache again after the session writes one of its tables, and scripts rely on that.

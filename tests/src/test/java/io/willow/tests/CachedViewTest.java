@@ -45,6 +45,19 @@ class CachedViewTest {
         """);
   }
 
+  @Test
+  void nestedUntypedNullsTakeTheTypesOfAUnion() {
+    String script =
+        """
+        SET spark.sql.ansi.enabled=false;
+        %s placeholders AS SELECT id, array() AS a, map() AS m, struct(NULL) AS s, NULL AS n FROM range(2);
+        SELECT id, to_json(struct(a, m, s, n))
+        FROM (TABLE placeholders UNION ALL SELECT 2, array(struct(1)), map(1, 2), struct(3), 4) ORDER BY id
+        """;
+    assertThat(cluster.queryRows(script.formatted("CACHE TABLE")))
+        .isEqualTo(cluster.queryRows(script.formatted("CREATE TEMPORARY VIEW")));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -295,6 +308,7 @@ class CachedViewTest {
   @ValueSource(
       strings = {
         "SELECT id, -id AS id, NULL AS n, 1 + 1, map(id, array(id)) AS `a b` FROM range(5000) ORDER BY 2",
+        "SELECT array(struct(id, id, named_struct('a_b', id, 'A_B', NULL))) FROM range(3) ORDER BY id",
         "SELECT INTERVAL 1 DAY AS d, make_interval(1, 2) AS i, TIMESTAMP_NTZ '2026-03-01' AS t, X'00' AS b",
         "SELECT id FROM range(0)"
       })

@@ -5,9 +5,9 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.ColumnReference;
-import io.willow.plan.function.TypeCoercion;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -24,7 +26,7 @@ import java.util.stream.IntStream;
  */
 public record CacheLayout(List<Expression> values, Schema schema, Map<String, String> properties) {
   private static final String NAME_PREFIX = "willow.cache.name.";
-  private static final String VOID_PREFIX = "willow.cache.void.";
+  private static final String DUPLICATE_PREFIX = "willow_duplicate_";
   private static final String DESCENDING_PREFIX = "willow.cache.descending.";
   private static final String NULLS_FIRST_PREFIX = "willow.cache.nullsFirst.";
 
@@ -33,9 +35,6 @@ public record CacheLayout(List<Expression> values, Schema schema, Map<String, St
     Map<String, String> properties = new TreeMap<>();
     for (NamedColumn column : query.columns()) {
       properties.put(NAME_PREFIX + values.size(), column.name());
-      if (column.value().type().equals(DataType.VOID)) {
-        properties.put(VOID_PREFIX + values.size(), "true");
-      }
       values.add(column.value());
     }
     for (SortKey key : query.order()) {
@@ -45,11 +44,33 @@ public record CacheLayout(List<Expression> values, Schema schema, Map<String, St
     }
     List<Field> fields =
         IntStream.range(0, values.size())
-            .mapToObj(
-                index ->
-                    new Field("c" + index, TypeCoercion.toStoredType(values.get(index).type())))
+            .mapToObj(index -> new Field("c" + index, toStoredType(values.get(index).type())))
             .toList();
     return new CacheLayout(values, new Schema(fields), properties);
+  }
+
+  /** A file needs unique field names. Only Willow reads these files, so VOID can stay. */
+  private static DataType toStoredType(DataType type) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    List<Field> children = new ArrayList<>();
+    for (Field child : type.children()) {
+      String prefix = names.add(child.name()) ? "" : DUPLICATE_PREFIX + children.size() + "_";
+      children.add(new Field(prefix + child.name(), toStoredType(child.type())));
+    }
+    return new DataType(type.kind(), type.precision(), type.scale(), children);
+  }
+
+  private static DataType restoreType(DataType stored) {
+    return new DataType(
+        stored.kind(),
+        stored.precision(),
+        stored.scale(),
+        Lists.map(
+            stored.children(),
+            child ->
+                new Field(
+                    child.name().replaceFirst("^" + DUPLICATE_PREFIX + "\\d+_", ""),
+                    restoreType(child.type()))));
   }
 
   /** Returns the view, given the {@code scan} and the {@code properties} of its table. */
@@ -57,16 +78,16 @@ public record CacheLayout(List<Expression> values, Schema schema, Map<String, St
       BoundQuery scan, Map<String, String> properties, ColumnAllocator allocator) {
     List<NamedColumn> columns = new ArrayList<>();
     List<SortKey> order = new ArrayList<>();
-    Map<ColumnReference, Expression> nulls = new LinkedHashMap<>();
+    Map<ColumnReference, Expression> casts = new LinkedHashMap<>();
     for (int index = 0; index < scan.columns().size(); index++) {
       ColumnReference value = (ColumnReference) scan.columns().get(index).value();
       if (properties.get(NAME_PREFIX + index) instanceof String name) {
-        boolean isVoid = properties.containsKey(VOID_PREFIX + index);
         columns.add(
             new NamedColumn(
                 "",
                 name,
-                isVoid ? allocator.assignColumn(Expressions.UNTYPED_NULL, nulls) : value));
+                allocator.assignColumn(
+                    Expressions.createCast(value, restoreType(value.type())), casts)));
       } else {
         order.add(
             new SortKey(
@@ -77,7 +98,7 @@ public record CacheLayout(List<Expression> values, Schema schema, Map<String, St
     }
     return new BoundQuery(
         RowOrders.markSorted(
-            Relation.Project.appendColumns(scan.relation(), nulls), order, allocator),
+            Relation.Project.appendColumns(scan.relation(), casts), order, allocator),
         columns,
         order);
   }

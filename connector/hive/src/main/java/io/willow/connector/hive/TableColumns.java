@@ -161,7 +161,8 @@ record TableColumns(Schema schema, List<String> partitionColumns, Map<String, St
         Pattern.compile(
                 switch (column.type().kind()) {
                   case VARCHAR -> "'([^'\\\\]+)'";
-                  case TINYINT, SMALLINT, INTEGER, BIGINT -> "(-?\\d{1,18})[YSL]?";
+                  case TINYINT, SMALLINT, INTEGER, BIGINT ->
+                      "(?:CAST\\()?(-?\\d{1,18})[YSL]?(?: AS [A-Z]*INT\\))?";
                   case DOUBLE -> "(-?\\d+\\.\\d+)D";
                   case BOOLEAN -> "(true|false)";
                   case DATE -> "DATE '(\\d{4}-\\d\\d-\\d\\d)'";

@@ -18,16 +18,18 @@ from typing import Any
 
 from engines.willow_cluster import WillowCluster
 from harness.runner import parse_positive_integer
-from memory.density_workload import MAX_SKEW, TASK_INPUT_BYTES, Night, write_night
+from memory.density_workload import MAX_SKEW, SHUFFLED_ROW_BYTES, TASK_ROW_COUNT, Night, write_night
 from memory.single_worker import USER_MEMORY_MIB_PER_CORE, Measurement, add_worker_options, create_cluster, measure_jobs
 
-CORES_PER_JOB_GROUP = 4
+CORES_PER_JOB_GROUP = 2
 LEARNING_MIB_PER_JOB = 10_000
+PEAK_TOLERANCE = 1.05
+MIN_SIGNIFICANT_PEAK_BYTES = 64 << 20
 
-# Chosen once, so that `peak` idles 40% of the cores. See journal/density-experiment.md before changing it.
-CALIBRATED_SKEW = 20.0
+# Chosen once, so that `peak` idles 40% of 4 cores. More cores may need more; see journal/density-experiment.md.
+CALIBRATED_SKEW = 15.0
 # Tasks stay whole. Dividing one depends on its measured speed, so its peak would vary with the machine's load.
-COMMON_OPTIONS = [f"--set=coordinator.max-task-bytes={TASK_INPUT_BYTES}", "--set=worker.checkpoint.interval-seconds=0"]
+WHOLE_TASKS_OPTION = "--set=worker.checkpoint.interval-seconds=0"
 DEFAULT_VARIANTS = ["elastic", "peak", "kill --set=scheduler.prediction-percent=125"]
 
 
@@ -78,20 +80,28 @@ def measure_variant(
     variant_parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
     add_worker_options(variant_parser, arguments.cores, arguments.memory_mib_per_core)
     worker_arguments, cluster_options = variant_parser.parse_known_args(options, copy(arguments))
-    cluster_options = [*COMMON_OPTIONS, *cluster_options]
+    # A task that is short of memory records too low a peak, so few jobs learn at a time.
+    learning_job_count = max(1, worker_arguments.cores * worker_arguments.memory_mib_per_core // LEARNING_MIB_PER_JOB)
+    worker_arguments.memory_mib_per_core //= arguments.size_divisor
+    task_bytes = SHUFFLED_ROW_BYTES * TASK_ROW_COUNT // arguments.size_divisor
+    cluster_options = [f"--set=coordinator.max-task-bytes={task_bytes}", WHOLE_TASKS_OPTION, *cluster_options]
     with (
         tempfile.TemporaryDirectory(prefix="willow-") as directory,
         create_cluster(worker_arguments, Path(directory), night.directory.parent, policy, cluster_options) as cluster,
     ):
-        # A task that is short of memory records too low a peak, so few jobs learn at a time.
-        max_job_count = max(1, cluster.settings.worker_memory_mib // LEARNING_MIB_PER_JOB)
-        learning, _ = run_night(cluster, night if policy == "peak" else previous_night, max_job_count)
-        print(f"The learning night took {learning.report['seconds']:.1f} s", file=sys.stderr)
+        learning, learned_stages = run_night(cluster, night if policy == "peak" else previous_night, learning_job_count)
+        spilled_bytes = learning.compute_increase("spilled_bytes")
+        print(f"Learning took {learning.report['seconds']:.1f} s and spilled {spilled_bytes} bytes", file=sys.stderr)
         measurement, stages = run_night(cluster, night)
     limit_bytes = cluster.settings.worker_memory_mib << 20
     if measurement.peak_rss_bytes > limit_bytes:
         raise RuntimeError(f"the worker's resident size {measurement.peak_rss_bytes} exceeded {limit_bytes} bytes")
-    return summarize_night(measurement, stages), stages
+    # For `peak`, a count above 0 means that its knowledge was not perfect.
+    underestimated_count = sum(
+        stage["peak_task_bytes"] > max(PEAK_TOLERANCE * learned["peak_task_bytes"], MIN_SIGNIFICANT_PEAK_BYTES)
+        for stage, learned in zip(stages, learned_stages, strict=True)
+    )
+    return summarize_night(measurement, stages) | {"underestimated_stage_count": underestimated_count}, stages
 
 
 def main() -> None:
@@ -109,6 +119,13 @@ def main() -> None:
     parser.add_argument(
         "--job-groups", type=parse_positive_integer, help=f"of six jobs; by default one for {CORES_PER_JOB_GROUP} cores"
     )
+    parser.add_argument(
+        "--size-divisor",
+        type=int,
+        choices=[1, 2, 4],
+        default=1,
+        help="divides the memory and all state, for quick trials",
+    )
     parser.add_argument("--stages", type=Path, metavar="FILE", help="append each timed night's stages, as JSON lines")
     arguments = parser.parse_args()
     if not 0 <= arguments.skew <= MAX_SKEW:
@@ -117,7 +134,9 @@ def main() -> None:
     summaries: dict[str, list[dict[str, float]]] = {variant: [] for variant in arguments.variants}
     with tempfile.TemporaryDirectory(prefix="willow-nights-") as directory:
         nights = [
-            write_night(Path(directory, str(seed)), seed, group_count, arguments.skew)
+            write_night(
+                Path(directory, str(seed)), seed, group_count, arguments.skew, TASK_ROW_COUNT // arguments.size_divisor
+            )
             for seed in range(arguments.seed - 1, arguments.seed + arguments.nights)
         ]
         for previous_night, night in zip(nights, nights[1:]):

@@ -25,6 +25,8 @@ final class ParameterQuoter {
   /** Includes the characters of a reference, because a stored view is substituted again. */
   private static final Pattern SPECIAL_CHARACTER = Pattern.compile("['\"\\\\${\n]");
 
+  private static final Pattern NEGATIVE_NUMBER = Pattern.compile("-\\d++(\\.\\d++)?");
+
   private final String text;
   private final Session session;
   private final SessionSettings settings;
@@ -53,6 +55,11 @@ final class ParameterQuoter {
     boolean isEnclosed = token.getStopIndex() >= reference.end();
     boolean isName =
         firstCharacter == '`' || (firstCharacter == '"' && settings.doubleQuotesAreNames());
+    if (!isEnclosed
+        && NEGATIVE_NUMBER.matcher(value).matches()
+        && startsOperand(reference.start())) {
+      return value;
+    }
     if (!isEnclosed || SqlLexer.isComment(token)) {
       throw createError(reference, "must be a name, number or date outside quotes");
     }
@@ -84,6 +91,11 @@ final class ParameterQuoter {
     return opening.substring(opening.length() - 1)
         + (character.equals("'") ? " r\"'\" " : " r'" + character + "' ")
         + opening;
+  }
+
+  /** A minus sign would start a comment after another one, and a subtraction within a name. */
+  private boolean startsOperand(int offset) {
+    return offset > 0 && " \t\r\n(,=<>+*/".indexOf(text.charAt(offset - 1)) >= 0;
   }
 
   private boolean followsEscape(int offset) {

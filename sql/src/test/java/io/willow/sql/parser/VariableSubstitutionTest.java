@@ -100,6 +100,15 @@ class VariableSubstitutionTest {
   }
 
   @Test
+  void negativeParameterIsANumberButStartsNoComment() {
+    Map<String, String> parameters = Map.of("v", "-7");
+    assertThat(listStrings("SELECT date_add('2026-03-01', ${v}), 'a'", parameters))
+        .containsExactlyInAnyOrder("2026-03-01", "a");
+    assertThatThrownBy(() -> listStrings("SELECT 1 -${v}, 'a'", parameters))
+        .hasMessageContaining("outside quotes");
+  }
+
+  @Test
   void variableIsSubstitutedAsSqlText() {
     Map<String, String> variables = defineVariables(Map.of("list", "'a', '${item}'", "item", "b"));
     assertThat(listStrings("SELECT ${hiveconf:list}", variables)).containsExactly("a", "b");

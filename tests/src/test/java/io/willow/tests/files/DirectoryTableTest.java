@@ -95,7 +95,7 @@ class DirectoryTableTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", ".", "output/report", "hdfs:///reports"})
+  @ValueSource(strings = {"", ".", "output/report", "unknown:///reports"})
   void locationMustBeAbsolute(String location) {
     assertRefused(
         "INSERT OVERWRITE DIRECTORY '" + location + "' USING csv SELECT 1", "absolute path");

@@ -320,6 +320,15 @@ class CachedViewTest {
   }
 
   @Test
+  void cachedRowsHaveNoFileName() {
+    String cache = "CACHE TABLE c AS TABLE cached_source; ";
+    assertThat(cluster.queryRows(cache + "SELECT input_file_name() FROM c"))
+        .containsExactly(List.of(""));
+    assertThatThrownBy(() -> cluster.queryRows(cache + "SELECT _metadata.file_name FROM c"))
+        .hasMessageContaining("_metadata of a cached view");
+  }
+
+  @Test
   void randomValuesAreStored() {
     assertThat(
             cluster.queryRows(

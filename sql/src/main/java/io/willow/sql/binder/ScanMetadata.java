@@ -17,6 +17,7 @@ import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.session.CacheOwner;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +56,14 @@ final class ScanMetadata {
     };
   }
 
-  /** Binds {@code input_file_name()}, which is empty without a file. */
+  private static boolean readsCache(Relation relation) {
+    return findSource(relation) instanceof Relation.Scan scan
+        && CacheOwner.isCacheTable(scan.name());
+  }
+
+  /** Binds {@code input_file_name()}, which is empty without a file, and for cached rows. */
   static Expression bindFileUri(ExpressionBinder binder) {
-    return RowOrders.readsOnlyLiterals(binder.getRelation())
+    return RowOrders.readsOnlyLiterals(binder.getRelation()) || readsCache(binder.getRelation())
         ? createString("")
         : binder.expandMacro(
             requireNonNull(FunctionMacros.findMacro("_file_uri", 1)),
@@ -89,6 +95,9 @@ final class ScanMetadata {
     if (!(FunctionMacros.findMacro("_metadata_" + field.toLowerCase(Locale.ROOT), 1)
         instanceof FunctionMacros.Macro macro)) {
       throw Errors.createUnsupported("The field " + field + " of _metadata");
+    }
+    if (readsCache(binder.getRelation())) {
+      throw Errors.createUnsupported("_metadata of a cached view");
     }
     return binder.expandMacro(macro, List.of(binder.getFileUri()));
   }

@@ -90,6 +90,20 @@ Four runs of the final version, at a machine load of 15 to 25, against a limit o
 What remains is the sampling: the JVM can grow by more than the margin of 6 MB within 2 ms, or while the monitor's thread has no core. Only the kernel could prevent that, and a cgroup
 does not count file pages that another process read first. A replacement costs the worker's shuffle output, like any restart. The first one blames no task, since earlier jobs may be the cause.
 
+The monitor first looked at the minimums only once the guaranteed pool no longer fitted. Those of several tasks can fill the largest pool, 24 MB more, so it now starts from that size.
+
+Ordinary work does not reach the replacement. At a machine load of 25 to 140, with the jobs of each row in one worker process:
+
+| Workers | Jobs | Highest `VmHWM`, KiB |
+|---|---|---|
+| 256 MB, 4 or 8 cores, with and without the class cache | 563 or 602 of the benchmark workloads, at scales 0.02 to 0.05 | 237,388 |
+| 256 MB, 4 cores | 121: ORC, Avro, Parquet, CSV and JSON in 13 codecs, the nightly workload, then values of 8 MB | 248,908 |
+| 256 MB with TLS | The same | 229,344 |
+| 384 MB, HDFS with Kerberos | The same | 367,416 of 393,216 |
+| 256 MB with a touched heap of 100 MB | 117; all committed, three to six times slower | 235,940 |
+
+A replacement keeps the process id and resets `VmHWM`, so it would have passed the checks of the fault campaigns and benchmarks. They now count it as a lost worker.
+
 ## What could exhaust the heap
 
 An exhausted heap ends the worker. We tried 21 inputs that were meant to, on 4 cores with 96 slots.

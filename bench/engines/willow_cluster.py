@@ -30,7 +30,9 @@ class ClusterSettings:
 
 
 def read_peak_rss_bytes(pid: int) -> int:
-    """Return the kernel's high-water mark of the resident size of `pid`."""
+    """Return the kernel's high-water mark of the resident size of `pid`, if it still has its first JVM."""
+    if b"-Dwillow.worker.replacement=true" in Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0"):
+        raise ProcessLookupError(f"process {pid} has replaced its JVM, which killed its tasks and reset its peak")
     match = re.search(r"^VmHWM:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text(), re.MULTILINE)
     if match is None:
         raise ProcessLookupError(f"process {pid} has exited")

@@ -61,7 +61,9 @@ def sample_node(node: Node, history: History) -> None:
         )
     except (psutil.Error, OSError) as error:
         if node.pid == pid:
-            raise RuntimeError(f"{node.id} (pid {pid}) exited by itself; see {node.log_directory}") from error
+            raise RuntimeError(
+                f"{node.id} (pid {pid}) exited or restarted by itself; see {node.log_directory}"
+            ) from error
 
 
 def sample_resources(deployment: Deployment, client: RestClient, stop_event: threading.Event) -> None:

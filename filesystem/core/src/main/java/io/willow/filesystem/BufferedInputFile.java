@@ -49,6 +49,11 @@ public final class BufferedInputFile implements InputFile {
   }
 
   @Override
+  public void checkComplete() throws IOException {
+    delegate.checkComplete();
+  }
+
+  @Override
   public void close() throws IOException {
     delegate.close();
   }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -168,6 +169,11 @@ public final class ExternalStorage implements FileStore {
   @Override
   public List<BlockHosts> locateBlocks(DataFile file) throws IOException {
     return getStore(file.location()).locateBlocks(file);
+  }
+
+  @Override
+  public void checkRemovable(String directory, Set<String> locations) throws IOException {
+    getStore(directory).checkRemovable(directory, locations);
   }
 
   @Override

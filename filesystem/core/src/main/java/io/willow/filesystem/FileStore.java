@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,12 @@ public interface FileStore extends FileOpener {
    * which has no trash directory as a fence.
    */
   default void awaitDelayedDeletions(String directory) throws IOException {}
+
+  /**
+   * Throws if this process may write to {@code directory}, but not remove its files at {@code
+   * locations}, as in a directory with the sticky bit.
+   */
+  default void checkRemovable(String directory, Set<String> locations) throws IOException {}
 
   /** Has no effect in an object store. */
   default void createDirectory(String directory) throws IOException {}

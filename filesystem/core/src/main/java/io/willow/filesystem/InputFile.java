@@ -23,6 +23,12 @@ public interface InputFile extends Closeable {
     return false;
   }
 
+  /**
+   * Throws {@code FILE_CHANGED} if the store knows that the listed length may not be the end of the
+   * file, because a writer has it open. Blocks like {@link #read}.
+   */
+  default void checkComplete() throws IOException {}
+
   /** Returns whether each read waits for a network request. Such reads may be concurrent. */
   default boolean isRemote() {
     return false;

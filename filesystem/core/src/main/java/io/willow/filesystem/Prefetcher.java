@@ -325,6 +325,15 @@ public final class Prefetcher implements AutoCloseable {
       startRequests();
     }
 
+    @Override
+    public void checkComplete() throws IOException {
+      task.callBlocking(
+          () -> {
+            input.checkComplete();
+            return true;
+          });
+    }
+
     private @Nullable Block findBlock(long position) {
       Block found = null;
       for (Block block : blocks) {

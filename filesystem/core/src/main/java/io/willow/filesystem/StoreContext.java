@@ -41,8 +41,13 @@ public final class StoreContext {
   public static WillowException newNotAllowedError(String location, List<?> allowedPaths) {
     return new WillowException(
         ErrorCode.PERMISSION_DENIED,
-        "Path %s is outside the allowed paths %s; start the cluster with --allow-path"
-            .formatted(location, allowedPaths));
+        "Path %s is outside the allowed paths %s; start the cluster with --allow-path%s"
+            .formatted(
+                location,
+                allowedPaths,
+                location.startsWith("/")
+                    ? ". A path without a scheme is local; one in HDFS starts with hdfs://"
+                    : ""));
   }
 
   /** Returns the latest credentials of a {@link CredentialProvider}, or null before the first. */

@@ -51,6 +51,15 @@ public final class TaskInputFile implements InputFile {
   }
 
   @Override
+  public void checkComplete() throws IOException {
+    task.callBlocking(
+        () -> {
+          delegate.checkComplete();
+          return true;
+        });
+  }
+
+  @Override
   public int getPreferredReadBytes() {
     return delegate.getPreferredReadBytes();
   }

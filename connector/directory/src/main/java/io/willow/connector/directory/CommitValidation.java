@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
+import io.willow.filesystem.FileStores;
 import io.willow.plan.file.DataFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,6 +56,16 @@ record CommitValidation(FileStore store, String directory, String stagingDirecto
                 .formatted(parent, realParent));
       }
     }
+    ConcurrentIo.forEach(
+        removed.stream()
+            .map(DataFile::location)
+            .collect(Collectors.groupingBy(CommitValidation::getParent, Collectors.toSet()))
+            .entrySet()
+            .stream(),
+        files -> store.checkRemovable(files.getKey(), files.getValue()));
+    if (!removed.isEmpty()) {
+      probeVersionedDeletion();
+    }
     parents.addAll(listParents(addedPaths.stream().map(path -> directory + "/" + path)));
     ConcurrentIo.forEach(parents.stream(), this::probeDirectory);
   }
@@ -79,9 +91,24 @@ record CommitValidation(FileStore store, String directory, String stagingDirecto
     }
   }
 
+  /** An object store may refuse this request although it allows a plain deletion. */
+  private void probeVersionedDeletion() throws IOException {
+    if (FileStores.isRemote(directory)) {
+      String location = stagingDirectory + "/.probe-" + UUID.randomUUID();
+      store.writeFile(location, InputStream.nullInputStream());
+      if (store.findEntry(location) instanceof FileEntry probe) {
+        store.deleteVersion(probe.toDataFile());
+      }
+    }
+  }
+
   private static Set<String> listParents(Stream<String> locations) {
     return locations
-        .map(location -> location.substring(0, location.lastIndexOf('/')))
+        .map(CommitValidation::getParent)
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static String getParent(String location) {
+    return location.substring(0, location.lastIndexOf('/'));
   }
 }

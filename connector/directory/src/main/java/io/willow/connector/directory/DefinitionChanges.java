@@ -7,6 +7,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileStore;
+import io.willow.filesystem.FileStores;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.spi.TableChange;
@@ -137,11 +138,14 @@ final class DefinitionChanges {
       }
       // As in Spark, a relative location is beneath the table's.
       String given = partition.getValue();
-      String location =
-          store.normalizeLocation(
-              RELATIVE_PATH.matcher(given).matches() ? table.location() + "/" + given : given);
-      var _ = ConcurrentIo.callUnchecked(() -> store.listDirectory(location));
       String defaultLocation = store.normalizeLocation(table.location() + "/" + path);
+      String location =
+          unifySpelling(
+              store,
+              store.normalizeLocation(
+                  RELATIVE_PATH.matcher(given).matches() ? table.location() + "/" + given : given),
+              defaultLocation);
+      var _ = ConcurrentIo.callUnchecked(() -> store.listDirectory(location));
       String currentLocation = locations.getOrDefault(path, defaultLocation);
       if (add.ifExists() != ExistingPartition.REPLACE
           && !dropped.containsPartition(partition.getKey())
@@ -169,6 +173,14 @@ final class DefinitionChanges {
         table.options(),
         table.properties(),
         locations);
+  }
+
+  /** A NameNode's address and its nameservice are two spellings of one remote directory. */
+  private static String unifySpelling(FileStore store, String location, String defaultLocation) {
+    return FileStores.isRemote(location)
+            && store.resolveLocation(location).equals(store.resolveLocation(defaultLocation))
+        ? defaultLocation
+        : location;
   }
 
   /**

@@ -107,6 +107,19 @@ final class DirectoryLog {
   /** Ensures that the commit {@code id} is applied, or that no earlier attempt can complete it. */
   void fenceAttempts(String id) throws IOException {
     try {
+      takeNextVersion(id);
+    } catch (WillowException e) {
+      if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
+        throw e;
+      }
+      // The staged files may be what has exhausted a quota. A commit that loses one is rolled back.
+      store.deleteDirectory(getStagingDirectory(id));
+      takeNextVersion(id);
+    }
+  }
+
+  private void takeNextVersion(String id) throws IOException {
+    try {
       long version = applyLatestCommit();
       if (!isAppliedAfter(0, id)) {
         // Whoever wins this version, no attempt that began earlier can commit afterwards.

@@ -51,6 +51,7 @@ final class MemoryS3Server implements AutoCloseable {
   private final NavigableMap<String, String> objects = new TreeMap<>();
   private final Map<String, String> uploads = new HashMap<>();
   private volatile Interceptor interceptor = (request, _) -> request.get();
+  private volatile boolean rejectsPresignedRequests;
 
   /** Without an executor, the server handles one request at a time. */
   MemoryS3Server() throws IOException {
@@ -61,10 +62,15 @@ final class MemoryS3Server implements AutoCloseable {
   }
 
   ExternalStorage createStorage() {
+    return createStorage(/* deletionExpirySeconds= */ 1);
+  }
+
+  ExternalStorage createStorage(int deletionExpirySeconds) {
     Properties configuration = new Properties();
     configuration.setProperty("allowed.paths", "s3://b");
     configuration.setProperty("s3.endpoint", "http://127.0.0.1:" + server.getAddress().getPort());
-    configuration.setProperty("s3.deletion-expiry-seconds", "1");
+    configuration.setProperty(
+        "s3.deletion-expiry-seconds", Integer.toString(deletionExpirySeconds));
     configuration.setProperty("s3.access-key", "test");
     configuration.setProperty("s3.secret-key", "test");
     return new ExternalStorage(configuration);
@@ -119,6 +125,11 @@ final class MemoryS3Server implements AutoCloseable {
     }
   }
 
+  /** Acts like a bucket policy on {@code s3:authType}, or a gateway whose clock is behind. */
+  void rejectPresignedRequests() {
+    rejectsPresignedRequests = true;
+  }
+
   private static String computeTag(String content) {
     return "\"" + Objects.hashCode(content) + "\"";
   }
@@ -142,7 +153,8 @@ final class MemoryS3Server implements AutoCloseable {
 
   private synchronized Reply applyRequest(Request request) {
     String key = request.key();
-    if (isExpired(request.parameters())) {
+    if (isExpired(request.parameters())
+        || (rejectsPresignedRequests && request.parameters().containsKey("X-Amz-Expires"))) {
       return createError(403, "AccessDenied");
     }
     if (request.parameters().containsKey("list-type")) {

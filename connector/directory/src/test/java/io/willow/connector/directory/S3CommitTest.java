@@ -98,6 +98,18 @@ class S3CommitTest {
   }
 
   @Test
+  void overwriteFailsBeforeItsCommitIfPresignedRequestsAreRejected() throws IOException {
+    try (MemoryS3Server server = new MemoryS3Server()) {
+      FileStore store = server.createStorage(/* deletionExpirySeconds= */ 5);
+      runJob(store, "old", false, OLD);
+      server.rejectPresignedRequests();
+
+      assertThatThrownBy(() -> runJob(store, "new", false, NEW)).hasMessageContaining("presigned");
+      assertThat(server.readDataFiles()).isEqualTo(OLD);
+    }
+  }
+
+  @Test
   void repeatedDeletionSparesAnIdenticalExport() throws IOException {
     try (MemoryS3Server server = new MemoryS3Server()) {
       FileStore store = server.createStorage();

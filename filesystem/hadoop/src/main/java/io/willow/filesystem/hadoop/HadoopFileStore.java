@@ -121,6 +121,11 @@ public final class HadoopFileStore implements FileStore {
   @Override
   public Stream<FileEntry> listDirectory(String text) throws IOException {
     HdfsLocation directory = namespaces.parseAllowedLocation(text);
+    return listStatuses(directory)
+        .map(status -> toEntry(directory.resolveChild(status.getLocalName()), status));
+  }
+
+  private Stream<HdfsFileStatus> listStatuses(HdfsLocation directory) throws IOException {
     return Stream.iterate(
             requestPage(directory, HdfsFileStatus.EMPTY_NAME),
             Optional::isPresent,
@@ -132,8 +137,7 @@ public final class HadoopFileStore implements FileStore {
                                 () -> requestPage(directory, previous.getLastName()))))
         .flatMap(page -> Arrays.stream(page.orElseThrow().getPartialListing()))
         // The listing of a file has the file itself, without a name.
-        .filter(status -> !status.isEmptyLocalName())
-        .map(status -> toEntry(directory.resolveChild(status.getLocalName()), status));
+        .filter(status -> !status.isEmptyLocalName());
   }
 
   private Optional<DirectoryListing> requestPage(HdfsLocation directory, byte[] previousName)
@@ -251,6 +255,42 @@ public final class HadoopFileStore implements FileStore {
       throws IOException {
     return client.mkdirs(
         directory.getAbsolutePath(), /* permission= */ null, /* createParent= */ true);
+  }
+
+  @Override
+  public void checkRemovable(String text, Set<String> locations) throws IOException {
+    HdfsLocation directory = namespaces.parseAllowedLocation(text);
+    String user = clients.getUserName(directory);
+    boolean isRestricted =
+        clients.callWithRetries(
+            directory,
+            client ->
+                findStatus(client, directory.getAbsolutePath()) instanceof HdfsFileStatus status
+                    && status.getPermission().getStickyBit()
+                    && !status.getOwner().equals(user));
+    if (isRestricted
+        && listStatuses(directory)
+                .filter(status -> !status.getOwner().equals(user))
+                .filter(status -> locations.contains(text + "/" + status.getLocalName()))
+                .findFirst()
+                .orElse(null)
+            instanceof HdfsFileStatus file
+        && !clients.callWithRetries(directory, client -> mayActAsOwner(client, file))) {
+      throw new WillowException(
+          ErrorCode.PERMISSION_DENIED,
+          "User %s cannot replace %s: it belongs to %s, and its directory has the sticky bit"
+              .formatted(user, directory.resolveChild(file.getLocalName()), file.getOwner()));
+    }
+  }
+
+  /** Only the NameNode knows its superusers. It checks ownership before this empty change. */
+  private static boolean mayActAsOwner(DFSClient client, HdfsFileStatus file) throws IOException {
+    try {
+      client.setOwner(FileVersion.ofStatus(file).getInodePath(), file.getOwner(), null);
+      return true;
+    } catch (AccessControlException _) {
+      return false;
+    }
   }
 
   @Override

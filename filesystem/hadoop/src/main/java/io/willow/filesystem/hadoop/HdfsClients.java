@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.UserGroupInformation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,11 @@ final class HdfsClients {
       }
       throw e;
     }
+  }
+
+  /** Returns the name under which the NameNode of {@code location} knows this node's user. */
+  String getUserName(HdfsLocation location) throws IOException {
+    return callWithRetries(location, _ -> UserGroupInformation.getLoginUser().getShortUserName());
   }
 
   private synchronized DFSClient getClient(HdfsLocation location) throws IOException {
@@ -155,7 +161,13 @@ final class HdfsClients {
         ErrorCode.PERMISSION_DENIED,
         "Kerberos authentication for %s failed with %s: %s"
             .formatted(
-                location, login.describeSource(), String.valueOf(reason.getMessage()).strip()),
+                location,
+                login.describeSource(),
+                String.valueOf(reason.getMessage())
+                    .strip()
+                    .replace(
+                        "Unable to obtain password from user",
+                        "the file is missing or unreadable, or has no valid entry for the principal")),
         failure);
   }
 

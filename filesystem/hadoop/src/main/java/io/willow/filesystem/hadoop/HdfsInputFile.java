@@ -44,14 +44,36 @@ final class HdfsInputFile implements InputFile {
   public void read(long position, ByteBuffer target) throws IOException {
     long end = position + target.remaining();
     while (target.hasRemaining()) {
-      int count =
-          clients.callWithRetries(
-              location, client -> readRange(client, end - target.remaining(), target.slice()));
+      int count = readWithRetries(end - target.remaining(), target);
       if (count < 0) {
         throw new WillowException(
             ErrorCode.FILE_CHANGED, "File " + location + " ends before position " + end);
       }
       target.position(target.position() + count);
+    }
+  }
+
+  private int readWithRetries(long position, ByteBuffer target) throws IOException {
+    try {
+      return clients.callWithRetries(
+          location, client -> readRange(client, position, target.slice()));
+    } catch (IOException e) {
+      // The DataNodes have had the timeout to return, and no other worker could read the block.
+      if (e.getCause() instanceof BlockMissingException
+          && clients
+              .callOnce(
+                  location,
+                  client -> client.getLocatedBlocks(getPath(), position, target.remaining()))
+              .getLocatedBlocks()
+              .stream()
+              .anyMatch(block -> block.getLocations().length == 0)) {
+        throw new WillowException(
+            ErrorCode.CORRUPT_FILE,
+            "File %s has a missing block near position %d: no DataNode had a replica within hdfs.retry-timeout-seconds; run 'hdfs fsck'"
+                .formatted(location, position),
+            e);
+      }
+      throw e;
     }
   }
 
@@ -69,10 +91,7 @@ final class HdfsInputFile implements InputFile {
         throw e;
       }
     } catch (FileNotFoundException e) {
-      throw new WillowException(
-          ErrorCode.FILE_CHANGED,
-          "File " + location + " changed or was deleted while the job was running",
-          e);
+      throw newChangedError(e);
     }
   }
 
@@ -114,7 +133,7 @@ final class HdfsInputFile implements InputFile {
   }
 
   private FSDataInputStream openStream(DFSClient client) throws IOException {
-    if (file.version().isEmpty() || location.path().contains("/.snapshot/")) {
+    if (!namesInode()) {
       return client.createWrappedInputStream(client.open(location.getAbsolutePath()));
     }
     // The stream asks for the blocks of this path again after a DataNode's failure.
@@ -127,6 +146,43 @@ final class HdfsInputFile implements InputFile {
     }
     stream.close();
     throw new FileNotFoundException(location + " no longer has the version " + version);
+  }
+
+  @Override
+  public void checkComplete() throws IOException {
+    if (!clients.callWithRetries(location, this::isComplete)) {
+      throw new WillowException(
+          ErrorCode.FILE_CHANGED,
+          "File %s was open for writing, and its listed length %d is within a record. Close it, run 'hdfs debug recoverLease' if its writer has ended, or exclude it with the option pathGlobFilter"
+              .formatted(location, file.length()));
+    }
+  }
+
+  private boolean isComplete(DFSClient client) throws IOException {
+    String path = getPath();
+    try {
+      // In this order, because closing the file sets its final length.
+      return client.isFileClosed(path)
+          && (!(client.getFileInfo(path) instanceof HdfsFileStatus status)
+              || status.getLen() == file.length());
+    } catch (FileNotFoundException e) {
+      throw newChangedError(e);
+    }
+  }
+
+  private String getPath() {
+    return namesInode() ? FileVersion.parse(file.version()).getInodePath() : location.path();
+  }
+
+  private boolean namesInode() {
+    return !file.version().isEmpty() && !location.path().contains("/.snapshot/");
+  }
+
+  private WillowException newChangedError(FileNotFoundException cause) {
+    return new WillowException(
+        ErrorCode.FILE_CHANGED,
+        "File " + location + " changed or was deleted while the job was running",
+        cause);
   }
 
   @Override

@@ -48,6 +48,12 @@ record HdfsLocation(String authority, String path) {
     return new HdfsLocation(authority, path.substring(0, Math.max(0, path.lastIndexOf('/'))));
   }
 
+  /** Returns the innermost ancestor in whose path no name starts with a dot. */
+  HdfsLocation getVisibleAncestor() {
+    int end = path.indexOf("/.");
+    return end < 0 ? getParent() : new HdfsLocation(authority, path.substring(0, end));
+  }
+
   HdfsLocation resolveChild(String name) {
     return new HdfsLocation(authority, path + "/" + name);
   }

@@ -39,7 +39,7 @@ final class HdfsOutputFile implements OutputFile {
   private boolean isComplete;
   private boolean isPublished;
 
-  /** Sends one request, so the caller repeats the construction after an I/O error. */
+  /** Repeats no request, so the caller repeats the construction after an I/O error. */
   HdfsOutputFile(
       HdfsClients clients, DFSClient client, HdfsLocation location, Semaphore finishPermits)
       throws IOException {
@@ -47,18 +47,34 @@ final class HdfsOutputFile implements OutputFile {
     this.location = location;
     this.finishPermits = finishPermits;
     temporaryPath = location.getParent().resolveChild("." + UUID.randomUUID()).path();
-    DFSOutputStream created =
-        client.create(
-            temporaryPath,
-            /* permission= */ null,
-            FLAGS,
-            client.getConf().getDefaultReplication(),
-            client.getConf().getDefaultBlockSize(),
-            /* progress= */ null,
-            client.getConf().getIoBufferSize(),
-            /* checksumOpt= */ null);
+    DFSOutputStream created;
+    try {
+      created = createStream(client, temporaryPath, /* createsParent= */ false);
+    } catch (FileNotFoundException _) {
+      // A directory that a file's creation adds has its parent's mode instead of the umask's. That
+      // suits only hidden ones, which whoever may replace a table's files must be able to delete.
+      client.mkdirs(
+          location.getVisibleAncestor().getAbsolutePath(),
+          /* permission= */ null,
+          /* createParent= */ true);
+      created = createStream(client, temporaryPath, /* createsParent= */ true);
+    }
     inodeId = created.getFileId();
     stream = client.createWrappedOutputStream(created, /* statistics= */ null);
+  }
+
+  private static DFSOutputStream createStream(DFSClient client, String path, boolean createsParent)
+      throws IOException {
+    return client.create(
+        path,
+        /* permission= */ null,
+        FLAGS,
+        createsParent,
+        client.getConf().getDefaultReplication(),
+        client.getConf().getDefaultBlockSize(),
+        /* progress= */ null,
+        client.getConf().getIoBufferSize(),
+        /* checksumOpt= */ null);
   }
 
   @Override

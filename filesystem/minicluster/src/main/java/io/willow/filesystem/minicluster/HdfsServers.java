@@ -12,6 +12,7 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -19,11 +20,14 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
 import org.apache.hadoop.hdfs.MiniDFSNNTopology;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.server.protocol.NamenodeProtocols;
 import org.apache.hadoop.minikdc.MiniKdc;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.kerby.KOptions;
@@ -165,6 +169,22 @@ public final class HdfsServers {
       case "chmod" -> setPermission(words.get(2), words.get(1));
       case "corrupt" -> corruptReplicas(words.get(1), Integer.parseInt(words.get(2)));
       case "kinit" -> writeTicketCache(Path.of(words.get(1)), Integer.parseInt(words.get(2)));
+      case "delete-replicas" ->
+          cluster.corruptBlockOnDataNodesByDeletingBlockFile(
+              cluster
+                  .getNameNodeRpc(activeIndex)
+                  .getBlockLocations(words.get(1), 0, 1)
+                  .get(0)
+                  .getBlock());
+      case "mode" -> {
+        return cluster
+            .getNameNodeRpc(activeIndex)
+            .getFileInfo(words.get(1))
+            .getPermission()
+            .toString();
+      }
+      case "quota" -> limitNewEntries(words.get(1), Integer.parseInt(words.get(2)));
+      case "write-open" -> writeOpenFile(words.get(1), HexFormat.of().parseHex(words.get(2)));
       default -> throw new IllegalArgumentException("Unknown command " + words);
     }
     return "";
@@ -172,6 +192,22 @@ public final class HdfsServers {
 
   private void setPermission(String path, String octalMode) throws IOException {
     cluster.getNameNodeRpc(activeIndex).setPermission(path, new FsPermission(octalMode));
+  }
+
+  private void limitNewEntries(String path, int count) throws IOException {
+    NamenodeProtocols nameNode = cluster.getNameNodeRpc(activeIndex);
+    nameNode.setQuota(
+        path,
+        nameNode.getQuotaUsage(path).getFileAndDirectoryCount() + count,
+        HdfsConstants.QUOTA_DONT_SET,
+        /* type= */ null);
+  }
+
+  private void writeOpenFile(String path, byte[] content) throws IOException {
+    FSDataOutputStream output =
+        cluster.getFileSystem(activeIndex).create(new org.apache.hadoop.fs.Path(path));
+    output.write(content);
+    output.hflush();
   }
 
   /** Inverts the first byte of the file on {@code replicaCount} DataNodes. */

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 
@@ -125,6 +126,28 @@ public final class HdfsTestCluster implements AutoCloseable {
 
   public void setPermission(String location, String octalMode) {
     executeCommand("chmod " + octalMode + " " + location.replace(ROOT, ""));
+  }
+
+  /** Deletes the first block of a file from the DataNodes' disks. */
+  public void deleteReplicas(String location) {
+    executeCommand("delete-replicas " + location.replace(ROOT, ""));
+  }
+
+  /** Returns the mode in a form such as {@code rwxr-xr-x}. */
+  public String getPermission(String location) {
+    return executeCommand("mode " + location.replace(ROOT, ""));
+  }
+
+  /** Sets a name quota that allows {@code count} more files and directories. */
+  public void limitNewEntries(String location, int count) {
+    executeCommand("quota " + location.replace(ROOT, "") + " " + count);
+  }
+
+  /** Creates a file, flushes {@code text} and leaves it open, as a log collector does. */
+  public void writeOpenFile(String location, String text) {
+    executeCommand(
+        "write-open %s %s"
+            .formatted(location.replace(ROOT, ""), HexFormat.of().formatHex(text.getBytes(UTF_8))));
   }
 
   /** Changes a byte in {@code replicaCount} replicas of the file's first block. */

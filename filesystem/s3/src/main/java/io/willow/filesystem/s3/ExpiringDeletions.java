@@ -82,7 +82,11 @@ final class ExpiringDeletions {
     } catch (WillowException e) {
       // An expired signature has the error code of a missing permission.
       if (System.nanoTime() - startNanos < validity.minus(CLOCK_RESOLUTION).toNanos()) {
-        throw e;
+        throw new WillowException(
+            e.code(),
+            e.getMessage()
+                + ". This DELETE is presigned, so the bucket's policy must allow query-string authentication, and the Date header of replies must be within s3.deletion-expiry-seconds of the server's clock",
+            e);
       }
       throw new IOException(
           "The DELETE may have taken longer than s3.deletion-expiry-seconds: " + e.getMessage(), e);

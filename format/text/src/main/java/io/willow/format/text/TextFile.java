@@ -25,7 +25,7 @@ final class TextFile {
 
   TextFile(DataFile file, InputFile input, FileOptions options) {
     this.file = file;
-    this.input = input;
+    this.input = new LastLineGuard(input, file.length());
     this.options = options;
     length = file.length();
     ByteBuffer magic = ByteBuffer.allocate((int) Math.min(length, TextCodec.MAX_MAGIC_BYTES));

@@ -105,7 +105,7 @@ record EntryChanges(Metastore metastore, JobContext job) {
     String newUri = metastore.getDefaultLocation(newKey);
     boolean movesFiles = TableLayout.ownsFiles(table);
     if (movesFiles
-        && !(table.getTableType().equals("MANAGED_TABLE")
+        && !(TableLayout.isManaged(table)
             && !IcebergEntry.isIceberg(table)
             && metastore
                 .getDefaultLocation(TableKey.fromTable(table))

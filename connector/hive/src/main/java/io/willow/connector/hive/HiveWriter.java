@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.trino.hive.thrift.metastore.Partition;
 import io.trino.hive.thrift.metastore.Table;
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
@@ -16,6 +17,7 @@ import io.willow.spi.TableChange;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +26,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,10 +77,41 @@ record HiveWriter(
           Set<String> dropped = new TreeSet<>();
           if (mode instanceof WriteMode.Overwrite overwrite && staticPaths.isEmpty()) {
             dropped.addAll(listMatchingNames(overwrite));
-            paths.forEach(path -> dropped.remove(getPartitions().toName(path)));
+          } else if (!(mode instanceof WriteMode.Append)) {
+            dropped.addAll(listEqualNames(paths));
+          } else if (!layout.isDataSource()) {
+            added.forEach(this::checkHasNoFormerFiles);
           }
+          paths.forEach(path -> dropped.remove(getPartitions().toName(path)));
           return new PartitionChanges(added, List.copyOf(dropped));
         });
+  }
+
+  /**
+   * Returns the partitions with the values of {@code paths} in any spelling, such as {@code
+   * hour=05} for {@code hour=5}. An overwrite replaces the rows of all of them.
+   */
+  private List<String> listEqualNames(Set<String> paths) {
+    if (layout.columns().getPartitionFields().stream()
+        .allMatch(column -> column.type().equals(DataType.VARCHAR))) {
+      return List.of();
+    }
+    return listNames(
+        paths.stream().map(files.createValueParser(spec)).collect(Collectors.toSet())::contains);
+  }
+
+  /**
+   * Registering the partition would restore the rows of a dropped one. In a Hive table, Spark
+   * deletes those files instead.
+   */
+  private void checkHasNoFormerFiles(String name, String uri) {
+    if (files.findFile(metastore.toStoreLocation(uri)).orElse(null) instanceof String file
+        && !file.contains(job.id())) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "Partition %s of table %s is not registered, but its directory has %s. Use INSERT OVERWRITE to replace those files, or ADD PARTITION first to keep their rows"
+              .formatted(name, layout.getKey(), file));
+    }
   }
 
   /** Writes a partition with a location of its own like a table without partitions. */
@@ -173,29 +207,28 @@ record HiveWriter(
         .toList();
   }
 
-  /** As in Spark, the partitions stay. */
+  /** As in Spark, the partitions stay, and so do the files of unregistered directories. */
   Transaction beginTruncation(WriteMode.Overwrite truncation) {
-    if (!TableLayout.ownsFiles(layout.table())) {
+    if (!TableLayout.isManaged(layout.table())) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
           "Cannot truncate table " + layout.getKey() + ", which is external");
     }
+    if (!layout.hasRegisteredPartitions()) {
+      return createCommit(files.beginInsert(spec, truncation), _ -> PartitionChanges.NONE);
+    }
+    List<String> names = listMatchingNames(truncation);
+    List<String> paths = new ArrayList<>();
+    for (Partition partition : getPartitions().findPartitions(names).toList()) {
+      if (!(findOwnPath(partition) instanceof String path)) {
+        throw createPartitionError(partition, "has its own location, so it cannot be truncated");
+      }
+      paths.add(path);
+    }
     return createCommit(
-        files.beginInsert(spec, truncation),
+        files.beginDeletion(spec, paths),
         _ -> {
-          if (layout.hasRegisteredPartitions()) {
-            List<Partition> emptied =
-                getPartitions().findPartitions(listMatchingNames(truncation)).toList();
-            emptied.stream()
-                .filter(partition -> findOwnPath(partition) == null)
-                .findFirst()
-                .ifPresent(
-                    partition -> {
-                      throw createPartitionError(
-                          partition, "has its own location, so it cannot be truncated");
-                    });
-            getPartitions().removeStatistics(emptied);
-          }
+          getPartitions().removeStatistics(getPartitions().findPartitions(names).toList());
           return PartitionChanges.NONE;
         });
   }
@@ -291,7 +324,7 @@ record HiveWriter(
         listNames(
             values -> values.size() == spec.partitionFields().size() && drop.filter().test(values));
     List<String> paths =
-        TableLayout.ownsFiles(layout.table())
+        TableLayout.isManaged(layout.table())
             ? getPartitions()
                 .findPartitions(names)
                 .flatMap(partition -> Stream.ofNullable(findOwnPath(partition)))

@@ -87,9 +87,13 @@ record TableLayout(
         .orElse(null);
   }
 
-  /** Returns whether dropping the table or a partition deletes its files. */
+  static boolean isManaged(Table table) {
+    return table.getTableType().equals("MANAGED_TABLE");
+  }
+
+  /** Returns whether the metastore may delete the table's files when it drops the table. */
   static boolean ownsFiles(Table table) {
-    return table.getTableType().equals("MANAGED_TABLE")
+    return isManaged(table)
         || Boolean.parseBoolean(table.getParameters().get("external.table.purge"));
   }
 

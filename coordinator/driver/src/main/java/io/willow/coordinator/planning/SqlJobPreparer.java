@@ -30,10 +30,11 @@ import org.slf4j.LoggerFactory;
 public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SqlJobPreparer.class);
 
+  /** No external catalog has a name with a dollar sign, so a start never waits for one. */
   private static final List<String> WARM_UP_STATEMENTS =
       List.of(
           """
-          CREATE TABLE warm AS
+          CREATE TABLE `$warm` AS
           WITH t AS (SELECT * FROM (VALUES (1, 'a', DATE '2024-01-01'), (2, 'b', DATE '2024-01-02')) AS v (k, s, d))
           SELECT a.s, COUNT(DISTINCT b.k) AS n, AVG(b.k) AS m
           FROM t AS a LEFT JOIN t AS b ON a.k = b.k JOIN t AS c ON a.s = c.s
@@ -197,7 +198,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
                         new Job(
                             0,
                             run.id(),
-                            new JobSpec("", new JobSpec.Sql(sql), "warm", List.of(), 0),
+                            new JobSpec("", new JobSpec.Sql(sql), "$warm", List.of(), 0),
                             null,
                             null,
                             0,

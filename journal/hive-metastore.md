@@ -36,3 +36,19 @@ The estimator asked for the pruned fraction of each column's conjuncts alone. Wi
 ## Found by taking turns with Spark
 
 Hive's Avro serializer matches field names with case. Hive gives it lower-case names, and Spark its own spelling, so Spark read NULL for `Amount` from files with `amount`. Files of a metastore's table now have the spelling of its entry.
+
+## Found by a model that did not write the code
+
+Each statement ran in both engines, and the remaining rows and directories were compared. `HiveMetastoreTest` covers each fix.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `TRUNCATE` deleted unregistered partition directories | It was an overwrite of the table's directory | It deletes in the registered partitions only |
+| `DROP PARTITION` deleted files under `external.table.purge`, which Spark with metastore 2.3 keeps | The property counted as managed | Only `DROP TABLE` honors it, by asking the metastore |
+| `INSERT INTO` a dropped partition of an external Hive table restored its old rows | Spark replaces the directory of a new partition | Refused: the files may be a commit whose registration failed |
+| After an overwrite of `hour=5`, Spark could not read the table | The files of `hour=05` were deleted, but it stayed registered | It is unregistered |
+| A reader by path missed the rows of a new managed table, or of a partition with its own location | Locks had only the locations of existing tables | `ExternalEntry` also gives the managed location and the partitions' own locations |
+| `CREATE TABLE` ran before another file's `CREATE DATABASE` | Willow's own catalog needs no such order | The job gets that target as an input |
+| With a frozen metastore, a coordinator took 120 s to serve | The planner's warm-up planned a table in the default catalog | Its name has a dollar sign |
+
+Fetching every partition at submission would close the ordering gap, but takes 500 requests for one table of 100,000 partitions. So only runs that name a path fetch them, 200 for each table and scope. The cost for a whole night was not measured.

@@ -39,7 +39,7 @@ public interface ExternalCatalog {
     return null;
   }
 
-  /** Returns the views and directory tables among {@code names}, in few requests. */
+  /** Describes {@code names}, also those that do not exist yet, in few requests. */
   default Map<String, ExternalEntry> describeEntries(Collection<String> names) {
     return Map.of();
   }

@@ -28,6 +28,11 @@ public final class DatabaseTargets {
     return name != null && name.endsWith(DROP_SUFFIX);
   }
 
+  /** Returns the target of the jobs that create the database of the table {@code name}. */
+  public static String findCreateTarget(String name) {
+    return formatCreateTarget(name.substring(0, Math.max(0, name.lastIndexOf('.'))));
+  }
+
   /** Returns the target of the jobs that would drop the table {@code name} with its database. */
   public static String findDropTarget(String name) {
     return name.substring(0, Math.max(0, name.lastIndexOf('.'))) + DROP_SUFFIX;

@@ -10,7 +10,24 @@ import java.util.List;
  *     definition as a view, afterwards
  * @param isWrite whether the statement changes files; otherwise it may read them
  */
-public record TargetFiles(List<String> locations, boolean keepsLocations, boolean isWrite) {
+public record TargetFiles(
+    List<String> locations, boolean keepsLocations, boolean isWrite, ManagedEffect managedEffect) {
+  /** What the statement does with a directory that an external catalog chooses and manages. */
+  public enum ManagedEffect {
+    NONE,
+    /** The target gets the default directory of its name. */
+    CREATE,
+    DELETE,
+    /** The files move to the default directory of the new name. */
+    MOVE,
+    /** The only location is the parent of the default directories in a new database. */
+    LOCATE_DATABASE
+  }
+
+  public TargetFiles(List<String> locations, boolean keepsLocations, boolean isWrite) {
+    this(locations, keepsLocations, isWrite, ManagedEffect.NONE);
+  }
+
   public static final TargetFiles NONE = new TargetFiles(List.of(), false, false);
 
   public static final TargetFiles OF_INSERT = new TargetFiles(List.of(), true, true);

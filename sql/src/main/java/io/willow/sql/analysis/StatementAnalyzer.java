@@ -7,6 +7,7 @@ import io.willow.spi.TableSpec;
 import io.willow.sql.DatabaseTargets;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
+import io.willow.sql.TargetFiles.ManagedEffect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
@@ -127,10 +128,15 @@ public final class StatementAnalyzer {
           new TargetFiles(List.of(location), true, false);
       case Statement.CreateView view ->
           new TargetFiles(List.of(), view.ifExists() == IfExists.KEEP, false);
-      case Statement.Drop _,
-          Statement.StoreCache _,
-          Statement.CreateDatabase _,
-          Statement.DropDatabase _ ->
+      case Statement.ChangeTable(_, TableChange.Rename _) ->
+          new TargetFiles(List.of(), true, false, ManagedEffect.MOVE);
+      case Statement.DeletePartitions _ ->
+          new TargetFiles(List.of(), true, false, ManagedEffect.DELETE);
+      case Statement.Drop _ -> new TargetFiles(List.of(), false, false, ManagedEffect.DELETE);
+      case Statement.CreateDatabase create
+          when create.properties().get("location") instanceof String location ->
+          new TargetFiles(List.of(location), false, false, ManagedEffect.LOCATE_DATABASE);
+      case Statement.StoreCache _, Statement.CreateDatabase _, Statement.DropDatabase _ ->
           TargetFiles.NONE;
       default -> new TargetFiles(List.of(), true, false);
     };
@@ -143,6 +149,9 @@ public final class StatementAnalyzer {
             ? List.of(location)
             : List.of(),
         ifExists == IfExists.KEEP,
-        spec.hasQuery());
+        spec.hasQuery(),
+        spec.location() == null && !spec.format().equals("iceberg")
+            ? ManagedEffect.CREATE
+            : ManagedEffect.NONE);
   }
 }

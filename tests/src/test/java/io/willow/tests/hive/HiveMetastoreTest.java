@@ -8,6 +8,7 @@ import io.willow.api.JobState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -174,6 +175,125 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
         "DROP TABLE views.copied",
         "DROP DATABASE views");
     assertBothRead("SHOW DATABASES LIKE 'views'");
+  }
+
+  /** {@code expected} is the one row that {@code reader}, listed first, must see. */
+  private void assertOrdered(String expected, String reader, String... otherJobs) {
+    String result = "result_" + Integer.toHexString(reader.hashCode());
+    List<String> jobs = new ArrayList<>(List.of("CREATE TABLE " + result + " AS " + reader));
+    jobs.addAll(List.of(otherJobs));
+    assertThat(cluster.runJobs(jobs.toArray(String[]::new)).jobs())
+        .allMatch(job -> job.state() == JobState.COMMITTED);
+    assertThat(queryRows("SELECT * FROM " + result)).containsExactly(expected);
+  }
+
+  private String formatPathQuery(String path) {
+    return "SELECT a FROM parquet.`" + directory.resolve(path) + "`";
+  }
+
+  @Test
+  void ordersJobsByTheDirectoriesOfManagedTables() {
+    String rows = " USING parquet AS SELECT max(id) AS a FROM range(5000000)";
+    assertOrdered("4999999", formatPathQuery("warehouse/fresh"), "CREATE TABLE fresh" + rows);
+    assertOrdered(
+        "4999999", formatPathQuery("warehouse/moved"), "ALTER TABLE fresh RENAME TO moved");
+    assertOrdered(
+        "4999999",
+        formatPathQuery("warehouse/moved") + " WHERE a > 0",
+        "DROP TABLE spark_catalog.default.moved");
+    assertOrdered(
+        "4999999",
+        formatPathQuery("warehouse/new_db.db/t"),
+        "CREATE DATABASE new_db; CREATE TABLE new_db.t" + rows);
+    assertOrdered(
+        "4999999",
+        formatPathQuery("located/t"),
+        "CREATE DATABASE located LOCATION '" + directory + "/located'",
+        "CREATE TABLE located.t" + rows);
+    assertOrdered(
+        "4999999",
+        "SELECT a FROM listed_last.t",
+        "CREATE TABLE listed_last.t" + rows,
+        "CREATE DATABASE listed_last");
+  }
+
+  @Test
+  void ordersJobsByTheOwnLocationsOfPartitions() {
+    execute(
+        "CREATE TABLE spread (a BIGINT, p INT) USING parquet PARTITIONED BY (p)",
+        "ALTER TABLE spread ADD PARTITION (p=1) LOCATION '" + directory + "/spread_1'",
+        "INSERT INTO spread PARTITION (p=1) VALUES (0)");
+    assertOrdered(
+        "4999999",
+        formatPathQuery("spread_1"),
+        "INSERT OVERWRITE spread PARTITION (p=1) SELECT max(id) FROM range(5000000)");
+    assertOrdered(
+        "5999999",
+        "SELECT a FROM spread WHERE p = 1",
+        "INSERT OVERWRITE DIRECTORY '"
+            + directory
+            + "/spread_1' USING parquet SELECT max(id) AS a FROM range(6000000)");
+  }
+
+  @Test
+  void keepsTheFilesThatSparkKeeps() {
+    execute(
+        "CREATE TABLE emptied USING parquet PARTITIONED BY (p) AS SELECT 1 AS a, 1 AS p",
+        "INSERT OVERWRITE DIRECTORY '"
+            + directory
+            + "/warehouse/emptied/p=2' USING parquet SELECT 2 AS a",
+        "TRUNCATE TABLE emptied",
+        "MSCK REPAIR TABLE emptied");
+    assertBothRead("SELECT * FROM emptied", "2|2");
+    executeInSpark(
+        "CREATE TABLE purged (a INT, p INT) USING parquet PARTITIONED BY (p) LOCATION '"
+            + directory
+            + "/purged' TBLPROPERTIES ('external.table.purge'='true')");
+    execute(
+        "INSERT INTO purged VALUES (1, 1)",
+        "ALTER TABLE purged DROP PARTITION (p=1)",
+        "MSCK REPAIR TABLE purged");
+    assertFails("TRUNCATE TABLE purged", "which is external");
+    assertBothRead("SELECT * FROM purged", "1|1");
+  }
+
+  @Test
+  void doesNotRestoreTheRowsOfADroppedPartition() {
+    execute(
+        "CREATE TABLE reloaded (a INT) PARTITIONED BY (p INT) STORED AS TEXTFILE LOCATION '"
+            + directory
+            + "/reloaded'",
+        "INSERT INTO reloaded VALUES (1, 1)",
+        "ALTER TABLE reloaded DROP PARTITION (p=1)");
+    assertFails("INSERT INTO reloaded VALUES (2, 1)", "is not registered");
+    execute("INSERT OVERWRITE reloaded VALUES (3, 1)", "INSERT INTO reloaded VALUES (4, 1)");
+    assertBothRead("SELECT * FROM reloaded", "3|1", "4|1");
+  }
+
+  @Test
+  void overwritesEverySpellingOfAPartitionValue() {
+    execute(
+        "CREATE TABLE padded (a INT) PARTITIONED BY (hour INT) STORED AS TEXTFILE",
+        "INSERT OVERWRITE DIRECTORY '"
+            + directory
+            + "/warehouse/padded/hour=05' STORED AS TEXTFILE SELECT 1",
+        "MSCK REPAIR TABLE padded",
+        "INSERT INTO padded VALUES (2, 6)",
+        "INSERT OVERWRITE padded PARTITION (hour=5) VALUES (3)");
+    assertBothRead("SELECT * FROM padded", "2|6", "3|5");
+  }
+
+  @Test
+  void startsWithoutWaitingForTheMetastore() {
+    List<String> requestNames = new CopyOnWriteArrayList<>();
+    proxy.setInterceptor(
+        request -> {
+          requestNames.add(request.header().name);
+          return proxy.forwardRequest(request);
+        });
+    cluster.runCommand("cluster", "restart-node", "coordinator-1");
+    proxy.setInterceptor(proxy::forwardRequest);
+    assertThat(requestNames).doesNotContain("get_database");
   }
 
   @Test

@@ -31,7 +31,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.thrift.TException;
 import org.jspecify.annotations.Nullable;
 
@@ -147,13 +146,20 @@ record HiveCatalog(
         .forEach(
             (database, tables) -> {
               try {
-                metastore
-                    .findTables(database, tables)
-                    .forEach(
-                        table ->
-                            entries.put(
-                                requireNonNull(namesByKey.get(TableKey.fromTable(table))),
-                                describeEntry(table)));
+                Map<String, Table> existing =
+                    metastore.findTables(database, tables).stream()
+                        .collect(Collectors.toMap(Table::getTableName, table -> table));
+                boolean lacksDatabase =
+                    existing.isEmpty() && metastore.findDatabase(database) == null;
+                String directory = metastore.predictDatabaseLocation(database);
+                for (String table : tables) {
+                  entries.put(
+                      requireNonNull(namesByKey.get(new TableKey(database, table))),
+                      describeEntry(
+                          existing.get(table),
+                          metastore.toStoreLocation(directory + "/" + table),
+                          lacksDatabase));
+                }
               } catch (WillowException reportedByItsJob) {
                 // The jobs that use this database are refused in the same way.
               }
@@ -161,20 +167,32 @@ record HiveCatalog(
     return entries;
   }
 
-  private ExternalEntry describeEntry(Table table) {
+  private ExternalEntry describeEntry(
+      @Nullable Table table, String defaultLocation, boolean lacksDatabase) {
     try {
-      return ViewEntries.isView(table)
-          ? new ExternalEntry(ViewEntries.readView(getName(), table), List.of())
-          : new ExternalEntry(
-              null,
-              IcebergEntry.isIceberg(table)
-                  ? List.of()
-                  : Stream.ofNullable(TableLayout.findUri(table))
-                      .map(metastore::toStoreLocation)
-                      .toList());
+      if (table != null && ViewEntries.isView(table)) {
+        return new ExternalEntry(
+            ViewEntries.readView(getName(), table),
+            List.of(),
+            defaultLocation,
+            _ -> List.of(),
+            false);
+      }
+      if (table != null
+          && !IcebergEntry.isIceberg(table)
+          && TableLayout.findUri(table) instanceof String uri) {
+        String location = metastore.toStoreLocation(uri);
+        return new ExternalEntry(
+            null,
+            List.of(location),
+            TableLayout.isManaged(table) ? location : defaultLocation,
+            rows -> new TablePartitions(metastore, table).listOwnLocations(location, rows),
+            false);
+      }
     } catch (WillowException reportedByItsJob) {
-      return new ExternalEntry(null, List.of());
+      // A later job may still replace the entry.
     }
+    return new ExternalEntry(null, List.of(), defaultLocation, _ -> List.of(), lacksDatabase);
   }
 
   @Override

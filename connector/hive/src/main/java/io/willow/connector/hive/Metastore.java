@@ -82,6 +82,16 @@ record Metastore(String catalog, MetastoreClient client, FileStore store) {
             .formatted(key.database(), catalog));
   }
 
+  /** A database that does not exist yet is assumed to be created in the warehouse directory. */
+  String predictDatabaseLocation(String name) {
+    return findDatabase(name) instanceof Database database
+        ? toUri(database.getLocationUri())
+        : toUri(client.runQuery(name, thrift -> thrift.getDatabase("default")).getLocationUri())
+            + "/"
+            + name
+            + ".db";
+  }
+
   /** Returns the spelling of a location in the metastore that Willow's file stores use. */
   String toStoreLocation(String uri) {
     return store.normalizeLocation(FileStores.toLocation(uri));

@@ -13,7 +13,9 @@ import io.trino.hive.thrift.metastore.Table;
 import io.willow.connector.directory.RegisteredFiles;
 import io.willow.format.HivePartitions;
 import io.willow.spi.JobContext;
+import io.willow.spi.RowScope;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +96,30 @@ record TablePartitions(Metastore metastore, Table table) {
       LARGE_TABLE_SAMPLES.put(key, sample);
     }
     return sample;
+  }
+
+  /**
+   * Returns the locations of the partitions in {@code rows} that are not in their default
+   * directories beneath {@code tableLocation}. Only the last batch of names is fetched, since a
+   * submission waits for the result.
+   */
+  List<String> listOwnLocations(String tableLocation, RowScope rows) {
+    if (table.getPartitionKeysSize() == 0) {
+      return List.of();
+    }
+    List<String> names =
+        listNames().reversed().stream()
+            .filter(name -> RowScope.parseDirectoryNames(List.of(name.split("/"))).mayOverlap(rows))
+            .limit(Metastore.BATCH_SIZE)
+            .toList();
+    List<String> locations = new ArrayList<>();
+    for (Partition partition : findPartitions(names).toList()) {
+      String location = metastore.toStoreLocation(partition.getSd().getLocation());
+      if (!location.equalsIgnoreCase(tableLocation + "/" + formatName(partition.getValues()))) {
+        locations.add(location);
+      }
+    }
+    return locations;
   }
 
   /** Omits the names that do not exist. The stream is lazy. */

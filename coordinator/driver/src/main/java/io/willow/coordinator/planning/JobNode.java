@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A job of a run while the run is ordered. */
 final class JobNode extends DependencyGraph.Vertex<JobNode> {
@@ -69,6 +70,9 @@ final class JobNode extends DependencyGraph.Vertex<JobNode> {
   /** The inputs whose first writer is in a later file and is no INSERT, so it may create them. */
   final Set<String> redefinedInputs = new HashSet<>();
 
+  /** The job of another file that creates the external database of this job's target. */
+  @Nullable JobNode databaseCreator;
+
   JobNode(
       SourceFile file, String queryName, JobSpec.Statement statement, StatementSummary summary) {
     this.file = file;
@@ -109,7 +113,9 @@ final class JobNode extends DependencyGraph.Vertex<JobNode> {
         name,
         statement,
         summary.target(),
-        inputs,
+        databaseCreator == null || statement instanceof JobSpec.Invalid
+            ? inputs
+            : Stream.concat(inputs.stream(), Stream.of(databaseCreator.name)).toList(),
         downstreamBytes,
         new JobSpec.Locks(
             summary.readScopes(),

@@ -7,6 +7,7 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.RetrySelection;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.spi.TableRecord;
+import io.willow.sql.DatabaseTargets;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.script.Script;
@@ -114,6 +115,15 @@ public final class JobOrdering {
         nodes.add(node);
       }
     }
+    findDatabaseCreators(nodes, definitions);
+    // No table name has a slash.
+    definitions.lockExternalPartitions(
+        nodes.stream()
+            .flatMap(node -> node.summary.inputs().stream())
+            .anyMatch(name -> name.contains("/")),
+        nodes.stream()
+            .flatMap(node -> node.listTargets().stream())
+            .anyMatch(name -> name.contains("/")));
     List<JobSpec> listedJobs = nodes.stream().map(JobNode::createSpec).toList();
     committedFinder.apply(listedJobs).stream()
         .forEach(index -> nodes.get(index).isCommitted = true);
@@ -130,6 +140,30 @@ public final class JobOrdering {
     }
     LocationOrdering.addLocationEdges(nodes);
     orderedNodes = DependencyGraph.sortTopologically(nodes, JobOrdering::failCycle);
+  }
+
+  /**
+   * A metastore refuses a table without a database, so its writers follow the first CREATE
+   * DATABASE, unless their own file has one. A later one counts only at the start of its file,
+   * where it cannot close a cycle.
+   */
+  private static void findDatabaseCreators(List<JobNode> nodes, NameDefinitions definitions) {
+    Map<String, List<JobNode>> creatorsByTarget =
+        nodes.stream()
+            .filter(node -> DatabaseTargets.isCreateTarget(node.name))
+            .collect(Collectors.groupingBy(node -> node.name));
+    for (JobNode node : nodes) {
+      if (definitions.lacksDatabase(node.name)
+          && creatorsByTarget.get(DatabaseTargets.findCreateTarget(node.name))
+              instanceof List<JobNode> creators
+          && creators.stream().noneMatch(creator -> creator.file.key().equals(node.file.key()))) {
+        JobNode first = creators.getFirst();
+        if (first.index < node.index
+            || !nodes.get(first.index - 1).file.key().equals(first.file.key())) {
+          node.databaseCreator = first;
+        }
+      }
+    }
   }
 
   /** Returns whether any multi-insert has changed. Its jobs must have their locks. */
@@ -202,6 +236,11 @@ public final class JobOrdering {
       node.successors.clear();
       if (node.index > 0 && nodes.get(node.index - 1).file.key().equals(node.file.key())) {
         nodes.get(node.index - 1).addSuccessor(node);
+      }
+    }
+    for (JobNode node : nodes) {
+      if (node.databaseCreator != null) {
+        node.databaseCreator.addSuccessor(node);
       }
     }
     NameOrdering.addEdges(nodes, earlierViewInputs, definitions);

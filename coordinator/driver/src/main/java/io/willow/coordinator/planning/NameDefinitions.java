@@ -1,19 +1,26 @@
 package io.willow.coordinator.planning;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.DataType;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
+import io.willow.spi.ExternalEntry;
 import io.willow.spi.LinkFinder;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
+import io.willow.sql.DatabaseTargets;
 import io.willow.sql.TargetFiles;
+import io.willow.sql.TargetFiles.ManagedEffect;
 import io.willow.sql.analysis.RowScopes;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -28,6 +35,16 @@ public final class NameDefinitions {
   private final LinkFinder linkFinder;
   private final Predicate<TableRecord> keepsSubdirectories;
   private final Map<String, String> resolvedLocations = new HashMap<>();
+
+  /** See {@link ExternalEntry}. These have only names in external catalogs. */
+  private final Map<String, String> managedLocations = new HashMap<>();
+
+  private final Map<String, Function<RowScope, List<String>>> partitionFinders = new HashMap<>();
+
+  private final Set<String> namesWithoutDatabase = new HashSet<>();
+
+  private boolean locksReadPartitions;
+  private boolean locksWrittenPartitions;
 
   /**
    * {@code locationResolver} gives all spellings of a location the same text. {@code linkFinder}
@@ -49,13 +66,52 @@ public final class NameDefinitions {
   }
 
   NameDefinitions copyDefinitions() {
-    return new NameDefinitions(
-        viewInputs,
-        locations,
-        storedTables,
-        this::resolveLocation,
-        linkFinder,
-        keepsSubdirectories);
+    NameDefinitions copy =
+        new NameDefinitions(
+            viewInputs,
+            locations,
+            storedTables,
+            this::resolveLocation,
+            linkFinder,
+            keepsSubdirectories);
+    copy.managedLocations.putAll(managedLocations);
+    copy.partitionFinders.putAll(partitionFinders);
+    copy.namesWithoutDatabase.addAll(namesWithoutDatabase);
+    copy.locksReadPartitions = locksReadPartitions;
+    copy.locksWrittenPartitions = locksWrittenPartitions;
+    return copy;
+  }
+
+  public void defineExternalName(String name, ExternalEntry entry) {
+    if (entry.managedLocation() instanceof String location) {
+      managedLocations.put(name, location);
+    }
+    if (entry.lacksDatabase()) {
+      namesWithoutDatabase.add(name);
+    }
+    Map<RowScope, List<String>> results = new HashMap<>();
+    partitionFinders.put(
+        name, rows -> results.computeIfAbsent(rows, entry.partitionLocationFinder()));
+  }
+
+  /** See {@link ExternalEntry#lacksDatabase}. */
+  boolean lacksDatabase(String name) {
+    return namesWithoutDatabase.contains(name);
+  }
+
+  /**
+   * Also locks the own locations of partitions in external catalogs. Finding them takes requests
+   * for each table and scope, so only a run that names paths does it.
+   */
+  void lockExternalPartitions(boolean readsPath, boolean writesPath) {
+    locksReadPartitions = writesPath;
+    locksWrittenPartitions = readsPath || writesPath;
+  }
+
+  private List<LocationLock> createPartitionLocks(String name, RowScope rows, boolean isWrite) {
+    return partitionFinders.getOrDefault(name, _ -> List.of()).apply(rows).stream()
+        .flatMap(location -> createLocks(name, location, rows, isWrite).stream())
+        .toList();
   }
 
   /** See {@link io.willow.spi.FileConnector#keepsSubdirectories}. */
@@ -99,9 +155,35 @@ public final class NameDefinitions {
   /** Returns the next job in the order with its indirect locks, and applies its definitions. */
   public JobSpec addLocks(JobSpec job, TargetFiles files) {
     JobSpec locked = deriveLocks(job, files);
-    List<String> targetLocations = listTargetLocations(job, files);
+    List<String> targetLocations =
+        files.managedEffect() == ManagedEffect.MOVE && changesManagedFiles(job, files)
+            ? listManagedLocation(job.locks().secondTarget())
+            : listTargetLocations(job, files);
     job.listTargets().forEach(target -> locations.put(target, targetLocations));
+    if (files.managedEffect() == ManagedEffect.LOCATE_DATABASE) {
+      locateDatabase(requireNonNull(job.target()), files.locations().getFirst());
+    }
     return locked;
+  }
+
+  private void locateDatabase(String target, String directory) {
+    managedLocations.replaceAll(
+        (name, location) ->
+            DatabaseTargets.findCreateTarget(name).equals(target) && !hasLocations(name)
+                ? directory + "/" + name.substring(name.lastIndexOf('.') + 1)
+                : location);
+  }
+
+  private List<String> listManagedLocation(@Nullable String name) {
+    return Stream.ofNullable(managedLocations.get(name)).toList();
+  }
+
+  /** Returns whether {@code job} deletes or moves the files of a managed table. */
+  private boolean changesManagedFiles(JobSpec job, TargetFiles files) {
+    return (files.managedEffect() == ManagedEffect.DELETE
+            || files.managedEffect() == ManagedEffect.MOVE)
+        && managedLocations.get(job.target()) instanceof String location
+        && locations.getOrDefault(job.target(), List.of()).contains(location);
   }
 
   /** Like {@link #addLocks}, but changes no definition. */
@@ -113,21 +195,35 @@ public final class NameDefinitions {
       // No table name has a slash.
       (input.contains("/") ? List.of(input) : locations.getOrDefault(input, List.of()))
           .forEach(location -> locks.addAll(createLocks(input, location, rows, false)));
+      if (locksReadPartitions) {
+        locks.addAll(createPartitionLocks(input, rows, false));
+      }
     }
-    List<String> targetLocations = listTargetLocations(job, files);
+    RowScope writtenRows = job.locks().writeScope();
+    boolean changesManagedFiles = changesManagedFiles(job, files);
     for (String target : job.listTargets()) {
-      targetLocations.forEach(
-          location ->
-              locks.addAll(
-                  createLocks(target, location, job.locks().writeScope(), files.isWrite())));
+      for (String location :
+          changesManagedFiles ? listManagedLocation(target) : listTargetLocations(job, files)) {
+        locks.addAll(
+            createLocks(target, location, writtenRows, changesManagedFiles || files.isWrite()));
+      }
+      if (locksWrittenPartitions && files.equals(TargetFiles.OF_INSERT)) {
+        locks.addAll(createPartitionLocks(target, writtenRows, true));
+      }
     }
     return expanded.withLocationLocks(List.copyOf(locks));
   }
 
   private List<String> listTargetLocations(JobSpec job, TargetFiles files) {
+    if (files.managedEffect() == ManagedEffect.LOCATE_DATABASE) {
+      return List.of();
+    }
     Set<String> targetLocations = new LinkedHashSet<>(files.locations());
     if (files.keepsLocations()) {
       targetLocations.addAll(locations.getOrDefault(job.target(), List.of()));
+    }
+    if (files.managedEffect() == ManagedEffect.CREATE && targetLocations.isEmpty()) {
+      return listManagedLocation(job.target());
     }
     return List.copyOf(targetLocations);
   }

@@ -13,6 +13,7 @@ import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.spi.ExternalCatalog;
 import io.willow.spi.ExternalEntry;
+import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.script.CacheScope;
@@ -83,13 +84,14 @@ public final class DefinitionLoader {
     Map<String, List<String>> viewInputs = new HashMap<>();
     Map<String, List<String>> locations = new HashMap<>();
     Map<String, TableDefinition> storedTables = new HashMap<>();
+    Map<String, ExternalEntry> externalEntries = new HashMap<>();
     List<String> pending = new ArrayList<>(names);
     while (!pending.isEmpty()) {
       List<String> batch = pending.stream().distinct().toList();
       List<Definitions> loaded =
           access.callOnLoop(() -> batch.stream().map(this::findDefinitions).toList());
       // Read second, so that a job that ends meanwhile is seen in one of the two.
-      Map<String, ExternalEntry> externalEntries = describeExternalEntries(loaded);
+      externalEntries.putAll(describeExternalEntries(loaded));
       for (Definitions definitions : loaded) {
         List<String> inputs = new ArrayList<>(definitions.storedInputs());
         definitions.writes().stream()
@@ -110,13 +112,35 @@ public final class DefinitionLoader {
       }
       pending.removeIf(viewInputs::containsKey);
     }
-    return new NameDefinitions(
-        viewInputs,
-        locations,
-        storedTables,
-        location -> catalogs.resolveLocation(TableScope.formatPathName(location)),
-        catalogs.getFileConnector().createLinkFinder(),
-        catalogs.getFileConnector()::keepsSubdirectories);
+    NameDefinitions definitions =
+        new NameDefinitions(
+            viewInputs,
+            locations,
+            storedTables,
+            location -> catalogs.resolveLocation(TableScope.formatPathName(location)),
+            catalogs.getFileConnector().createLinkFinder(),
+            catalogs.getFileConnector()::keepsSubdirectories);
+    externalEntries.forEach(
+        (name, entry) ->
+            definitions.defineExternalName(
+                name,
+                new ExternalEntry(
+                    entry.view(),
+                    entry.locations(),
+                    entry.managedLocation(),
+                    rows -> findPartitionLocations(entry, rows),
+                    entry.lacksDatabase())));
+    return definitions;
+  }
+
+  private static List<String> findPartitionLocations(ExternalEntry entry, RowScope rows) {
+    try {
+      return entry.partitionLocationFinder().apply(rows);
+    } catch (WillowException reportedByItsJob) {
+      return List.of();
+    } catch (UncheckedIOException e) {
+      throw new ApiException(ApiException.Kind.UNAVAILABLE, String.valueOf(e.getMessage()), e);
+    }
   }
 
   public CacheScope.NameKind findNameKind(String name) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Jobs that reach the same files under different names conflict as if they used all rows.
  *
  * <p>DROP DATABASE conflicts with every job that names anything in its database. CREATE DATABASE is
- * idempotent, so it conflicts only with that.
+ * idempotent, so it conflicts only with that, and with a job that has its target as an input.
  *
  * <p>A compaction changes no row, so only writers of the whole table wait for it: they may name
  * files by position. They also wait for every job that the compaction waits for, so it never makes
@@ -144,7 +144,9 @@ final class TableLocks {
                 .map(Map.Entry::getValue)
             : Stream.concat(job.spec().inputs().stream(), job.spec().listTargets().stream())
                 .map(name -> getQueue(writers, DatabaseTargets.findDropTarget(name)));
-    return conflictingQueues
+    return Stream.concat(
+            conflictingQueues,
+            job.spec().inputs().stream().map(input -> getQueue(databaseCreations, input)))
         .map(queue -> queue.lowerKey(job.id()))
         .filter(Objects::nonNull)
         .max(Long::compare)

@@ -56,7 +56,7 @@ ORC stores a local time, and Spark converts it with the default zone of its JVM.
 
 ## What the comparisons found
 
-- Hive's Avro reader fails at a CHAR column unless the file states its length, and takes every timestamp for milliseconds. Hence `avro.hive-serde`.
+- Hive's Avro reader fails at a CHAR column unless the file states its length, and takes every timestamp for milliseconds. Hence `avro.hive-serde`. The same failure was reproduced for a VARCHAR inside an array. Willow's types have no nested lengths, so a write could not enforce them either; a metastore table with one is now read-only, as `CREATE TABLE` already refused them.
 - A column's `DEFAULT` was applied wherever a file lacked its name, which would have replaced the values of `_col0` files and of aliased
   Avro fields. The format now answers whether a file has a column.
 - With `orc.proleptic.gregorian`, Spark's files of 32,000 rows differed from their source before 1582, and those of 1,000 rows did not. The

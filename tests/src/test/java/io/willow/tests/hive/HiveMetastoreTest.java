@@ -343,6 +343,15 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
   }
 
   @Test
+  void refusesWritesToNestedCharAndVarchar() {
+    executeInSpark(
+        "CREATE TABLE nested_lengths (tags ARRAY<VARCHAR(2)>) STORED AS AVRO",
+        "INSERT INTO nested_lengths VALUES (array('a'))");
+    assertFails("INSERT INTO nested_lengths VALUES (array('b'))", "array<varchar(2)>");
+    assertBothRead("SELECT tags[0] FROM nested_lengths", "a");
+  }
+
+  @Test
   void removesStatisticsThatAWriteMakesWrong() {
     executeInSpark(
         "CREATE TABLE analyzed USING parquet AS SELECT 1 AS a",

@@ -2,6 +2,7 @@ package io.willow.connector.hive;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.trino.hive.thrift.metastore.FieldSchema;
 import io.trino.hive.thrift.metastore.Partition;
 import io.trino.hive.thrift.metastore.Table;
 import io.willow.columnar.ErrorCode;
@@ -161,10 +162,25 @@ record TableLayout(
     } else if (columns.schema().types().stream()
         .anyMatch(type -> type.kind() == TypeKind.UNREADABLE)) {
       problem = "the type of a column is not supported";
+    } else if (findNestedStringLength() instanceof FieldSchema column) {
+      problem =
+          "column %s of type %s has CHAR or VARCHAR inside a nested type, which is not supported"
+              .formatted(column.getName(), column.getType());
     }
     if (problem != null) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED, "Cannot write to table " + getKey() + ": " + problem);
     }
+  }
+
+  /**
+   * Returns a column with a nested CHAR or VARCHAR, or null. A write would not enforce its length,
+   * and Hive's Avro reader fails at a file that does not state the length.
+   */
+  private @Nullable FieldSchema findNestedStringLength() {
+    return table.getSd().getCols().stream()
+        .filter(column -> column.getType().matches("(?is).*<.*char\\s*\\(.*"))
+        .findFirst()
+        .orElse(null);
   }
 }

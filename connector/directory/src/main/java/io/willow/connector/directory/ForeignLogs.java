@@ -40,6 +40,13 @@ final class ForeignLogs {
   private static final Pattern ACID_DIRECTORY =
       Pattern.compile(
           "delete_delta_\\d+_\\d+.*|delta_\\d{7,}_\\d{7,}_(\\d{4}|v\\d{7,})|(delta_\\d{7}_|base_)\\d{7}(_v\\d+)?");
+
+  /** A transaction id above 7 digits looks like a date, so the directory's files decide. */
+  private static final Pattern POSSIBLE_ACID_DIRECTORY =
+      Pattern.compile("(delta_\\d{7,}_|base_)\\d{8,}(_v\\d+)?");
+
+  private static final Pattern ACID_FILE =
+      Pattern.compile("bucket_\\d{5}(_\\d+)?|_orc_acid_version|_metadata_acid");
   private static final JsonFactory JSON = new JsonFactory();
 
   private ForeignLogs() {}
@@ -48,11 +55,12 @@ final class ForeignLogs {
   static void rejectTableFormat(FileStore store, FileEntry entry) {
     String name = entry.getName();
     String format = TABLE_FORMATS.get(name);
-    if (ACID_DIRECTORY.matcher(name).matches()) {
+    if (ACID_DIRECTORY.matcher(name).matches()
+        || (POSSIBLE_ACID_DIRECTORY.matcher(name).matches()
+            && hasChild(store, entry, ACID_FILE.asMatchPredicate()))) {
       format = "Hive ACID";
     } else if (name.equals("metadata")
-        && ConcurrentIo.callUnchecked(() -> store.listDirectory(entry.location()))
-            .anyMatch(file -> file.getName().contains(".metadata.json"))) {
+        && hasChild(store, entry, child -> child.contains(".metadata.json"))) {
       format = "Iceberg";
     }
     if (format != null) {
@@ -66,6 +74,13 @@ final class ForeignLogs {
                       ? "Read the table through its catalog"
                       : "Write the table as plain Parquet first"));
     }
+  }
+
+  private static boolean hasChild(FileStore store, FileEntry entry, Predicate<String> matchesName) {
+    return entry.isDirectory()
+        && ConcurrentIo.callUnchecked(() -> store.listDirectory(entry.location()))
+            .map(FileEntry::getName)
+            .anyMatch(matchesName);
   }
 
   /** Throws if {@code directory} is a file, a partition or the data directory of such a table. */

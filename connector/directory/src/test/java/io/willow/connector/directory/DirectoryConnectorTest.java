@@ -249,6 +249,16 @@ class DirectoryConnectorTest {
     assertThatThrownBy(() -> attach("", Map.of())).hasMessageContaining("Hive ACID");
   }
 
+  @ParameterizedTest
+  @CsvSource({"base_10000001/bucket_00000", "delta_9999999_10000005/_orc_acid_version"})
+  void refusesAHiveAcidTableWithLargeTransactionIds(String acidFile) throws IOException {
+    writeFiles("a.json", "base_20270109/a.json");
+    TableRecord record = attach("", Map.of("recursiveFileLookup", "false"));
+    assertThat(listSplits(load(record), _ -> true)).hasSize(1);
+    writeFiles(acidFile);
+    assertThatThrownBy(() -> load(record)).hasMessageContaining("Hive ACID");
+  }
+
   static Stream<Arguments> listAmbiguousCsvTables() {
     return Stream.of(
         arguments(",", List.of("1,Up,Comedy|Family\n"), "[[1, Up, Comedy|Family]]"),

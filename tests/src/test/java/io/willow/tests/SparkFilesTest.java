@@ -144,6 +144,17 @@ class SparkFilesTest {
         .hasMessageContaining("has the subdirectory");
   }
 
+  @Test
+  void refusesSubdirectoriesOfHiveAvro() {
+    assertThatThrownBy(
+            () ->
+                queryTextFile(
+                    "HIVE_UNION_SUBDIR_1/000000_0",
+                    "1",
+                    "CREATE TABLE avro_nested (n INT) STORED AS AVRO LOCATION '$D'; TABLE avro_nested"))
+        .hasMessageContaining("has the subdirectory");
+  }
+
   private List<List<String>> queryTextFile(String file, String lines, String script)
       throws IOException {
     Path directory = Files.createTempDirectory(cluster.getFilesDirectory(), "text");

@@ -32,7 +32,10 @@ final class PartitionSelector {
   private final boolean isDeclared;
   private final boolean isRecursive;
   private final boolean hasOnlyListedPartitions;
-  private final boolean isHiveText;
+
+  /** Spark reads such a table with Hive's input format, which fails at a subdirectory. */
+  private final boolean hasHiveInputFormat;
+
   private final boolean isMatchedByPosition;
 
   /** The declared columns of a table without partition columns; otherwise empty. */
@@ -51,7 +54,9 @@ final class PartitionSelector {
     columns = table.getPartitionFields();
     isDeclared = table.options().has(DirectoryDefinition.DECLARED_PARTITIONS);
     isRecursive = table.options().getFlag("recursivefilelookup", false);
-    isHiveText = table.options().get(FileOptions.FORMAT).orElse("").matches("textfile|opencsv");
+    boolean isHiveText =
+        table.options().get(FileOptions.FORMAT).orElse("").matches("textfile|opencsv");
+    hasHiveInputFormat = isHiveText || table.options().getFlag("avro.hive-serde", false);
     isMatchedByPosition =
         isHiveText || table.options().get(FileOptions.FORMAT).orElse("").equals("csv");
     unpartitionedColumns =
@@ -68,10 +73,13 @@ final class PartitionSelector {
    */
   boolean isTableData(Node node) {
     List<Segment> segments = node.segments();
-    if (isHiveText && !isRecursive && node.plainDepth() > 0 && segments.size() == columns.size()) {
+    if (hasHiveInputFormat
+        && !isRecursive
+        && node.plainDepth() > 0
+        && segments.size() == columns.size()) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
-          "The Hive text table has the subdirectory %s. Move it away, or set the option recursiveFileLookup=true on a table without partitions"
+          "The Hive table has the subdirectory %s. Move it away, or set the option recursiveFileLookup=true on a table without partitions"
               .formatted(node.entry().location()));
     }
     if (columns.isEmpty()) {

@@ -54,6 +54,8 @@ ORC stores a local time, and Spark converts it with the default zone of its JVM.
 | The default of the node's JVM | The first version. The launcher fixes it to UTC, so Spark in Los Angeles read Willow's timestamps 7 hours late |
 | The host's, decided by the coordinator, or `orc.timezone` | Chosen |
 
+At first the launcher passed its own zone at every start. A `restart-node` from a shell with another `TZ` then shifted Willow's own tables, by 9 hours in the reproduction. The first start now stores the zone. `cluster init` does not, since it may run on a machine in another zone than the cluster's hosts.
+
 ## What the comparisons found
 
 - Hive's Avro reader fails at a CHAR column unless the file states its length, and takes every timestamp for milliseconds. Hence `avro.hive-serde`. The same failure was reproduced for a VARCHAR inside an array. Willow's types have no nested lengths, so a write could not enforce them either; a metastore table with one is now read-only, as `CREATE TABLE` already refused them.

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.UserPrincipal;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -116,6 +118,29 @@ public record ClusterDirectory(Path path) {
 
   public int readCoordinatorCount() throws IOException {
     return readCoordinators().size();
+  }
+
+  /**
+   * Returns the zone of ORC's timestamps and Hive's calendar. The first call stores the host's, so
+   * that a later command with another {@code TZ} does not shift the values in existing files.
+   */
+  ZoneId loadHostZone() throws IOException {
+    if (Files.notExists(getHostZoneFile())) {
+      writeFile(getHostZoneFile(), ZoneId.systemDefault().getId() + "\n");
+    }
+    String name = Files.readString(getHostZoneFile()).strip();
+    try {
+      return ZoneId.of(name);
+    } catch (DateTimeException e) {
+      throw new IOException(
+          "%s must name a time zone such as Europe/Berlin, got '%s'"
+              .formatted(getHostZoneFile(), name),
+          e);
+    }
+  }
+
+  private Path getHostZoneFile() {
+    return path.resolve("host-time-zone");
   }
 
   public Path getSettingsFile() {
@@ -225,6 +250,7 @@ public record ClusterDirectory(Path path) {
         getBootstrapMarker(),
         getMembersFile(),
         getMountPointsFile(),
+        getHostZoneFile(),
         getLockFile(),
         getNodesDirectory(),
         getDataDirectory("coordinator-*"),

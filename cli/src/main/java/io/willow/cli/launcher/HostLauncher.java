@@ -402,9 +402,11 @@ public final class HostLauncher {
     configuration.setProperty("force-rejoin", Boolean.toString(forceRejoin));
     configuration.setProperty("restored", Boolean.toString(isRestored));
     List<String> flags =
-        CoordinatorJvmOptions.getFlags(
-            readStartSettings().coordinatorHeapBytes(),
-            settings.aotCacheMode().listFlags(NodeProgram.COORDINATOR));
+        new ArrayList<>(
+            CoordinatorJvmOptions.getFlags(
+                readStartSettings().coordinatorHeapBytes(),
+                settings.aotCacheMode().listFlags(NodeProgram.COORDINATOR)));
+    flags.add("-Dwillow.host-time-zone=" + directory.loadHostZone().getId());
     getProcess(address.id())
         .start(NodeProgram.COORDINATOR, flags, configuration, 0, /* hasLowPriority= */ false);
   }

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,9 +34,7 @@ public record NodeProcess(Path directory) {
           "-Xlog:async",
           "-XX:AsyncLogBufferSize=100k",
           "-Xlog:gc:file=heap.log:utctime:filecount=1,filesize=1m",
-          "-Duser.timezone=UTC",
-          // ORC's timestamps, and Hive's calendar, depend on the zone of the other engines' JVMs.
-          "-Dwillow.host-time-zone=" + ZoneId.systemDefault().getId());
+          "-Duser.timezone=UTC");
 
   /**
    * With autogroups, Linux divides CPU time by session first. It lets unprivileged users change one

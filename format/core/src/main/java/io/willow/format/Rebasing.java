@@ -47,7 +47,7 @@ public final class Rebasing {
         : new LegacyCalendar(parseZone(timeZone))::toProlepticMicros;
   }
 
-  /** Returns the zone that other engines' JVMs on this host have. A node's own default is UTC. */
+  /** On a coordinator, returns the zone of other engines' JVMs on its host. Its own is UTC. */
   public static ZoneId getHostZone() {
     return ZoneId.of(System.getProperty("willow.host-time-zone", "UTC"));
   }

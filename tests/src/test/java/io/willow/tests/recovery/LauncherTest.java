@@ -62,6 +62,27 @@ class LauncherTest {
   }
 
   @Test
+  void restartInAnotherTimeZoneKeepsOrcTimestamps() {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      cluster.queryRows(
+          "CREATE TABLE t USING orc LOCATION '%s' AS SELECT TIMESTAMP '2026-01-02 03:04:05' AS instant"
+              .formatted(cluster.getFilesDirectory().resolve("t")));
+      ProcessBuilder restart =
+          new ProcessBuilder(
+              TestCluster.HOME.resolve("bin/willow").toString(),
+              "cluster",
+              "restart-node",
+              "coordinator-1");
+      restart.environment().put("WILLOW_CLUSTER", cluster.getDirectory().toString());
+      restart.environment().put("WILLOW_SKIP_BUILD", "1");
+      restart.environment().put("TZ", "Pacific/Chatham");
+
+      assertThat(cluster.runProcess(restart).exitCode()).isZero();
+      assertThat(cluster.queryRows("TABLE t")).containsExactly(List.of("2026-01-02 03:04:05"));
+    }
+  }
+
+  @Test
   void supervisorLeavesStoppedNodesDown() throws Exception {
     try (TestCluster cluster = startCluster()) {
       Process supervisor = startCommand(cluster, "cluster", "up", "--no-wait", "--supervise");

@@ -7,7 +7,7 @@ and the first user has 2.7 GB. There `peak` also ran without packing, which need
 anything. This entry fixes the experiment. It changes nothing in `elastic`.
 
 **All figures are from a virtual machine of 32 cores that others were using, at a load average of 45 to 150.** Times and the kernel's count
-of busy cores show that load more than the policy. The fraction of the cores that tasks hold does not depend on it, so the calibration uses that.
+of busy cores show that load more than the policy. The fraction of the cores that tasks hold hardly depends on it, so the calibration uses that.
 
 ## Baselines
 
@@ -84,3 +84,41 @@ every 4 cores. To confirm it, run this with skews of 15, 18 and 21, take the one
 PYTHONPATH=bench python -m memory.density --seed 101 --nights 1 --skew 18 peak
 ```
 
+## First figures
+
+`memory.density --cores 4 --seed 301`: 10.7 GB, one disk, 12 jobs with 14.8 times the pool as state, and three new seeds with alternating policies. It took 12 minutes. All outputs matched.
+
+| Seeds 301, 302, 303 | `elastic` | `peak` | `kill` |
+|---|---|---|---|
+| Jobs per hour | 1,313, 1,630, 1,676 | 1,180, 1,420, 1,468 | 1,075, 1,077, 1,189 |
+| CPU seconds | 65, 74, 66 | 64, 61, 64 | 63, 63, 63 |
+| Busy cores by the kernel's count, % | 49, 70, 64 | 44, 50, 54 | 39, 40, 43 |
+| Held cores during the backlog, % | 100, 100, 100 | 61, 55, 58 | 45, 47, 44 |
+| Admitted tasks at a time | 6.5, 7.3, 6.8 | 3.4, 2.6, 2.9 | 2.2, 2.0, 2.2 |
+| Kills | 0 | 0 | 8, 1, 4 |
+| Stages that needed more than learned | 4, 2, 2 | 0 | 4, 2, 2 |
+| Load average | 135, 86, 84 | 113, 84, 71 | 83, 76, 43 |
+
+**The targets are not shown.** `elastic` had 1.11 to 1.15 times the throughput of `peak` (target 1.6), and 1.22 to 1.51 times that of `kill` (target 2). The machine gave its
+four running tasks only 2 to 2.8 cores. The held cores bound the ratios on an idle machine at about 1.7 and 2.2. No run spilled, and none revoked.
+
+Single runs at small sizes, with checked outputs unless they were cancelled:
+
+| Target | Command | Result |
+|---|---|---|
+| Half the memory is no slower than `peak` | `density --cores 4 --size-divisor 4 --skew 12 --seed 201 --nights 1 "elastic --memory-mib-per-core 1365"` | Missed: 28 s, with 39% of the cores held and 0.9 GB spilled. `peak` with all memory took 8 to 11 s on seed 101, at a third of the load |
+| Revocation within 5 and 50 ms | The same, which had 3 revocations | 13 and 13 ms |
+| | The same with `--set=scheduler.prediction-percent=25` and a fast disk: 29 revocations | 72 and 182 ms. So few samples at this load prove nothing |
+| A spilled shuffle within 1.5 times its bound, with reads of 1 MB | `spilled_shuffle --cores 2 --memory-mib-per-core 128 --memory-multiple 5 --partitions 200 --disks 2`: 10 times the pool | Missed: 94 s against 8.1 s, or 11.7 times. 25,000 reads of 44 KB, whose seeks take 84 s |
+| | 512 MB, 5.9 times the pool, 1,000 partitions | Cancelled after 90 s with 106 of 503 reducers finished; reads of 19 KB |
+| | 1,280 MB, 2.6 times the pool, 30,000 partitions | Cancelled after 40 s, before the maps had finished |
+| The last tenth is no slower than the second | `query_variety --cores 2 --memory-mib-per-core 1024 --scale 0.01` | 5.9 s against 5.0 s, with 6.9 against 8.4 CPU seconds. Tenths 3 to 9 took 5.2 to 6.4 s, so there is no trend |
+
+Adjacent partitions are merged, so 30,000 partitions gave 15,414 reducers in a run that fitted in memory. Exporting and checking 2,000 outputs takes 5 minutes.
+
+## Open
+
+- Nothing has run on 32 cores, or on an idle machine.
+- The revocation percentiles include the learning night, and the default comparison produces no revocation. A reliable p99 needs a variant with hundreds of them.
+- The hot task's size follows from its input, so it is predicted even on a night when its job had no hot key before. `scheduler.history-nights=0` and `scheduler.prediction-percent` remove or distort that knowledge.
+- `willow simulate` now gives `peak` packing too. Its error against real runs was not measured again, and it refuses `kill`.

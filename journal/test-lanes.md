@@ -18,11 +18,12 @@ average was about 20, because the cluster tests mostly wait for timeouts. `Resto
 
 ## Dependence on load
 
-The suite ran at a load average of 60 to 85 on 32 cores, to provoke such tests.
+The suite ran twice at a load average of 60 to 120 on 32 cores, to provoke such tests.
 
 | Test | Cause | Fix |
 |---|---|---|
 | `QueryIsolationTest.appendLeavesAPlannedQueryRunning` hung | It inserted at the priority of an endless query. It passed only if the insert got a core before the query had taken all of them | The insert is an urgent job |
+| `RaftNodeTest` hung | [A deadlock in Ratis](bug-ratis-close-deadlock.md), so a bug of the product | `LogCloseWatchdog` |
 | `PlannerLoadTest`, by reading | The same race | The same |
 | `SeaweedServer`, `LargeNightPageTest`, by reading | They chose an ephemeral port and bound it later, so an outgoing connection could take it | `TestPorts` uses the nodes' allocator |
 

@@ -49,3 +49,15 @@ Two faults can still destroy two copies: with two failure domains, or with three
 Tests: `BlockStoreTest.streamsToTwoReplicas`, `continuesWithTwoCopiesWhenEitherReplicaDies`, `skipsASilentReplicaAfterItsFirstBlock`, `ClusterSimulationTest.commitNamesThreeCopies`, `ThirdCopySpaceTest`,
 `ReplicaPlacementTest.commitHasThreeCopiesAndProceedsWithTwoWhileAWorkerIsPaused`. Two tests assumed two copies: `copyThatIsErasedBeforeItsTaskIsReportedDoesNotCount` now erases both
 replicas, and `lossOfAThirdCopyLeavesNoPairOnOneDisk` no longer needs a drain to get a third.
+
+## Cost on a night
+
+Nightly workload, scale 0.75, seed 9043, 32 idle cores, 64 GB in total, new JVMs, three alternating runs with checked outputs. The later commit has all other
+changes up to 7d2c5967 too. With one worker there are no replicas, so that row shows those changes alone.
+
+| Workers | 0b763326, s | CPU, s | 7d2c5967, s | CPU, s |
+|---|---|---|---|---|
+| 1 | 14.6, 12.4, 12.3 | 397, 335, 331 | 13.2, 12.7, 12.3 | 356, 341, 332 |
+| 4 | 16.4, 15.4, 14.6 | 457, 426, 404 | 15.2, 15.8, 16.1 | 417, 431, 443 |
+
+The third copy adds 3% to the median makespan and 1% to the CPU time, which is within the range of the runs.

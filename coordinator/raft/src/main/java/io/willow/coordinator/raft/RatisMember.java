@@ -84,6 +84,7 @@ final class RatisMember implements AutoCloseable {
   private final StorageSync sync;
   private final RatisRpc rpc;
   private final RatisStateMachine stateMachine;
+  private final LogCloseWatchdog closeWatchdog;
   private final RaftServer server;
   private final Object appendLock = new Object();
   private final ClientId clientId = ClientId.randomId();
@@ -144,6 +145,9 @@ final class RatisMember implements AutoCloseable {
             .setParameters(parameters)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
+    // Ratis closes the log by itself after a failed write.
+    closeWatchdog =
+        new LogCloseWatchdog(() -> executor.isShutdown() || stateMachine.getLogFailure() != null);
   }
 
   void start() throws IOException {
@@ -572,6 +576,8 @@ final class RatisMember implements AutoCloseable {
   @Override
   public void close() throws IOException {
     executor.shutdownNow();
-    server.close();
+    try (closeWatchdog) {
+      server.close();
+    }
   }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.util.AutoCloseableLock;
 import org.apache.ratis.util.AwaitToRun;
 import org.junit.jupiter.api.Test;
 
@@ -19,14 +20,12 @@ class LogCloseWatchdogTest {
                 "eviction",
                 () -> {
                   evictionStarted.countDown();
-                  lock.lock();
-                  lock.unlock();
+                  AutoCloseableLock.acquire(lock).close();
                 })
             .start();
     Runnable closeLog =
         () -> {
-          lock.lock();
-          try {
+          try (AutoCloseableLock _ = AutoCloseableLock.acquire(lock)) {
             // A signal is lost if the eviction thread does not wait yet.
             do {
               eviction.signal();
@@ -34,8 +33,6 @@ class LogCloseWatchdogTest {
             eviction.close();
           } catch (InterruptedException e) {
             throw new AssertionError(e);
-          } finally {
-            lock.unlock();
           }
         };
 

@@ -70,7 +70,11 @@ final class JobCommand {
     if (job.state() != JobState.CANCELLED) {
       throw new ApiException(
           ApiException.Kind.CONFLICT,
-          "job " + job.name() + " has already ended as " + Json.formatEnum(job.state()));
+          job.state() == JobState.RUNNING
+              ? "job "
+                  + job.name()
+                  + " is committing, and ends once that commit is settled; see 'willow job list'"
+              : "job " + job.name() + " has already ended as " + Json.formatEnum(job.state()));
     }
   }
 

@@ -1,7 +1,7 @@
 # CACHE TABLE stores its rows
 
-**Problem.** Each job evaluated a cached view again. Three rounds of fixes made its ties, its [clock](bug-cached-clock.md) and its random values
-repeatable, but an [incremental load](bug-cached-subquery-rows.md) was still empty the second time that it read its batch. No rule about
+**Problem.** Each job evaluated a cached view again. Three rounds of fixes made its ties, its [clock](bugs/cached-clock.md) and its random values
+repeatable, but an [incremental load](bugs/cached-subquery-rows.md) was still empty the second time that it read its batch. No rule about
 evaluation can fix that, since the rows that the subquery read are gone.
 
 ## Where the rows live

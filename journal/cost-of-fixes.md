@@ -1,6 +1,6 @@
 # What the fixes cost
 
-1bff178b against 5fe7e27c, alternately, on 16 cores of an idle virtual machine. Each [bug's entry](README.md#bugs) has its costs in availability and formats.
+1bff178b against 5fe7e27c, alternately, on 16 cores of an idle virtual machine. Each [bug's entry](bugs/README.md) has its costs in availability and formats.
 
 ```sh
 python bench/generate.py nightly --out data --seed 9271

@@ -33,8 +33,8 @@ tables have no such step. Large files later became incomplete uploads after all,
 that use the table, and a `SELECT` that starts during the wait is repeated. Keeping replaced files under `.willow` would spare that, but
 every open would need a second location, and something would have to expire them.
 
-**Later changes.** A commit that loses a staged file is [rolled back](bug-staged-file-lost-after-record.md) after all, and a local deletion is
-[fenced](bug-late-deletion-hits-export.md) by a trash directory.
+**Later changes.** A commit that loses a staged file is [rolled back](bugs/staged-file-lost-after-record.md) after all, and a local deletion is
+[fenced](bugs/late-deletion-hits-export.md) by a trash directory.
 
 ## Exports became jobs
 

@@ -28,7 +28,7 @@ The first two also spare the files if a REST catalog's table has the job's mark,
 | `DirectoryLog` and `DirectoryWrite.finishCommit`, the staging directory with its trash and uploads | It has the id of an applied commit. No link is followed | `DirectoryWriteTest#deletingADirectoryKeepsTheTargetsOfItsLinks` |
 | `DirectoryLog.deleteEmptyParents` | The file system refuses unless the directory is empty, and it is no link | `FilesTest#writesAndReplacesPartitionDirectories` |
 
-One window remains: a [late deletion on S3](bug-late-deletion-hits-export.md) can hit a file that another program has uploaded again with identical content.
+One window remains: a [late deletion on S3](bugs/late-deletion-hits-export.md) can hit a file that another program has uploaded again with identical content.
 
 ## Iceberg
 

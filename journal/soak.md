@@ -99,7 +99,7 @@ limits for both, as it has for the history on disk. The limit on jobs decides wh
 
 ## With compressed histories
 
-Seed 22 ran for two hours with [that fix](bug-coordinator-heap-growth.md), in network namespaces on a shared machine: 582 faults, 30,838 writes and 31,260 digests.
+Seed 22 ran for two hours with [that fix](bugs/coordinator-heap-growth.md), in network namespaces on a shared machine: 582 faults, 30,838 writes and 31,260 digests.
 P1 to P4 held, but nothing spilled at this scale. Memory, descriptors and threads pass. **The coordinators' disks fail.**
 
 | Quarters | MiB |
@@ -115,7 +115,7 @@ The snapshots probably grow with the profiles and failed jobs, which are still b
 
 ## Without corrupt snapshots
 
-The same seed, workload and limits ran for two hours on 350d192f with [one fix](bug-corrupt-snapshots-retained.md): 527 faults and 21,243 writes. **It passes.**
+The same seed, workload and limits ran for two hours on 350d192f with [one fix](bugs/corrupt-snapshots-retained.md): 527 faults and 21,243 writes. **It passes.**
 The load average was 35 to 150 on 32 cores, so it completed a third fewer writes than the failed run. That explains part of the lower growth, and the
 coordinator that never restarted, which the fix does not affect, grew less too.
 

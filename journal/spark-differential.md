@@ -63,7 +63,7 @@ run had found that Spark reads the JSON string `"12"` as an epoch day.
 | `SELECT r.k, count(*) FROM t LEFT JOIN r USING (k) GROUP BY r.k, t.k HAVING k > 1` | Filters by `r.k` | `k` is the column of `USING`, which is `t.k`. Without `count(*)`, Spark filters by `t.k` too |
 | `SELECT k AS a FROM t GROUP BY k, CUBE (a) HAVING k IS NOT NULL` | Drops the rows of the set without `a` | `k` is a key of every set. Spark replaces it, and even a literal, by an equal item of the select list |
 | `SELECT abs(x) FROM t GROUP BY CUBE (x, abs(x)) HAVING abs(x) IS NULL` | Returns rows whose `abs(x)` is 3 | The result contradicts its own filter. With the key `x + 1`, Spark reads the key |
-| `NOT flag` of an unknown `IN (query)` | True or false, [by plan](bug-negated-in-flag.md) | The standard gives NULL |
+| `NOT flag` of an unknown `IN (query)` | True or false, [by plan](bugs/negated-in-flag.md) | The standard gives NULL |
 | `v = 1 - 1`, for 7E-30 as `DECIMAL(38,30)` | True | `v = 0` is false |
 | `hash(make_interval(1, 2, 3, 4))` | 1978471148 | With the 1 from a column it is 951634692, which Willow gives for both |
 

@@ -23,7 +23,7 @@ The suite ran twice at a load average of 60 to 120 on 32 cores, to provoke such 
 | Test | Cause | Fix |
 |---|---|---|
 | `QueryIsolationTest.appendLeavesAPlannedQueryRunning` hung | It inserted at the priority of an endless query. It passed only if the insert got a core before the query had taken all of them | The insert is an urgent job |
-| `RaftNodeTest` hung | [A deadlock in Ratis](bug-ratis-close-deadlock.md), so a bug of the product | `LogCloseWatchdog` |
+| `RaftNodeTest` hung | [A deadlock in Ratis](bugs/ratis-close-deadlock.md), so a bug of the product | `LogCloseWatchdog` |
 | `PlannerLoadTest`, by reading | The same race | The same |
 | `SeaweedServer`, `LargeNightPageTest`, by reading | They chose an ephemeral port and bound it later, so an outgoing connection could take it | `TestPorts` uses the nodes' allocator |
 

@@ -8,7 +8,7 @@ import java.util.regex.PatternSyntaxException;
 
 /**
  * A SafeRE pattern whose heap has a limit on any text. It is Willow's code, and is in SafeRE's
- * package because SafeRE has no public option for this. See journal/bug-regex-state-cache.md.
+ * package because SafeRE has no public option for this. See journal/bugs/regex-state-cache.md.
  */
 public final class BoundedPattern {
   private static final int INITIAL_CACHE_BYTES = 32 << 10;

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A single member's second copy of its snapshot and log segments, in Ratis's format. It is either
  * absent, or has every applied entry: a failed write removes it until the next start. See
- * journal/bug-single-corrupt-log.md.
+ * journal/bugs/single-corrupt-log.md.
  */
 final class LogMirror {
   private static final Logger LOG = LoggerFactory.getLogger(LogMirror.class);

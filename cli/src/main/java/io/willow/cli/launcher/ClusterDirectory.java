@@ -78,6 +78,8 @@ public record ClusterDirectory(Path path) {
       members.add(address.toString());
       urls.add(address.formatUrl(tls));
     }
+    // Every host gets a copy of this directory, and thereby the same zone.
+    loadHostZone();
     writeFile(getMembersFile(), String.join("\n", members) + "\n");
     writeFile(path.resolve(ClusterAddress.URLS_FILE), String.join("\n", urls) + "\n");
   }

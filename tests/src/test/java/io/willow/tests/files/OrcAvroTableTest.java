@@ -31,6 +31,16 @@ class OrcAvroTableTest {
     return ("{'type': 'record', 'name': 'r', 'fields': [" + fields + "]}").replace('\'', '"');
   }
 
+  @Test
+  void refusesAnOrcBinaryColumnThatIsDeclaredAsString() {
+    Path directory = writeFiles("binary_as_string", "orc", "SELECT X'6162' AS b");
+    cluster.queryRows(
+        "CREATE TABLE formats_binary_as_string (b STRING) USING orc LOCATION '" + directory + "'");
+
+    assertThatThrownBy(() -> cluster.queryRows("TABLE formats_binary_as_string"))
+        .hasMessageContainingAll(directory.toString(), "a BINARY column cannot be read as");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"orc", "avro"})
   void writesPartitionsAndAttachesThem(String format) {

@@ -84,6 +84,10 @@ final class ReaderFactory {
   private ValueReader openValues(OrcType node, DataType type, int maxBytes) {
     OrcProto.Stream.Kind data = OrcProto.Stream.Kind.DATA;
     DataType fileType = node.type();
+    if (fileType.equals(DataType.BINARY) && !type.equals(fileType)) {
+      // Spark would return hexadecimal text instead of the bytes.
+      throw new MalformedDataException("a BINARY column cannot be read as " + type);
+    }
     ValueReader values =
         switch (node.kind()) {
           case BOOLEAN -> new FixedWidthValues.Booleans(new BitDecoder(openBytes(node, data)));

@@ -130,6 +130,17 @@ class CheckCommandTest {
   }
 
   @Test
+  void listsTablesBesideOneWithSeveralEarlierVersions() throws IOException {
+    String table = database + "_versions";
+    cluster.queryRows(
+        "CREATE TABLE %s (n INT) TBLPROPERTIES ('willow.history.versions' = '5');".formatted(table)
+            + "INSERT INTO %s VALUES (1);".formatted(table).repeat(3));
+    writeJob("a", "SHOW TABLES");
+
+    assertThat(checkJobs(0).files()).singleElement().matches(file -> file.error() == null);
+  }
+
+  @Test
   void failedCheckHasItsOwnExitCode() {
     assertThat(tryCommand("check", "--json").exitCode()).isEqualTo(2);
   }

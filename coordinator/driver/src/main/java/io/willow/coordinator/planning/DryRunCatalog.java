@@ -92,7 +92,13 @@ final class DryRunCatalog {
     Set<String> names = new HashSet<>(job.inputs());
     names.addAll(job.listTargets());
     if (names.contains(StatementSummary.CATALOG_LISTING)) {
-      names.addAll(storedVersions.keySet());
+      // The other keys name earlier versions, which are added with their table.
+      storedVersions.forEach(
+          (key, version) -> {
+            if (key.equals(version.name())) {
+              names.add(key);
+            }
+          });
       changedEntries.keySet().stream().filter(name -> !name.contains("/")).forEach(names::add);
     }
     Map<String, TableVersion> snapshot = new HashMap<>();

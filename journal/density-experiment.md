@@ -84,6 +84,18 @@ every 4 cores. To confirm it, run this with skews of 15, 18 and 21, take the one
 PYTHONPATH=bench python -m memory.density --seed 101 --nights 1 --skew 18 peak
 ```
 
+### On 32 idle cores
+
+`peak` with seed 101 and one checked night for each skew. The state was 14 times the pool, and no stage was underestimated.
+
+| Skew | Cores held by tasks while tasks were queued | Busy by the kernel's count | Largest task, GB | Makespan, s |
+|---|---|---|---|---|
+| 17 | 78% | 72% | 6.0 | 59.2 |
+| 20 | 73% | 69% | 7.0 | 59.3 |
+| 23 | 70% | 67% | 8.0 | 65.8 |
+
+The guess that 32 cores need a skew of about 20 was wrong: none of these leaves 40% idle. The sweep must continue above 23 before any tuning.
+
 ## First figures
 
 `memory.density --cores 4 --seed 301`: 10.7 GB, one disk, 12 jobs with 14.8 times the pool as state, and three new seeds with alternating policies. It took 12 minutes. All outputs matched.

@@ -16,6 +16,8 @@ average was about 20, because the cluster tests mostly wait for timeouts. `Resto
 - The package `recovery` starts first, and its two longest classes are split.
 - `bin/test MODULE` lints and tests one module.
 
+With the new tests of HDFS, the metastore, ORC and Avro, the run takes 12 to 13 minutes on an otherwise idle machine.
+
 ## Dependence on load
 
 The suite ran twice at a load average of 60 to 120 on 32 cores, to provoke such tests.
@@ -26,5 +28,6 @@ The suite ran twice at a load average of 60 to 120 on 32 cores, to provoke such 
 | `RaftNodeTest` hung | [A deadlock in Ratis](bugs/ratis-close-deadlock.md), so a bug of the product | `LogCloseWatchdog` |
 | `PlannerLoadTest`, by reading | The same race | The same |
 | `SeaweedServer`, `LargeNightPageTest`, by reading | They chose an ephemeral port and bound it later, so an outgoing connection could take it | `TestPorts` uses the nodes' allocator |
+| `CheckCommandTest` failed once | A bug of `check`, which showed only if another test had left a table with several versions in the shared cluster | Fixed, with a test that creates such a table |
 
 The first is also a limit of the scheduler: a long interactive query delays a small one of the same priority.

@@ -1,6 +1,7 @@
 """Answer each JSON request on standard input with one JSON line, from a local Spark. See SparkOracle.java."""
 
 import json
+import os
 import sys
 from typing import Any
 
@@ -25,6 +26,9 @@ def answer_request(spark: SparkSession, request: dict[str, Any]) -> dict[str, An
 
 
 def main() -> None:
+    # Spark's JVM inherits standard output and prints its warnings there, so the answers get their own descriptor.
+    answers = os.fdopen(os.dup(sys.stdout.fileno()), "w")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     spark = (
         SparkSession.builder.master("local[1]")
         .config("spark.ui.enabled", "false")
@@ -44,7 +48,7 @@ def main() -> None:
     spark.sparkContext.setLogLevel("OFF")
     PySparkLogger.getLogger("SQLQueryContextLogger").disabled = True
     for line in sys.stdin:
-        print(json.dumps(answer_request(spark, json.loads(line))), flush=True)
+        print(json.dumps(answer_request(spark, json.loads(line))), file=answers, flush=True)
 
 
 if __name__ == "__main__":

@@ -19,16 +19,22 @@ def check_outputs(workload_directory: Path, output_directory: Path) -> bool:
     return subprocess.call([sys.executable, BENCH_DIRECTORY / "check.py", *options], stdout=sys.stderr) == 0
 
 
-def measure_engine(engine: str, workload_directory: Path, memory_cap_mib: int | None) -> dict[str, object]:
+def run_engine(
+    engine: str, workload_directory: Path, output_directory: Path, memory_cap_mib: int | None
+) -> dict[str, object]:
     name, *options = shlex.split(engine)
-    with tempfile.TemporaryDirectory(prefix="outputs-") as output_directory:
-        common_options = ["--workload", str(workload_directory), "--outputs", output_directory]
-        with cap_memory(memory_cap_mib) as prefix:
-            command = [*prefix, sys.executable, str(BENCH_DIRECTORY / f"run_{name}.py"), *common_options, *options]
-            run = subprocess.run(command, stdout=subprocess.PIPE, text=True)
-        outputs_match = check_outputs(workload_directory, Path(output_directory))
+    common_options = ["--workload", str(workload_directory), "--outputs", str(output_directory)]
+    with cap_memory(memory_cap_mib) as prefix:
+        command = [*prefix, sys.executable, str(BENCH_DIRECTORY / f"run_{name}.py"), *common_options, *options]
+        run = subprocess.run(command, stdout=subprocess.PIPE, text=True)
     summary = json.loads(run.stdout.splitlines()[-1]) if run.stdout else {}
-    return {"command": engine, "exit_code": run.returncode, "outputs_match": outputs_match, **summary}
+    return {"command": engine, "exit_code": run.returncode, **summary}
+
+
+def measure_engine(engine: str, workload_directory: Path, memory_cap_mib: int | None) -> dict[str, object]:
+    with tempfile.TemporaryDirectory(prefix="outputs-") as name:
+        summary = run_engine(engine, workload_directory, Path(name), memory_cap_mib)
+        return summary | {"outputs_match": check_outputs(workload_directory, Path(name))}
 
 
 def main() -> int:

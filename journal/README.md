@@ -16,6 +16,7 @@ One entry per decision: the problem, each option with its numbers, and what fail
 - [A shorter test run that does not depend on load](test-lanes.md)
 - [Splitting the flat packages and the coordinator](package-layout.md)
 - [The five nights over time](five-nights.md)
+- [Where the time goes on 400 hosts](where-the-time-goes.md)
 
 ## Memory
 
@@ -49,6 +50,7 @@ One entry per decision: the problem, each option with its numbers, and what fail
 - [What the simulator has to model](simulator.md)
 - [Packing large tasks](large-task-packing.md)
 - [Equal stages of several jobs](shared-stages.md)
+- [Rewrites and loops that move fewer rows](fewer-rows.md)
 
 ## SQL
 
@@ -108,6 +110,8 @@ One entry per decision: the problem, each option with its numbers, and what fail
 - [Reading a spilled shuffle in long pieces](shuffle-read-ahead.md)
 - [Runs of 60,000 jobs](large-runs.md)
 - [Racks and scaling on real hosts](racks-on-real-hosts.md)
+- [Placement on hundreds of hosts](placement.md)
+- [The coordinators' CPU per job](coordinator-cpu.md)
 
 ## Tables and files
 

@@ -67,6 +67,20 @@ Declaring a location needs `MODIFY`, even for the read-only `attach`. With `SELE
 | A write to another owner's files or external table was denied only when planned, and other runs' readers were skipped | The submission checks overlapping tables, and lists each external database in which the user may create a target |
 | A property `doc_url` with a web address needed a grant on a location | Web and JDBC addresses are no locations |
 
+## Leaks that were first listed as limits
+
+| Leak | Fix | What remains, and why |
+|---|---|---|
+| Relocated partitions; nested namespaces | The index loads them. That lists each partition of a table again after a job has written it, at the next path of a user; it was not measured on a large metastore | Tables that the catalog hides from the cluster |
+| Another engine moves a table | After each listing, the least recently loaded tables are loaded again for 2 s | The delay. No catalog announces changes or can be searched by location, and a check and a read cannot be atomic across two systems |
+| An Iceberg table's former locations | Each commit keeps the directories that the table would lose in `willow.former.N.location`. The paths in its history show other engines' moves | Files from `add_files`, and moves whose history has expired. Only the manifests name them, and reading all manifests of all tables for one path check is too slow |
+| A link or a manifest points outside the table | Each scanned file is resolved, and outside the table's directories it is checked as a path. So are the links that an `INSERT` follows | Hard links cannot be told from files. A link can appear between planning and the worker's read. The location in `metadata.json` *defines* the table's directory. All need write access to the storage |
+| Grants stay with a name | They are tied to the table's identity, which a user's job asks the catalog for unless a database's grant suffices | An engine that copies `willow.creator`; a swap in the milliseconds between that request and the load |
+| A user takes another's run id | `NAME:` is reserved for that user or role | Other ids. A namespace for each user would make every id in reports, URLs and the administrator's commands ambiguous. The refusal comes before any change |
+
+The identity of a new table had to be known when its job is planned, because the changes of grants are logged before the commit. The metastore assigns the creation time later, and a second driver stages
+another UUID, so the job's id is written into the table instead. The identity is stored as a grant to a reserved principal, so renames, drops and the grants retained for running jobs needed no change, and neither did a stored format.
+
 ## Cost
 
 Jobs of the form `CREATE TABLE team.tN AS SELECT ... FROM src.a JOIN src.b`, on one-row tables, so that the coordinator dominates. The user has its privileges through a role and

@@ -45,6 +45,26 @@ cache tables as inputs, and `CacheExpiry` drops a run's table once no uncommitte
 ends. A heartbeat from JDBC would free abandoned rows sooner than the 24 hours, but needs a thread in each connection and a log entry for each
 beat. Missing rows are always an error, never a new evaluation.
 
+## Spark Connect
+
+A session's `CachedViews` are one entry of its replicated `SessionLog`, and `CacheTracker` decides as for a script. A cached DataFrame has no name, though: Spark
+finds it inside later plans, and `df["a"]` must still resolve through it.
+
+| Option | Outcome |
+|---|---|
+| Checkpoint at `cache()`, and substitute the table | Rejected: Spark's cache is lazy, and follows the session's writes to its direct inputs |
+| Keep the plan in the session as a hidden view | Rejected: a loop that caches each step would fill the session's 8 MB with the square of its length |
+| Keep only a digest; each plan that contains the DataFrame defines the hidden view | Chosen. The job that stores the rows carries its reader's plan |
+
+The digest covers the plan without its ids, and the definitions that its names resolve to. It includes the ids if random seeds or column references depend on them.
+The reader still binds the cached plan, for the lineage of its columns, and then swaps the rows. A filter on a column that the cached DataFrame has dropped binds again without the cache.
+
+A write's effect on the caches is replicated *before* its job is submitted, since the job commits even if its coordinator dies. It is recorded again afterwards,
+because another thread may have stored older rows meanwhile, and is undone if the statement fails.
+
+`test_caches.py` was run against Spark 4.1.2's Connect server, which corrected two guesses. Replacing a DataFrame's view uncaches that view's readers but not the DataFrame, and `dropTempView` does
+the opposite. Spark also loses a cache in three cases that look accidental and were not copied: `uuid()` in SQL text, a DataFrame as an argument of `spark.sql`, and `outer()` in a subquery.
+
 ## Not compared with Spark
 
 The counts in `CachedViewTest` were recorded from Spark 4.1.2 for the earlier fix. These rules come from knowledge of its `CacheManager` alone:

@@ -47,14 +47,46 @@ It predates the cache of decoded pages, which adds up to about 50 MB.
 | 5,000,000 | 38 | 8 | 872 |
 
 Each 500,000 commits left 120 to 160 MB of new files. Verifying and restoring the last snapshot took 0.65 s, with the files in the page cache and the
-optimizing compiler. The slowest of 100 listings of one day's files took 39 ms, and of 100 replacements 24 ms. 20 million commits were not run, nor was a
-real coordinator restarted at this size. With the default heap it has only C1, whose SHA-256 should be several times slower.
+optimizing compiler. The slowest of 100 listings of one day's files took 39 ms, and of 100 replacements 24 ms.
+
+## 200 million files
+
+`bin/bench catalog DIR 20000 1000`, one run of 38 minutes on 32 cores at a load of 70 to 170. It now commits table by table: day by day, the last pages of 20,000
+tables missed the cache, and it made under 5,000 commits a second.
+
+| Commits | Heap, MB | Snapshot file, MB | Store, MB |
+|---|---|---|---|
+| 500,000 | 56 | 3 | 82 |
+| 7,000,000 | 77 | 11 | 1,180 |
+| 12,500,000 | 87 | 14 | 2,113 |
+| 20,000,000 | 110 | 23 | 3,382 |
+
+The heap is not flat: it grows by about 3 bytes per commit, for the page summaries and the block digests. The slowest of 100 listings of one day took 231 ms, and of
+100 replacements 122 ms. Both are the catalog's part alone, without a plan or the log.
+
+I then put that snapshot and its attachments into the Raft directories of three real coordinators with TLS and the default heap. No worker was up, so the leader
+found every file lacking a copy. On 16 cores of the same machine, at a load of 150, three rounds:
+
+| | Target | Measured |
+|---|---|---|
+| From the leader's kill to an answered request | 10 s | 2.0, 2.0, 1.9 s |
+| `restart-node` | 10 s | 20.4, 19.1, 19.2 s. With an empty catalog 14.2, 15.8, 16.1 s |
+| Heap after a collection | Flat | 114 to 118 MB on a follower, 152 to 167 MB on the leader |
+
+The restart misses its target on that machine, also with an empty catalog. The catalog adds about 4 s, as in the benchmark: a start hashes all 3.4 GB before it
+opens the log. Its restore blocked the loop for up to 5.4 s. Verifying in the background would let a damaged replica vote, so I left it. An idle machine was not tried.
+
+### A repair of the whole catalog
+
+The repairer kept every manifest for which its queue had no room. The loss of one rack of ten affects 27% of the files, and so nearly every manifest of ten files:
+several GB at this size, on each leader in turn. `ManifestQueue` now keeps 15 MB of them, and one bit for each further job. Pausing the scan instead would have delayed
+the files with a single copy, which it finds first. The old behavior follows from the code, and was not run at this size.
 
 ## What is left
 
 - While a worker is down, the repair scan and the status read every manifest, now from the store. A count of the files by their number of copies
   avoids that only if all workers are up and on different hosts. An index by worker in the store would avoid it always.
-- A repair that finds every file below its target, as after a third host joins, keeps their manifests on the heap. So does the check of disks on one host.
+- The check of disks on one host keeps the manifests of all affected files on the heap.
 - An overwrite and a plan read all pages of their table. Bounds of the partition values in each page's summary would skip most.
 - Finished jobs are still compressed on the heap, up to their fixed limits. Their history was already on disk.
 - Job ids above 2^31 do not fit the bitset.

@@ -155,9 +155,68 @@ Adjacent partitions are merged, so 30,000 partitions gave 15,414 reducers in a r
 | Revocation within 5 and 50 ms at p99 | **Missed:** 117 and 503 ms in 389 revocations (`--cut-budget`, seed 404, fast disks, while another process checked outputs). The 3 revocations of the run above took at most 5.4 and 5.5 ms | Not traced. 503 ms is the revocation timeout. From the code, a sort of gigabytes frees nothing once its output has begun, until it has rewritten its buffer as a run |
 | The last tenth of 2,000 queries is no slower than the second | 2.5 s against 2.6 s, with 67 against 70 CPU seconds (`query_variety --scale 0.1 --seed 7`). All jobs committed, but **the check of the outputs did not finish** | |
 
+## Why full cores cost more CPU time
+
+The virtual machines have no hardware counters, and report one thread per core. So a C program ran fixed work on each of 1 to 32 pinned threads, on the
+idle machine of the results below (AMD EPYC, family 25). `peak` keeps about 18 cores busy. Each cell is CPU seconds per thread, in two runs for 19 and 32.
+
+| Work per thread | 1 thread | 8 | 19 | 32 | 32 over 19 | Total at 32 |
+|---|---|---|---|---|---|---|
+| A chain of dependent multiplications | 0.32 | 0.32 | 0.33, 0.32 | 0.33, 0.33 | 1.01 | |
+| Independent additions | 0.51 | 0.58 | 0.75, 0.71 | 0.86, 0.83 | 1.16 | |
+| Reading 2 GiB | 0.11 | 0.20 | 0.38, 0.38 | 0.57, 0.60 | 1.55 | 118 GB/s |
+| Writing 2 GiB | 0.11 | 0.35 | 0.64, 0.63 | 1.04, 1.06 | 1.64 | 66 GB/s |
+| The same with non-temporal stores | 0.09 | 0.23 | 0.40, 0.51 | 0.65, 0.60 | 1.38 | 110 GB/s |
+
+The clock does not drop, but the virtual cores share physical ones, and **19 threads already saturate the memory**. The worker's profiles agree:
+
+| CPU seconds, seeds 501 and 502 | `peak` | `elastic` | Added |
+|---|---|---|---|
+| Copying, mostly rows into new pages | 323, 306 | 397, 410 | 74, 104 |
+| Checksums and prefetches, which read them back | 313, 294 | 419, 449 | 106, 155 |
+| Hashing, within the cache | 70, 70 | 75, 74 | 5, 4 |
+| The pool's and the scheduler's locks | 14, 15 | 18, 21 | 4, 6 |
+| Page faults | 0, 0 | 6, 7 | 6, 7 |
+| Everything | 955, 904 | 1,200, 1,265 | 245, 361 |
+
+Nothing spilled. Locks and page faults are 4% of the added time, and memory traffic is 72%.
+
+**The limit.** A night writes 1.1 TB of state and reads it once, which takes this memory 26 s; `elastic` needs 43 to 45. Going from 18 busy cores to 32
+gains 1.8 / 1.16 = 1.55 times for work within the cache, and 1.1 times for work that streams. So no scheduler reaches 1.6 times `peak` with these jobs on this hardware.
+What remains is to move fewer bytes. Non-temporal stores would save the read before each write, but the JVM has none. `memcpy` and `rep movsb` of 4 KB were no faster than plain stores.
+
+### What was ours
+
+A profile of `peak` on a machine of the same kind had 154 of 1,125 CPU seconds under the locks, mostly spinning. A cache line moves slowly between its groups of cores.
+
+| Change | Own gain |
+|---|---|
+| `Reservation.freeAll` and spare pages: up to 32 pages for one acquisition. A group table no longer frees each page twice | On a busy machine of family 26, allocating and freeing operators' pages fell from about 1.7% of the CPU time (12 cores) to 0.6% (16 cores) |
+| Local shuffle reads copy a resident page without a pin, and check afterwards that its span was not reused | Those pins were 0.9% of the CPU time on that machine, and are now below 0.1% |
+| Both, with the lock that wakes all its waiters (ecad2f96) | 154 to 14 CPU seconds for `peak`, and 18 to 21 for `elastic`. They were not timed apart on idle cores |
+
+### Results
+
+Commit d474f670 with ecad2f96, under a profiler at 50 Hz, with checked outputs. The machine's time ended before the other variants of seed 503.
+
+| Seeds 501, 502, 503 | `elastic` | `elastic`, half the memory | `peak` | `kill` |
+|---|---|---|---|---|
+| Makespan, s | 42.9, 44.9, 43.6 | 45.9, 48.3 | 54.7, 51.3 | 68.2, 69.7 |
+| CPU seconds | 1,215, 1,281, 1,236 | 1,143, 1,181 | 965, 913 | 928, 937 |
+| Busy by the kernel's count during the backlog, % | 93.5, 93.8, 93.6 | 83, 81 | 55, 56 | 45, 44 |
+| Admitted tasks at a time | 33.0, 33.6, 33.0 | 29.9, 30.1 | 18.3, 18.7 | 15.6, 15.3 |
+| Kills; spilled GB | 0; 0 | 0; 0 and 0.08 | 0; 0 | 49, 61; 0 |
+
+| Target | Result | Bottleneck |
+|---|---|---|
+| 1.6 times `peak`, twice `kill` | **Missed:** 1.28, 1.14 and 1.59, 1.55 | Memory bandwidth, as above |
+| 95% of the cores busy | **Missed:** 94% | Collector pauses take about 1%. The figure counts only the worker, and the coordinator and the profiler's client share its cores. The rest was not traced |
+| With half the memory no slower than `peak` | Met on the two nights that ran: 0.84 and 0.94 of its time | |
+| Revocation | **Missed;** see [the causes](revocation-latency.md#sorts-and-aggregations-of-gigabytes) | |
+| A spilled shuffle within 1.5 times its bound | **Missed:** [1.52 and 1.74](shuffle-read-ahead.md#30000-partitions) | Short runs from the first seconds |
+| The last tenth of 2,000 queries is no slower than the second | Met in one run on a busy machine, with all outputs checked: 5.1 s against 5.3 s, and 20 against 23 CPU seconds (`query_variety --seed 41 --scale 0.03 --cores 32 --memory-mib-per-core 512`) | |
+
 ## Open
 
-- A workload that computes more per byte would show how much of the added CPU time is due to this one.
-- A spilled aggregation reads its partitions back in pieces of 56 to 76 KB. On these disks, one task that had spilled about 4 GB took over a minute.
 - The hot task's size follows from its input, so it is predicted even on a night when its job had no hot key before. `scheduler.history-nights=0` and `scheduler.prediction-percent` remove or distort that knowledge.
 - `willow simulate` now gives `peak` packing too. Its error against real runs was not measured again, and it refuses `kill`.

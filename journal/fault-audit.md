@@ -83,3 +83,75 @@ rows were compared with the sources' text; the rest rests on the reader's knowle
 | A copy on S3 ends before another process has applied the same commit | S3 does not order concurrent requests | Open, by reading: a very late copy could restore a deleted file |
 
 Nothing was found in the use of Raft. Pruning by statistics gave the same counts as evaluation for 396 comparisons across casts, time zones and partition transforms.
+
+## The audit of the last round
+
+Again by a model that wrote none of the code. The round had changed scan placement, admission, driver sharding, the coordinators' connections for footers,
+the pool (pages read and pinned without its lock, allocated in batches), the sorter's revocation, the kernels and plans of joins and aggregations, and
+the transfer of shuffle dictionaries. Runs were on one machine of 32 cores at a load of 40 to 210, so they measure no time. **No run and no reading found a defect of the product.**
+
+### What checks which promise
+
+| Promise | Check of the recorded history |
+|---|---|
+| P1 | Each worker's peak resident size, with its children in `run_connect`; its peak grant against its pool; no exit or restart by itself |
+| P2: the rows | The digest of each of a night's 60 tables equals the undisturbed run's, in order where it is sorted. `run_sharing` compares with the query run alone |
+| P2: once and atomically | Reads of the ledger are linearizable. Scripts, row changes and retried runs equal a serial model. A table exists exactly if its job committed, also when a cancellation races the commit |
+| P2: results and exports | Complete, or failed and marked |
+| P3 | The first night's tables are unchanged after all faults; repair ends; `--check-storage` counts each file's copies |
+| P4 | Every job commits, or fails with its own error; no watchdog reports a stall |
+
+To check the checker, the history of seed 41101 was changed in 13 ways, one at a time: a digest's bit, a failed job, a grant and a resident size of one byte too many,
+a stale read, a read from the future, a repeated and a lost commit, a cancellation's outcome, a script's statement, a result, an export, and a watchdog report. Each was reported.
+
+### Runs
+
+`run` used the nightly workload at scale 0.15 with seed 41001. "Racks" is `--namespaces --racks 3 --workers 9 --worker-cores 1`, since the new scheduling acts only on eight or more workers.
+
+| Commit | Seed | Campaign | Faults | Checked |
+|---|---|---|---|---|
+| cd19127a | 41101 | `run`, racks, every default kind, `replace-coordinator` and `change-release` | 15 | 240 digests, 198 writes, 206 reads; 3.2 GB spilled |
+| cd19127a | 41201 | `run_sharing` | 12 | 176 jobs, of which 68 copied a stage |
+| 8bdf862b | 41301 | `run_tables` | 12 | 395 changes, 390 reads, 197 comparisons |
+| 8bdf862b | 41401 | `run_connect` | 12 | 118 writes; no hanging function |
+| 8bdf862b | 41102 | `run`, three workers of 2 GB, which pin without the lock | 9 | 240 digests, 333 writes, 434 reads |
+| 8bdf862b | 41202 | `run_sharing`, eight workers, `memory.stress=true` | 12 | 216 jobs, of which 86 copied a stage |
+| 0eae9680 | 41103 | `run`, racks, with a drain and both operator kinds | 10 | 180 digests, 129 writes, 177 reads; 2.6 GB spilled |
+| 0eae9680 | 41501 | `budget_soak.py`, one round | 160 budget changes | 60 jobs against DuckDB; 2.5 GB spilled |
+| 17fafef3 | 41104 | `run`, racks, `memory.stress=true` | 8 | 240 digests, 156 writes, 207 reads; 22 GB spilled |
+| 4082d200, the last code | 42101 | `run`, as 41101 | 15 | 480 digests, 412 writes, 411 reads; 8.0 GB spilled |
+| 4082d200 | 42102 | `run`, three workers, only the two operator kinds. No other run upgraded every node and activated the next level | 8 | 180 digests, 95 writes, 138 reads; 2.3 GB spilled |
+| 4082d200 | 42201 | `run_sharing`, eight workers | 12 | 280 jobs, of which 113 copied a stage |
+| 4082d200 | 42301 | `run_tables` | 12 | 570 changes, 425 reads, 281 comparisons |
+| 4082d200 | 42401 | `run_connect` | 12 | 43 writes. The faults ended before the functions that exit or hang had their turn |
+
+The simulations passed 600 seeds each of racks, sharing and membership at 8bdf862b, and 2,000 seeds of `ClusterSimulationTest` from 410000 at 17fafef3.
+
+A night has few plans, so a script outside the repository compared 911 random queries with DuckDB, 119 of them at 4082d200, while budgets changed every 150 ms and other jobs were cancelled.
+They had hot keys with residuals in each kind of join, composite keys with NULLs, aggregations below joins, rollups of 2.5 million rows, and windows over wide rows.
+Two differed, both by the total row of an empty rollup, which Willow omits as Spark does.
+
+The campaigns' defaults miss some of the new code. `memory.stress=true` turns off the pool's fast paths, and pins without the lock need over 1 GB of free pool.
+Of these checks, only seed 41102 and the queries on workers of 2 and 2.5 GB reach those pins. By reading, a fetch that resumes inside its dictionary preamble gets shifted bytes if the dictionary
+has grown meanwhile; a checksum then fails, which costs a recomputation.
+
+Not run: separate machines, Iceberg and S3 ledgers, Spark as a concurrent writer, five coordinators, and the full set of commit crashes.
+
+### The reproductions of earlier bugs
+
+Of the 189 scripts behind [the bug list](bugs/README.md), 186 hold at cd19127a and none shows its bug. Two stop because their set-up is now refused: a `DROP` in a catalog that forbids renames,
+and a drain that leaves one host. The third waits for files that only two workers hold, which three copies rule out. A copy of it that drains three of five workers holds, although its job had committed when the drains returned.
+At 4082d200, ten were repeated and hold: those of execution, the optimizer, the functions' cases and the resident size.
+
+### Changes to fault tests since 0b763326
+
+No timeout, seed count or fault count is lower.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RaftNodeTest.leadershipGoesToTheNamedSuccessor` | Any leader repeats the transfer | Weaker: transfers to arbitrary members reach the successor in the end. It now checks who is asked to start an election, and fails if half the transfers go to the third member |
+| `ThirdCopySpaceTest` | Repair no longer restarts at random | Weaker: nothing checked the space rule across a restart. A second test has the restarts, and expects exactly two copies and then at least three, as surplus copies stay by design. 300 seeds pass |
+| `PushMergerTest` | The size bound has one more bit for each row | Kept. It came with the columnar chunk format, and the strings without a dictionary would be over 20 times the bound for five entries |
+| `NightSimulation` | The `kill` baseline also observes a previous night | Kept. The other policies are unchanged |
+| `history.py` | A result may fail during `rack-loss` | Kept. Each rack has a coordinator, whose failure already allowed that |
+| `QueryIsolationTest` | The restarted query is held until both commits have ended | Kept. It still expects exactly the rows of both |

@@ -32,6 +32,12 @@ Inode paths rule out router-based federation. Before a deletion the store checks
 
 A worker gives the client 24 MB of heap and 48 MB of native memory. Both are estimates from a standalone client, which added 51 MB of resident size with a file open and 84 MB after reads and writes. At 320 MB the guaranteed pool would be 88 MB, below the 104 MB of the smallest worker without HDFS, so the minimum is 384 MB (142 MB). There one worker with 4 cores ran the nightly workload at scale 0.1 with a peak of 355 MiB and no retry.
 
+## Open files in a failover
+
+Hadoop's retries were cut to four attempts, about 1.5 s, because `RetryPolicy` repeats each request. It cannot repeat those that a stream's own thread sends, such as `addBlock`.
+`openFilesSurviveAFailover` failed on that once under load; a real failover takes longer than 1.5 s, and so would have failed every writing task.
+Streams now have a second client, which tries for up to 2 minutes. One client with that limit would also wait that long, six times, for a mistyped address.
+
 ## Speed
 
 docs/hdfs.md has the table. The target of 1.3x was missed: 1.50x on new nodes and 1.32x on warm ones, on an overloaded machine. One earlier pair at half that load gave 1.25x on new nodes, and another at the same load 1.79x.

@@ -32,5 +32,7 @@ ring and a longer idle timeout for connections were measured only together.
 | Random placement | 226 s | 11.0 GB | 39,200 |
 | Affinity | 192 s | 6.5 GB | 20,000 |
 
+Scans of stored files have since [left the group for their replicas](placement.md).
+
 A cluster of fewer than 32 cores is one group and is not affected. [Thousand workers](thousand-workers.md) has
 the weak scaling runs.

@@ -70,3 +70,26 @@ One run each of `scaling.large_run` at 007a49e4, before the catalog store, with 
 | C1 and C2 | 489 | 22.9 ms | 3 | 833 ms | 38 of 123 s |
 
 The host was less contended in the second run, so it shows no gain from C2, and the default stays.
+
+## After the work on the event loop
+
+`python -m scaling.large_run --jobs 42000` on 32 idle cores, with a killed leader, three alternating runs. The full 60,000 jobs did not fit the time on that machine.
+All 1,400 tables had the right rows in every run. This machine was slower than the one above, so only these two rows compare.
+
+| Build | Jobs per second | Coordinator CPU per job, ms | Turns above 50 ms | Slowest turn, ms | Submission and report, s |
+|---|---|---|---|---|---|
+| 353a5cc7 | 303, 334, 321 | 22.7, 21.1, 21.6 | 2, 2, 3 | 927, 821, 827 | 29.3, 28.5, 29.5 |
+| 8bdf862b | 454, 461, 463 | 23.6, 23.4, 23.5 | 12, 9, 9 | 777, 707, 596 | 21.6, 24.4, 21.2 |
+
+The rate rose by 44%, and all three targets are still missed. The second build also has other changes, such as those of the admission and the coordinators' heap.
+
+| Change | Effect |
+|---|---|
+| Four uploads at a time, and up to eight decoded ahead of the parser | The submission and the report take 7 s less. What remains is mostly parsing, at 3 ms of CPU time per job |
+| [Less work on the loop, and drivers on all coordinators above 51 jobs a second](coordinator-cpu.md) | The jobs take 69 s instead of 103, which is 610 a second with the failover. Not timed separately |
+
+Sharding probably causes the higher CPU time, since three planners warm up, and the further slow turns, which are a driver's. I kept it for the rate. The slowest turn is
+in the Raft bridge; as above, that should be the restarted coordinator's restore, before it drives a job.
+
+I tried C2 with a young generation of 256 MB, on a busy machine with 30,000 jobs. The three compilers took 36% of 25 ms per job, which cancels the faster code within one run.
+Planning and parsing are half of the CPU time, with no single hot method, so 10 ms needs the first lead above: one plan for all the jobs that differ only in literals.

@@ -31,6 +31,7 @@ None of the rejected options was built, so they have no numbers.
 
 - **A cluster that was rolled back to a copy of its directories** has the original's id. Its `backup --keep 1` succeeded and expired the only backup with the later commits.
   The manifest now has the latest epoch, and a cluster whose history lacks the newest backup's epoch or job ids is refused. A new id for every copy was rejected: a move to another disk would cost a full backup.
+  A copy that backs up first is [refused until it is confirmed](bugs/restored-cluster-deletes-shared-files.md).
 - **`INSERT OVERWRITE DIRECTORY` on a parent of the location** deleted all backups, although it refuses nested Iceberg tables; so would `remove_orphan_files`. Both now look for the file `willow-backups`,
   which also protects another cluster's backups.
 - **A repeated `restore` without `--backup`** completed the backup that had begun, although the location had a newer one. A new request is now refused; a new leader still continues.

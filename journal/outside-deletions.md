@@ -8,7 +8,7 @@ Every local path also passes `ProtectedPaths` and the allowed paths.
 
 | Call | Proof | Test |
 |---|---|---|
-| `IcebergTransaction.deleteWrittenFiles`, `DirectoryWrite.deleteWrittenFiles` | The directory has the job's id, and the log has the job's end with a known outcome and no commit | `IcebergCommitTest#jobThatCannotBeFencedKeepsItsFiles`, `OutsideCommitSimulationTest` |
+| `IcebergTransaction.deleteWrittenFiles`, `DirectoryWrite.deleteWrittenFiles` | The directory has the job's id, and the log has the job's end with a known outcome and no commit | `IcebergCommitTest#jobThatCannotBeFencedKeepsItsFiles`, `ExternalCommitSimulationTest` |
 | `Connectors.deleteOutput` | The same, for the directory in the log | `IcebergCommitTest#jobThatEndsBeforeItIsPlannedAgainLeavesNoFiles` |
 | `LocalOutputFile.close`, `S3Upload.close` | This attempt created the unfinished file or upload | `LocalOutputFileTest`, `S3FileStoreTest#failedUploadAbortsOnlyItself` |
 
@@ -47,7 +47,7 @@ Tests are in `IcebergTest` and `IcebergCommitTest`.
 | `LostReferences` | It only adds a reference that the table lacks | `expiryKeepsAConcurrentlyCreatedTag` |
 | `EntryChange` | The table with the planned UUID is under the attempt's own name | `lateDropOrRenameSparesALaterTableOfTheSameName`, `CatalogFaultTest` |
 
-Orphan removal cannot recognize a plain directory that is no table of Willow's catalog, or a copy that another catalog has registered.
+In a restored cluster, the three calls of `FileCleanup` also need [the confirmation](bugs/restored-cluster-deletes-shared-files.md) that its original is gone. Orphan removal cannot recognize a plain directory that is no table of Willow's catalog, or a copy that another catalog has registered.
 
 ## Faults of single requests
 

@@ -72,6 +72,7 @@ In a profile of that phase, the event loop had about 40% of the samples, and the
 Below a heap of 4 GB, a coordinator has only the C1 compiler, which lacks the intrinsics for AES-GCM. On one core of the build machine, records of 16 KB
 are encrypted at 41 to 45 MB/s with `-XX:TieredStopAtLevel=1`, and at 3.4 to 7.4 GB/s without it. Every footer, task assignment and heartbeat of a cluster
 of several hosts pays this. [The comparison of the compilers](large-runs.md) was made on one machine. `--coordinator-heap 4g` has C2, but was not run here.
+Coordinators with TLS [now have C2](soak.md#c2-for-coordinators-that-encrypt).
 
 ## Losing a rack
 
@@ -91,10 +92,12 @@ which read the footers, used 113% of a core, and its planners 7%. The slow encry
 
 ## What is left
 
+[The night on 400 hosts](where-the-time-goes.md) followed this pilot, with a `tenant_night` that loads its tenants in another way.
+
 1. Give a coordinator with TLS the C2 compiler, and measure the night and the failover again.
-2. Choose tasks by the free worker's files, as above.
+2. Choose tasks by the free worker's files, as above. [Done](placement.md), like the next two.
 3. Admit some large jobs while small ones leave cores idle.
 4. `BlockRepairer` puts files with one copy first, but not those in one rack.
-5. After the failover the report had a `task_retry_count` of 0, although seven busy workers were lost.
+5. After the failover the report had a `task_retry_count` of 0, although seven busy workers were lost. The counters are the driver's, and the leader was lost with those workers. Its successor cannot tell their tasks from unstarted ones.
 6. In the second failover one coordinator was destroyed and another had been restarted. About 35 s later, `cluster status` showed no leader and the third as down,
    while that one's log showed it adopting jobs. The cause was not found.

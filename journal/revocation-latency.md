@@ -112,3 +112,30 @@ The patch took a victim's stack 4 ms after the request. Of 17 stacks, 8 were in 
 zstd call, 3 in a read from the kernel's page cache, one in a group cache and one in a disk wait. All but one of these
 were in a single native call or wait, where no safe point fits, and none was added. Splitting the large allocations is what remains.
 The last row was not sampled; its first round had a case of 191 ms.
+
+## Sorts and aggregations of gigabytes
+
+`memory.density --cut-budget` on 32 cores had 117 and 503 ms. A sort reads its rows in random order, so it freed nothing during its output until it had copied the whole buffer to a run.
+
+| Option | Verdict |
+|---|---|
+| Unpin the pages, sort again and skip the rows that were emitted | Wrong where the order leaves ties |
+| Partition the unread entries by page, and write a run for each group | Hundreds of runs for steps of 32 MB, and every revocation still copies everything |
+| **Remove the last pages' entries from the unsorted ranges, and copy only those rows** | One sequential pass over the entries for each step, which keeps the order that was reached. The rest becomes a run later, and that can be revoked in the same way |
+
+It applies to buffers from 32 MB with rows from 256 bytes. Narrower rows free their entries from the start. A large buffer that is not being read now always unpins pages unsorted.
+Each row below is one run with checked outputs and fast disks. With fewer than 100 revocations, the p99 is the maximum.
+
+| Build | Worker | Spilled GB | Revocations | p99 to a safe point; to freed bytes, ms |
+|---|---|---|---|---|
+| Evicting during output | 12 cores, 32 GB, of a machine at load 135 | 0 | 337 | 21; 29 |
+| The same, with [fewer lock acquisitions](density-experiment.md#what-was-ours) | 32 idle cores, 85 GB | 30 | 403 | **403; 604** |
+| The same | 16 cores at high priority, 16 GB | 12 | 76 | 660; 660 |
+| Also standard pages for a large aggregation's partitions | The same, twice | 15, 14 | 62, 67 | 22; 22 and 6.9; 14 |
+
+**Wrong guess: the sort was the only cause, or rehashing the other.** The first row had memory to spare. Once the pool was full, victims waited for its lock, under which the second row spent 359 of 2,074 CPU seconds.
+A revocation cannot get a grant, so an aggregation moved gigabytes to partitions in pages of 64 KB. Those were freed one partition at a time, and left no range of 256 KB. Each standard page then
+decommitted fragments under the lock, with a TLB shootdown on every core. Now a table of 64 MB reserves standard pages for its partitions in advance. Decommits fell from 0.8 to 0.03 CPU seconds.
+
+The target of 5 ms is still missed, and **the last change was not run on 32 cores.** The three slow victims that were sampled after it were copying rows into new pages.
+The second row also had one collector pause of 933 ms, probably a full collection after the small pages' handles were promoted. A join's partitions still start with small pages.

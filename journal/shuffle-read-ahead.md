@@ -57,3 +57,21 @@ That is 1.7 times the bound, so the target of 1.5 is still missed.
 - The cancelled run wrote 5.3 GB instead of 3.2, and needed 1,000 reads per reducer. No task had been paused, so presumably two scans left their writers only tiny runs. It did not recur, and the cause is not confirmed.
 - The scan's rule applies only with slow seeks. Applied always, it raised the decompression of 18 nightly jobs on a 256 MB worker from 7.4 to 11.3 CPU seconds.
 - **Wrong guess: the size of a write batch limits the time.** With 400 partitions on four disks, stripes raised the mean read from 2.8 to 6.1 MB, and the time from 15.4 to 16.4 s. They were dropped.
+
+## 30,000 partitions
+
+`spilled_shuffle` with its defaults shuffles 21.5 GB, 12 times the pool, on two disks, and its bound is 131 s. The median partition has 0.7 MB, and each of about 9,600 reducers reads three,
+since the heap limits the number of task outputs. The disks' files were in tmpfs behind the throttle, on a busy machine. Each entry is one run with its own seed, and every finished one had the right output.
+
+| Build, each including the previous | Time over the bound | Mean read, MB |
+|---|---|---|
+| Before | 1.48 | 2.1 |
+| The reducers' small outputs are not written just to make room for read-ahead. They had cost 1,200 seeks, or 8 s | 1.31 | 3.1 |
+| Resident pages are copied without a pin | 1.61, 1.62, cancelled at 2.52 | 1.5, 1.4, 0.4 |
+| A writer whose chunks get no memory ends the run with all its groups, instead of one run of under 1 MB for each | 1.45, 1.83 | 2.3, 0.9 |
+| Pages with a disk copy are pinned again, since only a pin takes a page out of the read-ahead budget | 1.52, 1.74 | 2.0, 1.3 |
+
+**The target of 1.5 is missed** in the last row, and that of 1 MB is met. The spread within a row is as large as the differences, so the last two changes have no established gain,
+and the first two rows may have been lucky. The time follows the written bytes, from 20.5 GB at 1.31 to 21.3 GB at 2.52, which grow with the number of runs and short chunks. In two traced runs
+the short runs came from the first seconds: nothing has spilled, so the disks count as fast, scans hold whole pages, and 24 tasks are admitted to 8 cores.
+Knowing the disks' speed before the first write is the next thing to try.

@@ -141,4 +141,73 @@ Workers now report their quarantined copies with each listing, and the leader co
 
 The same seed and conditions on 1cc2b4a8: 567 faults and 23,005 writes. P1 to P4 held, and the workers' disks now pass (35.2, 37.5, 38.4 and 37.7 MiB).
 **The resident size of the coordinator that was never restarted fails:** 354, 369, 387 and 394 MiB, which is 6.8% from the second quarter to the last, against a limit of 5%.
-Its heap (62, 69, 71, 72), threads and descriptors pass. So the growth is native. RocksDB is new since the previous soak and is the first suspect; no run has confirmed it.
+Its heap (62, 69, 71, 72), threads and descriptors pass. We concluded that the growth was native, and suspected RocksDB, which was new since the previous soak. Both were wrong.
+
+## What the resident size follows
+
+**The soak never loads RocksDB.** The store opens when its buffer reaches 8 MB. The soak drops its tables after each round, so four decoded snapshots of an 18-minute run had a buffer
+of 33 to 48 KB and no store file, and the process had not mapped the library. Alone, with 120 flushes of 50,000 keys and random reads between them, `RocksStore` added 26 MB at its first flush and 35 MB
+after 6 million keys. Its only unclosed handle was one `BloomFilter` per store, now closed.
+
+The soak's figure for the heap is its use after a collection. The resident size follows the heap's *capacity*. Medians of two minutes in that run, in MiB, at a machine load of 100 to 150:
+
+| Minute | 4 | 6 | 8 | 10 | 12 | 14 | 16 |
+|---|---|---|---|---|---|---|---|
+| Resident | 324 | 338 | 341 | 339 | 360 | 348 | 341 |
+| Heap in use | 51 | 52 | 53 | 54 | 54 | 54 | 53 |
+| Heap capacity | 120 | 140 | 148 | 132 | 149 | 142 | 129 |
+| Resident minus capacity, by sample | 204 | 206 | 208 | 209 | 211 | 211 | 211 |
+
+G1 scales its target for the pauses by the heap's share of its maximum, so `GCTimeRatio=4` meant about 2% instead of 20%. Each slower period expanded the heap, up to 214 MiB, until the next periodic collection.
+With a fixed young generation, that shortens no pause. The capacity also shrinks only to 2.2 times the use, which multiplies the growth of the histories. The failed run's capacities were not kept,
+so this explains it by inference.
+
+| Option | Result |
+|---|---|
+| `GCTimeRatio=0` (b18181dc) | A steady 96 to 105 MiB. But that is above the threshold for marking: 13 cycles in 46 young collections, against 8 in 112 |
+| **`GCTimeRatio=1`, and an initial heap of 160 MB** | Chosen. The capacity was 160 MiB in every sample from minute 2 to 33 of the next soak |
+| Touch the initial heap at the start | Would flatten the figure without saving a byte. Not built |
+
+`scaling.large_run --jobs 6000 --keep-leader` without TLS, on 8 shared cores, three alternating runs each:
+
+| Heap sizing | Coordinator CPU per job, ms | Pauses, s | Marking cycles | Largest capacity, MiB |
+|---|---|---|---|---|
+| Before | 23.6, 22.3, 23.4 | 10.3, 6.5, 7.4 | 13, 10, 9 | 771, 818, 799 |
+| After | 22.2, 24.1, 24.2 | 6.8, 7.0, 9.6 | 19, 8, 26 | 305, 419, 389 |
+
+What still rises is bounded: the part of the heap that has been used (137 of 160 MiB after 32 minutes), the profiles (at most 42 MB; about 2 MB an hour here) and compiled code.
+
+## With a steady heap capacity
+
+Seed 22 ran for two hours on 01c057fc with these flags, on eight cores of a machine at a load of 100 to 200 that fell to about 50 in the last quarter: 367 faults and 14,912 writes.
+P1 to P4 held, and almost nothing spilled. The resident sizes, threads and disks pass. **The coordinator's heap and the workers' descriptors fail.**
+
+| Quarters | Median |
+|---|---|
+| Resident MiB of the coordinator that never restarted | 371, 393, 403, 412 (4.7%) |
+| Its heap, MiB | 58, 65, 65, 72 (11%) |
+| Descriptors of the two workers that never restarted | 117, 111, 113, 121 and 115, 109, 115, 119 (9%) |
+| Records of the clients' history, thousands | 66, 49, 68, 73 |
+
+The descriptors follow the amount of work, which was lowest in the second quarter, the check's baseline, and 48% higher in the last. That may explain the heap too, but no histogram was taken.
+The coordinator's resident size minus its heap capacity still rose, from 229 MiB after 30 minutes to 252 after 120. A soak on an otherwise idle machine would separate load from growth; none has run.
+
+## C2 for coordinators that encrypt
+
+AES-GCM on records of 16 KB in a new JVM, in MB per CPU second of the encrypting thread, one run each on a busy machine:
+
+| Compilers | From 4 to 12 MB | From 252 to 508 MB | Coordinator in the soak after 9 minutes |
+|---|---|---|---|
+| C1 only, as before | 29 | 36 (from 124 to 156 MB) | Code 33 MiB, metaspace 9 |
+| C1 and C2 | 68 | 6,754 | Not run |
+| **C1 and C2, with low thresholds for the cipher** | 1,097 | 5,650 | Code 39, flat from minute 3; metaspace 23 |
+| The same, with a directive that excludes everything else from C2 | 1,461 | 5,389 | Code 35, metaspace 23 |
+| The chosen flags with `MemLimit` | Not run | Not run | 16 MiB more, for the statistics of each compilation |
+
+The directive saves 4 MiB, needs a file, and leaves the planner in C1 code. C2 costs about 25 MiB, so a coordinator without TLS or remote paths keeps C1 alone.
+
+## Seeds of two simulations
+
+Each had failed once when the code drew one more random number. `MembershipScenario` passed seeds 0 to 4,999 in each of its three modes, so that failure is not reproduced.
+`ThirdCopySpaceTest` failed for 113 of 1,000 seeds, with a fourth copy in every failure that we looked at. The model lets the leader restore a snapshot at random, which restarts its repair during a copy, as a failover does,
+and surplus copies stay by design. Without those restores 2,000 seeds pass, with the same assertions.

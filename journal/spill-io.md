@@ -123,3 +123,23 @@ The changes were not run apart.
 | Log writes failed, and a Raft segment could have been next | Workers leave 32 MB |
 
 Each worker reports the whole free space of a file system that it shares, so the wait reason overstates it there.
+
+## Reading spilled rows back from spinning disks
+
+An aggregation fills 16 partitions at once, so their pages alternated on the disk, and each page of 64 KB cost a seek. A sort read its unsorted pages backward, one at a time.
+
+| Option | Verdict |
+|---|---|
+| Partition pages of 1 MB | Not built: a revocation cannot get the grant for them |
+| Reordering the dirty queue after every few MB | Not built: it does nothing once the queue is shorter than 16 such groups |
+| **Each page names its successor, and a write batch follows those links** | Adapts to the queue's length. The link is in the frame, so an evicted page costs no more heap |
+
+On a disk with slow seeks, readers also prefetch a quarter of the task's fair share, up to 16 MB, in two bursts. Both changes were timed only together, since either
+alone leaves the reads short. These are the jobs of `density --cores 4 --memory-mib-per-core 512 --job-groups 1 --skew 10 --seed 101`, one at a time, on one disk of 150 seeks per second.
+The two builds ran once, side by side on a busy machine, with checked outputs.
+
+| | Before | After |
+|---|---|---|
+| An aggregation that spills 1.3 GB | 120 s | 21 s |
+| Two sorts that spill 6 GB | 50 and 32 s | 16 and 40 s; the second spilled 30% more |
+| Reads; their mean size after fourfold compression | 23,474; 89 KB | 4,794; 468 KB |

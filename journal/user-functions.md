@@ -48,6 +48,24 @@ accepting every `Writable` misses `total.set(total.get() + x)`, and accepting on
 the last non-null value. The analysis stays within one method, so a buffer that a helper fills, an array that is forwarded and a `SimpleDateFormat` still need
 `willow.function.stateless`. Of 223 function classes in Hive 2.3.10, 111 are accepted.
 
+### State outside the function
+
+This was listed as having no possible fix. Much of it had one: `StaticState` follows a Java function's calls into the classes of its own package prefix and looks for a change of a static field or a
+singleton, and the Python runner compares the variables of the user's modules around a batch. Libraries are left out, since `re`, Joda and Jackson all have caches that change no result.
+
+| Option for the rest | Outcome |
+|---|---|
+| Refuse every function over arranged rows | Rejected: `orderBy(...).withColumn(udf)` is an ordinary program |
+| Evaluate some rows twice, and compare | Rejected: it misses a function that fills forward, and refuses one that reads a clock |
+| Honor the partitions and the order for every function | Not built, see below |
+
+What remains is state of the whole process, which outlives a partition. For that, Spark has no one answer to match. With `repartition(4, "key").sortWithinPartitions` in Spark 4.1.2, five runs of
+one query whose counter was an attribute of a library module summed to 445, 1,195, 2,045, 2,795 and 3,645, because Python workers are reused. A rank that resets at each new key, over one key, gave 15, 15, 40, 65 and 90.
+In a JVM, the concurrent tasks of an executor also share each static field.
+
+Honoring the order would therefore help only a function that hides its state in a library *and* resets it reliably. It needs a barrier in the optimizer, a sort for every stateless call over a sorted input, and a
+process that the memory pool cannot discard between two batches. No check can replace it completely, since whether a result depends on earlier calls is undecidable.
+
 ## Time zone
 
 A child first ran in the session's zone. Spark 4.1.2 with a session in Tokyo on a UTC host gave a row function times that were nine hours earlier,

@@ -66,6 +66,23 @@ and the second queue's share was two as well. The two versions ran one after the
 
 The median is now 1.7 to 3.2 times that alone. A share of two cores explains 1.5; the rest was not profiled. Equal weights cannot give less than 2 for a job that uses every core of an even number.
 
+### Again, with four cores
+
+`python -m faults.operations small_jobs --workers 1 --worker-cores 4` repeats this with six copies of the nightly workload at scale 0.25. **The target is still missed for jobs.**
+The machine had a load of 70 to 190 on 32 cores and shared its disk, so the rows cannot be compared with each other. Outputs were not checked.
+
+| Planners | Statement | p99 alone, ms | p99 flooded, ms | Ratio |
+|---|---|---|---|---|
+| In order of arrival | Job | 87, 85, 88 | 418, 196, 245 | 4.8, 2.3, 2.8 |
+| | Query | 68, 67, 60 | 108, 127, 81 | 1.6, 1.9, 1.4 |
+| Queues take turns; later builds, mostly at the highest load | Job | 114, 103, 152, 302 | 672, 966, 471, 545 | 5.9, 9.4, 3.1, 1.8 |
+| | Query | 97, 80, 121, 127 | 157, 198, 240, 152 | 1.6, 2.5, 2.0, 1.2 |
+
+In a traced round, the three slowest jobs were the first three after the flood's submission, and spent up to 190 ms outside their stages. A job of another queue could wait behind 128 plans,
+so the queues now take turns on the planners. A unit test shows that order, but these runs show no gain, and an idle machine was not available.
+Two more rounds without a raised process priority gave 4.0 and 5.0 for jobs. There every step was slow, even the submission at up to 240 ms, mostly in the flood's first seconds: the coordinators lacked CPU time.
+In the median of the first trace, each of a job's two stages took 10 to 30 ms longer than its longest task, against 4 to 10 ms alone. That is probably the wait for a preempted task's safe point.
+
 ## Limits
 
 A later queue's task that waits for I/O counts against its share.

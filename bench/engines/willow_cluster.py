@@ -5,6 +5,7 @@ import os
 import re
 import ssl
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -102,10 +103,10 @@ class ClusterClient:
             raise RuntimeError(f"willow run exited {result.returncode} without a report: {result.stderr[-600:]}")
         return dict(json.loads(report_path.read_text()))
 
-    def export_outputs(self, report: dict[str, Any], output_directory: Path) -> None:
-        for job in report["jobs"]:
-            if job["state"] == "committed":
-                self.export_table(job["name"], output_directory / job["name"])
+    def export_outputs(self, report: dict[str, Any], output_directory: Path, concurrency: int = 1) -> None:
+        names = dict.fromkeys(job["name"] for job in report["jobs"] if job["state"] == "committed")
+        with ThreadPoolExecutor(concurrency) as executor:
+            list(executor.map(lambda name: self.export_table(name, output_directory / name), names))
 
     def export_table(self, name: str, directory: Path) -> None:
         self.call_api("exports", {"name": name, "directory": str(directory.resolve())})

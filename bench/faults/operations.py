@@ -9,9 +9,12 @@ import os
 import random
 import re
 import signal
+import statistics
 import tempfile
 import time
+import timeit
 import uuid
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -22,6 +25,9 @@ LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "willow"
 POLL_MILLIS = 250
 ESTIMATE_FRACTIONS = (0.25, 0.5, 0.75)
 RETRY_JOB_COUNT = 40
+SMALL_QUERY = "SELECT id % 100 AS bucket, count(*) AS row_count FROM range(1000000) GROUP BY 1"
+SMALL_STATEMENT_COUNT = 200
+FLOOD_NIGHT_COUNT = 6
 
 
 def read_jobs(paths: list[Path]) -> list[dict[str, str]]:
@@ -90,6 +96,41 @@ def measure_queues(cluster: WillowCluster, arguments: argparse.Namespace) -> Non
             result[queue] = {"job_seconds": probe_seconds, "had_backlog": had_backlog, "makespan": makespan}
             drop_outputs(cluster, report)
         print(json.dumps(result), flush=True)
+
+
+def time_small_statements(cluster: WillowCluster) -> dict[str, list[int]]:
+    """Return the median and the 99th percentile, in milliseconds, of a small job and of an equal query."""
+    job = [{"name": "small", "sql": f"CREATE OR REPLACE TABLE small AS {SMALL_QUERY}"}]
+    statements: dict[str, Callable[[], object]] = {
+        "job": lambda: poll_run(cluster, submit_run(cluster, job, "other")),
+        "query": lambda: cluster.query_rows(SMALL_QUERY),
+    }
+    percentiles = {}
+    for name, statement in statements.items():
+        seconds = statistics.quantiles(timeit.repeat(statement, repeat=SMALL_STATEMENT_COUNT, number=1), n=100)
+        percentiles[name] = [round(1000 * seconds[49]), round(1000 * seconds[98])]
+    return percentiles
+
+
+def measure_small_jobs(cluster: WillowCluster, arguments: argparse.Namespace) -> None:
+    """Time small statements alone, and while copies of the night flood another queue."""
+    night = read_jobs(sorted((arguments.workload / "jobs").glob("*.sql")))
+    name_pattern = re.compile(rf"\b({'|'.join(job['name'] for job in night)})\b")
+    time_small_statements(cluster)
+    for round_index in range(arguments.repeats):
+        alone = time_small_statements(cluster)
+        flood = [
+            {key: name_pattern.sub(rf"\1_{round_index}_{copy_index}", text) for key, text in job.items()}
+            for copy_index in range(FLOOD_NIGHT_COUNT)
+            for job in night
+        ]
+        run_id = submit_run(cluster, flood)
+        time.sleep(2)
+        flooded = time_small_statements(cluster)
+        had_backlog = not cluster.call_api(f"runs/{run_id}")["finished"]
+        print(json.dumps({"alone": alone, "flooded": flooded, "had_backlog": had_backlog}), flush=True)
+        cluster.run_command("job", "cancel", "--run", run_id)
+        drop_outputs(cluster, cluster.call_api(f"runs/{run_id}"))
 
 
 def measure_throughput(cluster: WillowCluster, arguments: argparse.Namespace) -> None:
@@ -171,6 +212,7 @@ def check_retries(cluster: WillowCluster, arguments: argparse.Namespace) -> None
 MEASUREMENTS = {
     "estimate": measure_estimates,
     "queues": measure_queues,
+    "small_jobs": measure_small_jobs,
     "throughput": measure_throughput,
     "frozen-follower": measure_frozen_follower,
     "retries": check_retries,

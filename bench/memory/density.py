@@ -11,6 +11,7 @@ import os
 import shlex
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from copy import copy
 from dataclasses import asdict
 from pathlib import Path
@@ -24,6 +25,7 @@ from memory.single_worker import USER_MEMORY_MIB_PER_CORE, Measurement, add_work
 
 CORES_PER_JOB_GROUP = 2
 LEARNING_MIB_PER_JOB = 10_000
+STATEMENT_THREAD_COUNT = 8
 PEAK_TOLERANCE = 1.05
 MIN_SIGNIFICANT_PEAK_BYTES = 64 << 20
 
@@ -34,20 +36,27 @@ WHOLE_TASKS_OPTION = "--set=worker.checkpoint.interval-seconds=0"
 DEFAULT_VARIANTS = ["elastic", "peak", "kill --set=scheduler.prediction-percent=125"]
 
 
+def run_statements(cluster: WillowCluster, statements: list[str]) -> list[Any]:
+    """Return the rows of each of the independent `statements`."""
+    with ThreadPoolExecutor(STATEMENT_THREAD_COUNT) as executor:
+        return list(executor.map(cluster.query_rows, statements))
+
+
 def run_night(
     cluster: WillowCluster, night: Night, max_job_count: int | None = None, cuts_budget: bool = False
 ) -> tuple[Measurement, list[dict[str, Any]]]:
     """Return the measurement and the stages of all jobs. Raise RuntimeError for a wrong output."""
-    for name, directory in night.table_directories.items():
-        cluster.query_rows(f"CREATE TABLE {name} USING parquet LOCATION '{directory}'")
+    run_statements(
+        cluster,
+        [f"CREATE TABLE {name} USING parquet LOCATION '{path}'" for name, path in night.table_directories.items()],
+    )
     measurement = measure_jobs(cluster, night.directory / "jobs", max_job_count=max_job_count, cuts_budget=cuts_budget)
     measurement.require_commits()
-    for name, expected_row in night.expected_rows.items():
-        rows = cluster.query_rows(f"SELECT * FROM {name}")
+    outputs = run_statements(cluster, [f"SELECT * FROM {name}" for name in night.expected_rows])
+    for (name, expected_row), rows in zip(night.expected_rows.items(), outputs, strict=True):
         if [[int(value) for value in row] for row in rows] != [expected_row]:
             raise RuntimeError(f"job {name} with seed {night.seed} returned {rows}, expected {expected_row}")
-    for name in (*night.table_directories, *night.expected_rows):
-        cluster.query_rows(f"DROP TABLE {name}")
+    run_statements(cluster, [f"DROP TABLE {name}" for name in (*night.table_directories, *night.expected_rows)])
     return measurement, [
         {"job": job["name"], **stage}
         for job in measurement.report["jobs"]

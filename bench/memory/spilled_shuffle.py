@@ -8,6 +8,7 @@ import json
 import os
 import sys
 import tempfile
+from operator import itemgetter
 from pathlib import Path
 
 import duckdb
@@ -84,6 +85,7 @@ def main() -> int:
             stages = cluster.call_api(f"jobs/{job['id']}")["stages"]
             rows = cluster.query_rows("SELECT * FROM totals") if job["state"] == "committed" else []
     reader = next(stage for stage in stages if "Join" in stage["plan"])
+    usages = [stage["usage"] for stage in stages if stage.get("usage")]
     # What exceeds the pool is written once and read once. Further passes of the implementation do not raise the bound.
     io_seconds = 2 * max(0, shuffle_bytes - pool_bytes) / count_disks(arguments) / arguments.disk_bytes_per_second
     cpu_seconds_per_core = measurement.compute_cpu_seconds() / arguments.cores
@@ -93,6 +95,7 @@ def main() -> int:
         "error": job["error"],
         "output_matches": output_matches,
         "shuffle_to_pool_ratio": round(shuffle_bytes / pool_bytes, 1),
+        "median_partition_bytes": max(usages, key=itemgetter("encoded_output_bytes"))["median_partition_bytes"],
         "reducer_count": reader["task_count"],
         "finished_reducer_count": reader["finished_task_count"],
         "seconds": round(job["seconds"], 1),

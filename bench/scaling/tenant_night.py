@@ -1,156 +1,157 @@
 """Run the nightly workload of many tenants on a running cluster of several hosts, and check every output.
 
-A tenant has its own seed, tables and 60 jobs, and is small enough for one host to compute its references with DuckDB.
-Run `load` once for each tenant, in parallel on any hosts. Then `run` submits all jobs as one run. `monitor` prints a
-host's resource counters each second.
+Run `prepare` once for each source (see `tenant_sources`), then `load`, `run` and `check`. These three print a JSON line
+for each phase, and `monitor` prints the workers' task counts each second; `time_table` reads both.
 """
 
 import argparse
 import json
-import re
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
-from urllib.request import Request, urlopen
+from uuid import uuid4
 
-from engines.duckdb_engine import open_database, write_job_output
 from engines.willow_cluster import ClusterClient
-from harness.workload import list_jobs, list_tables, sort_topologically
-from scaling.large_jobs import read_host_counters
-from verification.digests import DUCKDB, SPARK, Digest, are_digests_equal, compute_digest
-from workloads.nightly import jobs as nightly_jobs
-from workloads.nightly import tables as nightly_tables
+from scaling import tenant_sources
+from scaling.tenant_sources import build_jobs, format_table_name, list_tenant_sources
+from verification.digests import SPARK, are_digests_equal, compute_digest
 
-CONCURRENT_QUERY_COUNT = 32
-
-
-def format_table_name(tenant_index: int, name: str) -> str:
-    return f"t{tenant_index}_{name}"
+CONCURRENT_QUERY_COUNT = 128
+SECONDS_BETWEEN_SAMPLES = 1
+# The requests of 800 cores made a single S3 server run out of memory.
+IMPORT_CORE_COUNT = 48
 
 
-def compute_expected_digests(workload: Path, memory_limit: str) -> dict[str, Digest]:
-    with open_database(workload, workload / "spill", memory_limit, None) as connection:
-        digests = {}
-        for job in sort_topologically(list_jobs(workload)):
-            write_job_output(connection, job, workload / "expected" / job.name)
-            digests[job.name] = compute_digest(lambda sql: connection.execute(sql).fetchall(), job.name, DUCKDB)
-        return digests
+@contextmanager
+def record_phase(name: str) -> Iterator[dict[str, Any]]:
+    """Print the phase's start and end, with the figures that the caller adds to the yielded dictionary."""
+    phase: dict[str, Any] = {"phase": name, "start_time": time.time()}
+    print(f"{name} starts at {time.strftime('%T')}", file=sys.stderr, flush=True)
+    yield phase
+    end_time = time.time()
+    print(json.dumps({**phase, "end_time": end_time, "seconds": round(end_time - phase["start_time"], 1)}), flush=True)
 
 
-def import_table(cluster: ClusterClient, name: str, directory: Path, bucket_url: str) -> None:
-    """Copy the files through the bucket, since the workers cannot read this host's disk."""
-    urls = {path: f"{bucket_url}/{name}/{path.name}" for path in directory.iterdir()}
-    for path, url in urls.items():
-        urlopen(Request(url, path.read_bytes(), {"Content-Type": "application/octet-stream"}, method="PUT")).close()
-    cluster.query_rows(f"DROP TABLE IF EXISTS {name}")
-    cluster.run_command("table", "import", name, f"s3:/{urlsplit(bucket_url).path}/{name}")
-    for url in urls.values():
-        urlopen(Request(url, method="DELETE")).close()
-
-
-def load_tenant(cluster: ClusterClient, arguments: argparse.Namespace) -> bool:
-    """Import the tenant's tables. Its digests and SQL go into the table `tN_jobs`, which survives this host."""
-    with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
-        workload = Path(directory)
-        start_time = time.monotonic()
-        nightly_tables.write_tables(workload / "tables", arguments.scale, arguments.seed + arguments.tenant_index)
-        nightly_jobs.write_jobs(workload / "jobs")
-        generation_end_time = time.monotonic()
-        digests = compute_expected_digests(workload, arguments.memory_limit)
-        reference_end_time = time.monotonic()
-        tables = list_tables(workload)
-        for name, path in tables.items():
-            import_table(cluster, format_table_name(arguments.tenant_index, name), path, arguments.bucket_url)
-        name_pattern = re.compile(rf"\b({'|'.join([*tables, *digests])})\b")
-        jobs = {
-            format_table_name(arguments.tenant_index, job.name): {
-                "sql": name_pattern.sub(lambda match: format_table_name(arguments.tenant_index, match[0]), job.sql),
-                "digest": digests[job.name],
-            }
-            for job in list_jobs(workload)
-        }
-        jobs_table = format_table_name(arguments.tenant_index, "jobs")
-        cluster.query_rows(f"CREATE OR REPLACE TABLE {jobs_table} AS SELECT '{json.dumps(jobs).encode().hex()}' AS hex")
-        summary = {
-            "input_bytes": sum(path.stat().st_size for path in workload.glob("tables/*/*")),
-            "generation_seconds": round(generation_end_time - start_time, 1),
-            "reference_seconds": round(reference_end_time - generation_end_time, 1),
-            "import_seconds": round(time.monotonic() - reference_end_time, 1),
-        }
-    print(json.dumps(summary))
-    return True
-
-
-def read_jobs(cluster: ClusterClient, tenant_count: int) -> dict[str, Any]:
-    """Return the SQL and the expected digest of every tenant's jobs, by job name."""
-    jobs: dict[str, Any] = {}
-    for tenant_index in range(tenant_count):
-        rows = cluster.query_rows(f"SELECT hex FROM {format_table_name(tenant_index, 'jobs')}")
-        jobs |= json.loads(bytes.fromhex(rows[0][0]))
-    return jobs
-
-
-def run_night(cluster: ClusterClient, arguments: argparse.Namespace) -> bool:
-    jobs = read_jobs(cluster, arguments.tenant_count)
+def map_concurrently[T, R](function: Callable[[T], R], items: Iterable[T]) -> list[R]:
     with ThreadPoolExecutor(CONCURRENT_QUERY_COUNT) as executor:
-        list(executor.map(lambda name: cluster.query_rows(f"DROP TABLE IF EXISTS {name}"), jobs))
-    time.sleep(arguments.delay_seconds)
-    arguments.report.unlink(missing_ok=True)
+        return list(executor.map(function, items))
+
+
+def run_scripts(cluster: ClusterClient, scripts: dict[str, str], report_path: Path) -> dict[str, Any]:
+    """Submit `scripts` as one run, and return a summary of its report."""
+    report_path.unlink(missing_ok=True)
     with tempfile.TemporaryDirectory() as directory:
-        for name, job in jobs.items():
-            Path(directory, f"{name}.sql").write_text(job["sql"])
-        start_time = time.time()
-        print(json.dumps({"start_time": start_time}), flush=True)
-        options = ("--report", arguments.report, "--report-stages")
+        for name, sql in scripts.items():
+            Path(directory, f"{name}.sql").write_text(sql)
+        options = ("--report", report_path, "--report-stages")
         result = cluster.run_command("run", directory, *options, check=False, timeout_seconds=None)
-    if not arguments.report.exists():
+    if not report_path.exists():
         raise RuntimeError(f"willow run exited {result.returncode} without a report: {result.stderr[-600:]}")
-    report = json.loads(arguments.report.read_text())
+    report = json.loads(report_path.read_text())
     stages = [stage for job in report["jobs"] for stage in job["stages"]]
-    committed_count: int = sum(job["state"] == "committed" for job in report["jobs"])
-    summary = {
-        "start_time": start_time,
-        "client_seconds": round(time.time() - start_time, 1),
-        "seconds": round(report["seconds"], 1),
-        "job_count": len(jobs),
-        "committed_count": committed_count,
-        "task_cpu_seconds": round(sum(stage["cpu_seconds"] for stage in stages)),
+    return {
+        "submission_time": min(job["submitted_at_millis"] for job in report["jobs"]) / 1000,
+        "run_seconds": round(report["seconds"], 1),
+        "job_count": len(scripts),
+        "committed_count": sum(job["state"] == "committed" for job in report["jobs"]),
+        "task_count": sum(job["started_task_count"] for job in report["jobs"]),
+        "task_cpu_seconds": round(sum(job["cpu_seconds"] for job in report["jobs"])),
         "shuffled_bytes": sum(stage["usage"]["encoded_output_bytes"] for stage in stages),
         **{key: report[key] for key in ("spilled_bytes", "task_retry_count", "speculative_task_count")},
     }
-    print(json.dumps(summary))
-    return committed_count == len(jobs)
+
+
+def prepare_source(_cluster: ClusterClient, arguments: argparse.Namespace) -> bool:
+    tenant_sources.prepare_source(
+        arguments.source, arguments.scale, arguments.seed, arguments.bucket_url, arguments.memory_limit
+    )
+    return True
+
+
+def load_tenants(cluster: ClusterClient, arguments: argparse.Namespace) -> bool:
+    """Import each source as its first tenant. The cluster then writes the other tenants' tables from those."""
+    sources = list_tenant_sources(arguments.sources, arguments.tenant_count)
+    source_count = len(arguments.sources)
+    imports, copies = [], {}
+    for tenant_index, source in enumerate(sources):
+        for table in source.table_names:
+            name = format_table_name(tenant_index, table)
+            if tenant_index < source_count:
+                path = f"{arguments.bucket}/{source.name}/{table}"
+                imports.append({"id": f"auto-{uuid4()}", "name": name, "path": path})
+            else:
+                original_name = format_table_name(tenant_index % source_count, table)
+                copies[name] = f"CREATE OR REPLACE TABLE {name} AS SELECT * FROM {original_name}"
+    for table in tenant_sources.DATE_COLUMNS:
+        copies[f"all_{table}"] = tenant_sources.build_wide_table_statement(table, len(sources))
+    with record_phase("import"):
+        cluster.run_command("queue", "set", "default", "--max-cores", IMPORT_CORE_COUNT)
+        try:
+            map_concurrently(lambda request: cluster.call_api("imports", request), imports)
+        finally:
+            cluster.run_command("queue", "set", "default", "--max-cores", 0)
+    with record_phase("copy") as phase:
+        phase |= run_scripts(cluster, copies, arguments.report)
+        phase["input_bytes"] = sum(source.input_bytes for source in sources)
+    return bool(phase["committed_count"] == len(copies))
+
+
+def run_night(cluster: ClusterClient, arguments: argparse.Namespace) -> bool:
+    jobs = build_jobs(list_tenant_sources(arguments.sources, arguments.tenant_count))
+    old_outputs = jobs.keys() & {table["name"] for table in cluster.call_api("tables")}
+    if old_outputs:
+        map_concurrently(lambda name: cluster.query_rows(f"DROP TABLE {name}"), old_outputs)
+        time.sleep(arguments.delay_seconds)
+    with record_phase("night") as phase:
+        phase |= run_scripts(cluster, {name: job.sql for name, job in jobs.items()}, arguments.report)
+    return bool(phase["committed_count"] == len(jobs))
 
 
 def check_outputs(cluster: ClusterClient, arguments: argparse.Namespace) -> bool:
-    jobs = read_jobs(cluster, arguments.tenant_count)
+    jobs = build_jobs(list_tenant_sources(arguments.sources, arguments.tenant_count))
 
     def check_output(name: str) -> bool:
         try:
             digest = compute_digest(cluster.query_rows, name, SPARK)
-        except RuntimeError as error:
-            print(f"UNREADABLE {name}: {error}")
+        except (OSError, RuntimeError) as error:
+            print(f"UNREADABLE {name}: {error}", file=sys.stderr)
             return False
-        is_equal = are_digests_equal(digest, jobs[name]["digest"])
+        is_equal = are_digests_equal(digest, jobs[name].digest)
         if not is_equal:
-            print(f"MISMATCH {name}: expected {jobs[name]['digest']}, got {digest}")
+            print(f"MISMATCH {name}: expected {jobs[name].digest}, got {digest}", file=sys.stderr)
         return is_equal
 
-    with ThreadPoolExecutor(CONCURRENT_QUERY_COUNT) as executor:
-        match_count = sum(executor.map(check_output, jobs))
-    print(f"{match_count} of {len(jobs)} jobs match")
-    return match_count == len(jobs)
+    with record_phase("check") as phase:
+        # The wide jobs, which have the largest outputs, go first.
+        phase |= {"job_count": len(jobs), "match_count": sum(map_concurrently(check_output, reversed(jobs)))}
+    return bool(phase["match_count"] == len(jobs))
 
 
-def monitor_host(_cluster: ClusterClient, _arguments: argparse.Namespace) -> bool:
+def monitor_cluster(cluster: ClusterClient, _arguments: argparse.Namespace) -> bool:
     while True:
-        print(json.dumps({"time": time.time(), **read_host_counters()}), flush=True)
-        time.sleep(1)
+        try:
+            status, queues = cluster.call_api("cluster"), cluster.call_api("queues")
+        except OSError as error:
+            print(f"No sample at {time.strftime('%T')}: {error}", file=sys.stderr)
+        else:
+            workers = [node for node in status["nodes"] if node.get("load") and node["state"] == "up"]
+            states = ("running", "queued", "paused")
+            sample = {
+                "time": time.time(),
+                "running_job_count": sum(queue["running_job_count"] for queue in queues),
+                "queued_job_count": sum(queue["queued_job_count"] for queue in queues),
+                "under_replicated_file_count": status.get("under_replicated_file_count"),
+                "task_counts": {
+                    node["host"]: [node["load"][f"{state}_task_count"] for state in states] for node in workers
+                },
+            }
+            print(json.dumps(sample, separators=(",", ":")), flush=True)
+        time.sleep(SECONDS_BETWEEN_SAMPLES - time.time() % SECONDS_BETWEEN_SAMPLES)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -165,19 +166,22 @@ def parse_arguments() -> argparse.Namespace:
         step.set_defaults(run_step=function)
         return step
 
-    load = add_step("load", load_tenant)
-    load.add_argument("--tenant-index", type=int, required=True, help="from 0")
-    load.add_argument("--scale", type=float, required=True, help="1 is 3.1 GB")
-    load.add_argument("--seed", type=int, default=1, help="of tenant 0")
-    load.add_argument("--bucket-url", required=True, metavar="URL", help="of an S3 bucket that allows anonymous writes")
-    load.add_argument("--directory", type=Path, metavar="DIR", help="for temporary files")
-    load.add_argument("--memory-limit", default="4GB", help="DuckDB's")
+    prepare = add_step("prepare", prepare_source)
+    prepare.add_argument("source", type=Path, metavar="FILE", help="for the digests; reused if it exists")
+    prepare.add_argument("--scale", type=float, required=True, help="1 is 3.1 GB")
+    prepare.add_argument("--seed", type=int, default=1)
+    prepare.add_argument("--bucket-url", required=True, metavar="URL", help="must allow anonymous writes")
+    prepare.add_argument("--memory-limit", default="4GB", help="DuckDB's")
+    load = add_step("load", load_tenants)
+    load.add_argument("--bucket", required=True, metavar="s3://NAME")
     run = add_step("run", run_night)
-    run.add_argument("--report", type=Path, required=True, metavar="FILE")
     run.add_argument("--delay-seconds", type=float, default=0, help="for the deletion of the previous run's files")
-    for step in (run, add_step("check", check_outputs)):
+    for step in (load, run):
+        step.add_argument("--report", type=Path, required=True, metavar="FILE")
+    for step in (load, run, add_step("check", check_outputs)):
+        step.add_argument("sources", type=Path, nargs="+", metavar="FILE", help="written by prepare")
         step.add_argument("--tenant-count", type=int, required=True)
-    add_step("monitor", monitor_host)
+    add_step("monitor", monitor_cluster)
     return parser.parse_args()
 
 

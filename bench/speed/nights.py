@@ -12,7 +12,8 @@ from pathlib import Path
 from statistics import geometric_mean, median
 from typing import Any
 
-from compare import BENCH_DIRECTORY, measure_engine
+from check import compare_directories
+from compare import BENCH_DIRECTORY, measure_engine, run_engine
 from harness.runner import parse_positive_integer
 
 FULL_SCALES = {"nightly": 3.0, "telemetry": 6.0, "payments": 3.0, "parcels": 4.0, "tpcds": 60.0}
@@ -56,6 +57,22 @@ def generate_night(night: str, scale: float, seed: int, parent_directory: Path) 
     return directory
 
 
+def measure_against_duckdb(command: str, directory: Path, memory_mib: int) -> dict[str, Any]:
+    """Like `measure_engine`, but the outputs of DuckDB's first run in `directory` are the reference."""
+    reference_directory = directory / "duckdb-outputs"
+    with tempfile.TemporaryDirectory(prefix="outputs-", dir=directory.parent) as name:
+        output_directory = Path(name) / "outputs"
+        output_directory.mkdir()
+        summary = run_engine(command, directory, output_directory, None)
+        if command.startswith("duckdb"):
+            if summary["exit_code"] == 0 and not reference_directory.exists():
+                output_directory.rename(reference_directory)
+            return summary | {"outputs_match": None}
+        results = compare_directories(directory, reference_directory, output_directory, f"{memory_mib}MiB")
+    mismatches = {job_name: mismatch for job_name, mismatch in results.items() if mismatch is not None}
+    return summary | {"outputs_match": not mismatches, "mismatches": mismatches}
+
+
 def compute_median(summaries: list[dict[str, Any]], key: str) -> float:
     return float(median(summary[key] for summary in summaries))
 
@@ -84,6 +101,9 @@ def main() -> int:
     parser.add_argument("--memory-mib", type=parse_positive_integer, default=65536, help="of each engine in total")
     parser.add_argument("--library", type=Path, help="a libduckdb.so to use instead of the Python package")
     parser.add_argument("--directory", type=Path, help="keeps the nights for later calls")
+    parser.add_argument(
+        "--reuse-duckdb-outputs", action="store_true", help="as the reference, which saves a pass; list duckdb first"
+    )
     arguments = parser.parse_args()
     if unknown_nights := set(arguments.nights) - set(FULL_SCALES):
         parser.error(f"--nights has {sorted(unknown_nights)}; expected some of {list(FULL_SCALES)}")
@@ -95,9 +115,13 @@ def main() -> int:
             directory = generate_night(night, FULL_SCALES[night] * arguments.size, arguments.seed, parent_directory)
             for engine in arguments.engines * arguments.repeats:
                 command = build_engine_command(engine, arguments.memory_mib, arguments.library)
-                summary = measure_engine(command, directory, None)
+                summary = (
+                    measure_against_duckdb(command, directory, arguments.memory_mib)
+                    if arguments.reuse_duckdb_outputs
+                    else measure_engine(command, directory, None)
+                )
                 print(json.dumps({"night": night, **summary}), flush=True)
-                if summary["exit_code"] != 0 or not summary["outputs_match"]:
+                if summary["exit_code"] != 0 or summary["outputs_match"] is False:
                     print(f"error: {engine[0]} failed or gave a wrong output on {night}", file=sys.stderr)
                     return 1
                 runs_by_night.setdefault(night, {}).setdefault(engine[0], []).append(summary)

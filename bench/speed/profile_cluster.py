@@ -46,6 +46,16 @@ def extract_profiler(directory: Path) -> Path:
         return Path(jar.extract(f"linux-{architecture}/libasyncProfiler.so", directory))
 
 
+def build_profiler_option(directory: Path) -> str:
+    """Return the argument of `cluster up` with which each worker writes its stacks to `directory` when it exits."""
+    agent_options = f"start,event=cpu,interval={SAMPLE_MILLISECONDS}ms,ann,collapsed,file={directory}/%p.stacks"
+    return f"--worker-jvm-options=-agentpath:{extract_profiler(directory)}={agent_options}"
+
+
+def read_stacks(directory: Path) -> str:
+    return "".join(path.read_text() for path in directory.glob("*.stacks"))
+
+
 def read_idle_milliseconds() -> int:
     core_times = psutil.cpu_times(percpu=True)
     return round(1000 * sum(core_times[core].idle + core_times[core].iowait for core in os.sched_getaffinity(0)))
@@ -129,12 +139,11 @@ def profile_workload(arguments: argparse.Namespace, output_directory: Path | Non
     """Run the workload on a new cluster, and export its tables to `output_directory` if that is given."""
     with tempfile.TemporaryDirectory(prefix="willow-profile-") as name:
         directory = Path(name)
-        agent_options = f"start,event=cpu,interval={SAMPLE_MILLISECONDS}ms,ann,collapsed,file={directory}/%p.stacks"
         settings = ClusterSettings(
             arguments.workers,
             arguments.worker_memory_mib,
             arguments.worker_cores,
-            extra_options=(f"--worker-jvm-options=-agentpath:{extract_profiler(directory)}={agent_options}",),
+            extra_options=(build_profiler_option(directory),),
         )
         allowed_paths = [arguments.workload, output_directory or directory]
         with WillowCluster(arguments.launcher, directory / "cluster", settings, allowed_paths) as cluster:
@@ -144,7 +153,7 @@ def profile_workload(arguments: argparse.Namespace, output_directory: Path | Non
             network_bytes = read_loopback_bytes() - initial_network_bytes
             if output_directory is not None:
                 cluster.export_outputs(report, output_directory)
-        collapsed_stacks = "".join(path.read_text() for path in directory.glob("*.stacks"))
+        collapsed_stacks = read_stacks(directory)
     return ClusterProfile(collapsed_stacks, idle_time, network_bytes)
 
 

@@ -2,7 +2,7 @@ import unittest
 
 import duckdb
 
-from verification.digests import DUCKDB, Digest, are_digests_equal, compute_digest
+from verification.digests import DUCKDB, Digest, add_digests, are_digests_equal, compute_digest
 
 ROWS = ["1, 'a', '2026-03-01 10:00:00', 0.5", "2, NULL, '2026-03-01 11:00:00', 1.5"]
 
@@ -19,6 +19,9 @@ class DigestTest(unittest.TestCase):
     def test_ignores_row_order_and_rounding(self) -> None:
         rows = [ROWS[1], ROWS[0].replace("0.5", "0.5000000000001")]
         self.assertTrue(are_digests_equal(digest_rows(ROWS), digest_rows(rows)))
+
+    def test_adds_digests_of_parts(self) -> None:
+        self.assertTrue(are_digests_equal(digest_rows(ROWS), add_digests([digest_rows([row]) for row in ROWS])))
 
     def test_detects_wrong_rows(self) -> None:
         cases = {

@@ -47,6 +47,14 @@ def compute_digest(run_query: QueryRunner, table: str, dialect: Dialect) -> Dige
     return {"exact": [int(value or 0) for value in row[:2]], "approximate": [float(value or 0) for value in row[2:]]}
 
 
+def add_digests(digests: Sequence[Digest]) -> Digest:
+    """Return the digest of a table that has the rows of all tables of `digests`."""
+    return {
+        "exact": [sum(values) for values in zip(*(digest["exact"] for digest in digests), strict=True)],
+        "approximate": [sum(values) for values in zip(*(digest["approximate"] for digest in digests), strict=True)],
+    }
+
+
 def are_digests_equal(first: Digest, second: Digest) -> bool:
     return first["exact"] == second["exact"] and all(
         math.isclose(first_sum, second_sum, rel_tol=RELATIVE_TOLERANCE)

@@ -35,24 +35,37 @@ def compute_tables_fingerprint(workload_directory: Path) -> str:
     return fingerprint.hexdigest()
 
 
-def load_reference(connection: duckdb.DuckDBPyConnection, job: Job, directory: Path, cache_key: str) -> Reference:
-    """Return the reference in `directory`, recomputing it unless it was stored with `cache_key`."""
+def compute_reference(connection: duckdb.DuckDBPyConnection, job: Job, directory: Path, cache_key: str) -> Reference:
+    """Digest the job's output in `directory`, and store the result there under `cache_key`."""
+    digest = compute_digest(connection, directory)
+    order_hash = compute_order_hash(connection, directory, find_sort_keys(job.query))
+    temporary_path = directory / "digest.tmp"
+    temporary_path.write_text(json.dumps({"cache_key": cache_key, "digest": asdict(digest), "order_hash": order_hash}))
+    temporary_path.replace(directory / "digest.json")
+    return Reference(directory, digest, order_hash)
+
+
+def read_reference(directory: Path, cache_key: str) -> Reference | None:
     metadata_path = directory / "digest.json"
     metadata = json.loads(metadata_path.read_text()) if metadata_path.exists() else {}
-    if metadata.get("cache_key") == cache_key:
-        create_view(connection, job.name, directory)
-    else:
-        shutil.rmtree(directory, ignore_errors=True)
-        write_job_output(connection, job, directory)
-        metadata = {
-            "cache_key": cache_key,
-            "digest": asdict(compute_digest(connection, directory)),
-            "order_hash": compute_order_hash(connection, directory, find_sort_keys(job.query)),
-        }
-        temporary_path = metadata_path.with_suffix(".tmp")
-        temporary_path.write_text(json.dumps(metadata))
-        temporary_path.replace(metadata_path)
+    if metadata.get("cache_key") != cache_key:
+        return None
     return Reference(directory, Digest(**metadata["digest"]), metadata["order_hash"])
+
+
+def adopt_reference(connection: duckdb.DuckDBPyConnection, job: Job, directory: Path) -> Reference:
+    """Return the reference for an output that another engine has written to `directory`."""
+    return read_reference(directory, job.query) or compute_reference(connection, job, directory, job.query)
+
+
+def load_reference(connection: duckdb.DuckDBPyConnection, job: Job, directory: Path, cache_key: str) -> Reference:
+    """Return the reference in `directory`, recomputing it unless it was stored with `cache_key`."""
+    if reference := read_reference(directory, cache_key):
+        create_view(connection, job.name, directory)
+        return reference
+    shutil.rmtree(directory, ignore_errors=True)
+    write_job_output(connection, job, directory)
+    return compute_reference(connection, job, directory, cache_key)
 
 
 def load_references(

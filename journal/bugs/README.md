@@ -4,15 +4,12 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 
 ## Open
 
-- [A cache in Spark Connect follows writes that Spark's cache ignores](connect-cache-follows-writes.md)
-- [A function with state is not refused after `repartition`](stateful-function-after-repartition.md)
 - [A worker whose restored disk was full never joined](copied-full-disk-blocks-worker.md)
 - [CSV tables that were read correctly are refused as ambiguous](csv-dialect-refusals.md)
 - [A drained worker had the only copies on a failed disk](drained-with-failed-disk.md)
 - [One hung block device silences a worker](hung-device-stalls-reclaim.md)
 - [Iceberg writes fail after a fast clock is corrected](iceberg-fast-clock.md)
 - [The loss of 1,000 workers stalls a coordinator](mass-worker-loss-stalls.md)
-- [A commit retries a permanent error of the metastore's database](metastore-permanent-error.md)
 - [A branch of a multi-insert read what an earlier branch had written](multi-insert-reads-own-rows.md)
 - [A path read of another partition closes a dependency cycle](path-read-false-cycle.md)
 - [A leader without workers keeps its jobs while its followers pause repeatedly](paused-followers-keep-leader.md)
@@ -52,6 +49,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A BINARY partition column was read as NULL](binary-partition-value.md)
 - [A branch was read with its snapshot's schema](branch-read-with-old-schema.md)
 - [A busy table was never compacted, or its compaction made unrelated jobs wait](busy-table-never-compacted.md)
+- [A cached CHAR column no longer matched a shorter string](cache-loses-char-length.md)
 - [CACHE TABLE did not keep current_timestamp()](cached-clock.md)
 - [A cached view sees writes to the table of its subquery](cached-subquery-rows.md)
 - [A cached table had different rows in each statement](cached-table-rows.md)
@@ -76,6 +74,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Compressed text lost everything after its first stream](compressed-remainder.md)
 - [Concurrent submissions of short scripts exhausted every coordinator](concurrent-submissions-exhaust-heap.md)
 - [A condition ran before the scalar subquery that guards it](condition-below-scalar-subquery.md)
+- [A cache in Spark Connect followed writes that Spark's cache ignores](connect-cache-follows-writes.md)
 - [A grouping key replaced equal literals and parts of expanded functions](constant-grouping-key.md)
 - [A field of a constructed struct inherits no default](constructed-field-default.md)
 - [A coordinator's heap grew for hours](coordinator-heap-growth.md)
@@ -137,6 +136,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Exponential expressions held planners and cores after their cancellation](exponential-expressions.md)
 - [Patterns and JSON keys ended a worker](expression-heap.md)
 - [Extracted JSON had other text than Spark's](extracted-json-text.md)
+- [A backup stalled after one of its files had failed for good](failed-backup-transfer-stalls.md)
 - [A failed disk broke `restart-node` and `cluster down`](failed-disk-breaks-restart.md)
 - [A job failed while the only copies were on a disk that was out](failed-disk-fails-readers.md)
 - [After one failed write, a coordinator never wrote again](failed-log-write.md)
@@ -218,6 +218,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [retain_last counted an automatic merge of manifests](manifest-merge-counts-as-version.md)
 - [Dropping a field of a map's key left equal keys](map-key-field-dropped.md)
 - [A window in MERGE counted the unmatched rows of the affected files](merge-window.md)
+- [A commit retried a permanent error of the metastore's database](metastore-permanent-error.md)
 - [A coordinator without a catalog's setting created managed tables in its name](missing-catalog-setting.md)
 - [A value that a file lacked was NULL instead of its DEFAULT](missing-value-with-default.md)
 - [Jobs failed on a small worker, or waited for a removed large one](mixed-worker-sizes.md)
@@ -247,6 +248,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Overlapping starts lost a pid](overlapping-starts.md)
 - [A coordinator that a restore overlooked undid it](overlooked-coordinator-undoes-restore.md)
 - [A dynamic overwrite duplicated the empty partition of version 0.1](overwrite-duplicates-empty-partition.md)
+- [An overwrite inside a backup location deleted its files](overwrite-inside-backups.md)
 - [Spark read an overwritten directory with its old columns](overwrite-keeps-parquet-summary.md)
 - [An overwrite keeps the subdirectories of its partitions](overwrite-keeps-subdirectory.md)
 - [An overwrite kept rows, or failed, because of `name=value` directories](overwrite-misjudges-directories.md)
@@ -265,6 +267,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Commits deleted a pinned metadata file](pinned-metadata-deleted.md)
 - [PIVOT dropped IGNORE NULLS](pivot-ignore-nulls.md)
 - [PIVOT grouped by the columns of WITHIN GROUP](pivot-within-group.md)
+- [A Python function with a cache was refused as having state](python-cache-refused.md)
 - [QUALIFY filtered rows before its later windows](qualify-conjuncts.md)
 - [CREATE TABLE AS dropped the defaults of the columns that it copies](query-drops-defaults.md)
 - [A query failed beside an overwrite of its directory](query-fails-beside-overwrite.md)
@@ -309,6 +312,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A leader that resigns for lack of workers is elected again](resigned-leader-reelected.md)
 - [With one of three coordinators down, a restart of another stops the cluster](restart-needs-both-peers.md)
 - [After a move to another disk, a queued `DROP` deleted the input of a failed job](restore-releases-later-writers.md)
+- [A restored cluster deleted its original's backups and Iceberg files](restored-cluster-deletes-shared-files.md)
 - [A job that was queued in a backup committed again after the restore](restored-job-commits-twice.md)
 - [A job of a restored backup deleted committed files of a REST catalog](restored-job-deletes-outside-files.md)
 - [A restored `DELETE` and `INSERT` lost confirmed rows](restored-reload-loses-rows.md)
@@ -339,6 +343,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Workers on one file system each counted all of its free space](shared-free-space.md)
 - [A cut result looked complete](short-result.md)
 - [A single coordinator exited when its failed disk was unmounted](single-coordinator-exits-on-unmount.md)
+- [A host from the time of a single coordinator forked the log](single-coordinator-rollback.md)
 - [A single coordinator cannot recover a corrupt log entry](single-corrupt-log.md)
 - [skewness and kurtosis of equal values were not NULL](skewness-of-equal-values.md)
 - [uuid() before a sliding window() repeated its values](sliding-window-binding-order.md)
@@ -360,6 +365,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A node that root restarted was out of the service user's reach](start-by-another-user.md)
 - [After an interrupted start, the next one was refused](start-without-pid-file.md)
 - [A started copy of a host's directory lost files](started-copy-loses-files.md)
+- [A function with state was not refused after `repartition`](stateful-function-after-repartition.md)
 - [A stored view with decode changed its rows after the upgrade](stored-decode-view.md)
 - [A strict date bound used the wrong time zone](strict-bound-time-zone.md)
 - [A scan confused the struct field `u.id` with a column of that name](struct-field-or-dotted-column.md)

@@ -7,4 +7,4 @@ What remains of two bugs that a model that did not write the code found (xlake-7
 - **Cause:** A query waits for a commit for at most 30 s after the exclusion's timeout, so that failing storage does not block it forever.
   A job pins the logs of its tables one after another. If the second has a commit that may follow an append that the first scan omits, the job is planned again.
 - **Possible fixes:** A commit could renew its exclusion while it makes progress. A job could pin all logs again until none has changed, before it lists any files.
-- **Test:** `OutsideCommitSimulationTest.queryWaitsForASlowOverwriteOfItsDirectory` and `HiveConnectorTest.joinIsPlannedBesideConstantAppendsToBothTables`, which are expected to fail.
+- **Test:** `ExternalCommitSimulationTest.queryWaitsForASlowOverwriteOfItsDirectory` and `HiveConnectorTest.joinIsPlannedBesideConstantAppendsToBothTables`, which are expected to fail.

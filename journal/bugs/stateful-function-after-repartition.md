@@ -1,7 +1,10 @@
-# A function with state is not refused after `repartition`
+# A function with state was not refused after `repartition`
 
-Open. In Spark, `df.repartition("key")` gives all rows of a key to one instance of a function, which can then count or deduplicate them.
-Willow drops the repartitioning, so such a function returns other values without an error. A `REPARTITION(key)` hint and `DISTRIBUTE BY` a constant do the same.
-
-`RowOrders.hasRequestedOrder` finds only a sort in the logical plan. Translating `repartition` to a sort would cost one in the usual
-`repartition(key).write`, so a fix needs a mark on the relation that the optimizer ignores. Use a window function instead.
+- **Status:** fixed
+- **Symptom:** In Spark, `df.repartition("key")` gives all rows of a key to one instance of a function, which can then count or deduplicate them. Willow dropped the
+  repartitioning, so such a function returned other values without an error. A `REPARTITION(key)` hint and `DISTRIBUTE BY` a constant did the same.
+- **Cause:** `RowOrders.hasRequestedOrder` found only a sort.
+- **Fix:** `RowOrders.markRepartitioned` adds an unused constant column, which the optimizer prunes, and the function is [refused](../user-functions.md#state-across-rows).
+  A sort as the mark would cost one in the usual `repartition(key).write`, and a new kind of relation would need a case in every rule. The table of a cache or checkpoint keeps
+  the mark in a property. `repartition(n)` with n above 1 is not marked: Spark deals out its rows arbitrarily too.
+- **Test:** `JavaFunctionTest.functionWithStateIsRefusedOverOrderedRows`, and `test_state_is_refused_after_a_repartitioning_by_key`.

@@ -83,6 +83,26 @@ FROM (SELECT * FROM accounts WHERE tier = 1) a FULL JOIN clicks USING (account_i
 SELECT tier, zone_id, grouping(zone_id) AS g, count(*) AS a, max(email) AS b FROM accounts GROUP BY CUBE (tier, zone_id);
 SELECT tier, zone_id, count(*) AS a, sum(tier) AS b FROM accounts WHERE email = '' GROUP BY ROLLUP (tier, zone_id) /*duckdb HAVING count(*) > 0*/;
 SELECT tier, count(DISTINCT zone_id) AS a, count(DISTINCT account_id) AS b, avg(zone_id) AS c FROM accounts GROUP BY ROLLUP (tier);
+-- The finest level has nearly a group per row, so it has a pass of its own.
+-- plan: Expand 3 projections.*Union
+SELECT duration, url, account_id, grouping(url, account_id) AS g, count(*) AS a, count(url) AS b, sum(click_id) AS c, min(url) AS d,
+  sum(price) FILTER (WHERE price > 90) AS e, round(avg(duration), 4) AS f
+FROM clicks WHERE click_id % 9 > 0 OR url IS NULL OR price < 99 GROUP BY ROLLUP (duration, url, account_id) HAVING count(*) > 1 OR sum(click_id) % 100 = 0;
+-- The measures are not those of the groups below, so the coarser levels need the finest groups.
+-- plan: Expand 4 projections
+SELECT duration, url, account_id, max(n) AS a, sum(n) AS b
+FROM (SELECT duration, url, account_id, count(*) AS n FROM clicks GROUP BY 1, 2, 3)
+GROUP BY ROLLUP (duration, url, account_id) HAVING max(n) > 1;
+-- Each column of a composite key filters the scan, unless it is null-safe or the join keeps unmatched rows.
+SELECT click_id, email FROM clicks c JOIN accounts a ON c.account_id = a.account_id AND c.duration = a.zone_id WHERE a.tier = 1;
+SELECT click_id, email FROM clicks c JOIN accounts a ON c.account_id = a.account_id AND c.duration IS NOT DISTINCT FROM a.zone_id WHERE a.tier = 1;
+SELECT count(*) AS a, count(email) AS b FROM clicks c LEFT JOIN accounts a ON c.account_id = a.account_id AND c.duration = a.zone_id AND a.tier = 1;
+-- The final step of the larger aggregation skips the groups that the other lacks.
+SELECT * FROM (SELECT account_id, duration, count(*) AS a, sum(price) AS b, max(url) AS c FROM clicks GROUP BY 1, 2)
+JOIN (SELECT account_id, duration, min(click_id) AS d FROM clicks WHERE length(url) + click_id % 100 < 12 GROUP BY 1, 2) USING (account_id, duration);
+-- A key that is frequent on both sides gives batches with constant build columns, and so of one group.
+SELECT z.zone_id, z.region, count(*) AS a, max(c.duration - z.zone_id) AS b, min(c.url) AS c, sum(c.price) AS d, count(DISTINCT c.duration) AS e
+FROM clicks c LEFT JOIN zones z ON c.click_id % 7 % 3 = z.region AND c.duration > 20 * z.zone_id GROUP BY 1, 2;
 -- The sums of the finest groups overflow BIGINT, but no requested sum does.
 SELECT a, b, sum(v) AS s FROM (SELECT a, b, CASE WHEN a = b THEN 1 ELSE -1 END * 9000000000000000000 AS v
   FROM (VALUES (0), (0), (1), (1)) AS x(a), (VALUES (0), (1)) AS y(b)) GROUP BY GROUPING SETS ((a), (b), ());

@@ -1,6 +1,7 @@
 """Appends numbered rows in one session until a file appears, and prints their number.
 
 The client talks to a proxy that, like a load balancer, picks the first coordinator that accepts.
+With CHECK_CACHES in the environment, it also reads two caches after each write.
 Usage: append_rows.py TOKEN STOP_FILE PORT...
 """
 
@@ -45,8 +46,16 @@ spark.range(2_000_000).createTempView("source")
 rows = spark.table("source").agg(
     F.count_distinct("id").alias("total"), F.hour(F.timestamp_seconds(F.lit(0))).alias("hour")
 )
+checks_caches = "CHECK_CACHES" in os.environ
+if checks_caches:
+    kept_counts = spark.sql("SELECT (SELECT count(*) FROM appended), current_timestamp()").cache()
+    first_rows = kept_counts.collect()
+    refreshed_count = spark.table("appended").groupBy().count().cache()
 write_count = 0
 while not os.path.exists(stop_file):
     rows.withColumn("number", F.lit(write_count)).write.insertInto("appended")
     write_count += 1
+    if checks_caches:
+        assert kept_counts.collect() == first_rows
+        assert refreshed_count.collect() == [(write_count,)]
 print(write_count)

@@ -165,18 +165,6 @@ class QueryTest(SessionTest):
         keys = [session.client.to_table(plan, {})[0][0][0].as_py() for session in (self.spark, other)]
         self.assertNotEqual(*keys)
 
-    def test_cache_of_random_values_without_a_seed_is_refused(self) -> None:
-        self.spark.sql("CREATE TEMPORARY VIEW drawn AS SELECT uuid() AS key")
-        for cache_rows in (
-            self.spark.sql("SELECT uuid()").cache,
-            lambda: self.spark.catalog.cacheTable("drawn"),
-            lambda: self.spark.sql("CACHE TABLE cached AS SELECT rand()"),
-        ):
-            with self.assertRaisesRegex(PySparkException, "Use localCheckpoint"):
-                cache_rows()
-        self.spark.sql("CACHE TABLE cached AS SELECT 1")
-        self.assert_rows(self.spark.table("cached"), [(1,)])
-
     def test_long_chain_of_operations(self) -> None:
         frame = self.spark.range(2)
         for index in range(300):

@@ -1,11 +1,18 @@
 """Python functions through the unchanged PySpark client. See PythonFunctionTest.java."""
 
+import contextlib
 import datetime
 import decimal
+import io
+import json
 import os
 import random
+import re
 import resource
 import signal
+import sys
+import tempfile
+import threading
 import time
 import unittest
 from typing import Any
@@ -94,10 +101,10 @@ class ValueTest(unittest.TestCase):
         times = ["array(timestamp_seconds(id), NULL)"]
         self.assert_identity(lambda type: F.pandas_udf(lambda values: values, type), times)
 
-    def test_cache_of_a_nondeterministic_function_is_refused(self) -> None:
+    def test_cache_keeps_the_results_of_a_nondeterministic_function(self) -> None:
         draw = F.udf(lambda: random.random(), "double").asNondeterministic()
-        with self.assertRaisesRegex(Exception, "Use localCheckpoint"):
-            spark.range(3).select(draw()).cache()
+        drawn = spark.range(3).select(draw()).cache()
+        self.assertEqual(drawn.collect(), drawn.collect())
 
     def test_result_of_another_type_is_null_or_text(self) -> None:
         cases = [("1", "int", None), (1, "double", None), (1.5, "int", None), (True, "string", "true")]
@@ -177,6 +184,98 @@ class FaultTest(unittest.TestCase):
         self.assertEqual(sum_sorted(F.udf(lambda key: counts[key], "long")), 18_000)
         weights = pd.Series(counts)
         self.assertEqual(sum_sorted(F.pandas_udf(lambda keys: keys.map(weights), "long")), 18_000)
+
+    def test_state_is_refused_after_a_repartitioning_by_key(self) -> None:
+        rows = spark.range(90).withColumn("key", F.col("id") % 3)
+        seen = set()
+        is_first = F.udf(lambda key: key not in seen and not seen.add(key), "boolean")
+        for partitioned in (
+            rows.repartition("key"),
+            rows.repartitionByRange(2, "key").where("id > 0"),
+            rows.coalesce(1),
+            rows.hint("repartition", "key"),
+            rows.repartition("key").localCheckpoint(),
+            rows.repartition(2, "key").cache(),
+        ):
+            with self.assertRaisesRegex(Exception, "The function changes its variables"):
+                partitioned.select(is_first("key")).collect()
+        self.assertEqual(rows.repartition(4).where(is_first("id")).count(), 90)
+        self.assertEqual(rows.repartition("key").where(F.udf(lambda key: key == 0, "boolean")("key")).count(), 30)
+
+    def test_cache_is_not_taken_for_state(self) -> None:
+        rows = spark.range(9000).withColumn("key", F.col("id") % 3).repartition("key")
+        squares: dict[int, int] = {}
+        model = None
+
+        def square_key(key: int) -> int:
+            return squares.setdefault(key, key * key)
+
+        def predict_value(keys: Any) -> Any:
+            nonlocal model
+            model = model or (threading.Lock(), 2)
+            return keys * model[1]
+
+        for function, expected in (
+            (F.udf(square_key, "long"), 15_000),
+            (F.udf(predict_value, "long"), 18_000),
+            (F.pandas_udf(lambda keys: predict_value(keys), "long"), 18_000),
+        ):
+            self.assertEqual(rows.select(F.sum(function("key"))).first()[0], expected)
+
+    def test_state_that_resembles_a_cache_is_refused(self) -> None:
+        rows = spark.range(90).withColumn("key", F.col("id") % 3).repartition("key")
+        state: dict[int, int] = {}
+        calls: list[int] = []
+        for function in (
+            lambda key, value: state.setdefault(key, value),
+            lambda key, value: state.setdefault(key, len(state)),
+            lambda key, value: calls.append(value) or len(calls) // 10_000,
+        ):
+            with self.assertRaisesRegex(Exception, "The function changes its variables"):
+                rows.select(F.udf(function, "long")("key", "id")).collect()
+
+    def test_state_in_a_module_is_refused_over_sorted_rows(self) -> None:
+        source = (
+            "rows = []\ndef count(key):\n    rows.append(key)\n    return len(rows)\ndef keep(key):\n    return key\n"
+            "ids = {}\ndef assign_id(key):\n    return ids.setdefault(key, len(ids))\n"
+            "table = None\ndef look_up(key):\n    global table\n    table = table or list(range(9))\n"
+            "    return table[key]\n"
+        )
+
+        def call_module(name: str, key: int) -> int:
+            """The module is in the process's own directory, since this cluster has no function.read-paths."""
+            if "user_module" not in sys.modules:
+                directory = tempfile.mkdtemp()
+                with open(directory + "/user_module.py", "w") as file:
+                    file.write(source)
+                sys.path.append(directory)
+            import user_module
+
+            return getattr(user_module, name)(key)
+
+        rows = spark.range(9).orderBy("id")
+        call = F.udf(call_module, "long")
+        for name in ("count", "assign_id"):
+            with self.assertRaisesRegex(Exception, "changes the variables of module user_module"):
+                rows.select(call(F.lit(name), "id")).collect()
+        self.assertEqual(rows.select(F.sum(call(F.lit("keep"), "id"))).first()[0], 36)
+        keys = spark.range(9000).select((F.col("id") % 9).alias("key")).repartition("key")
+        self.assertEqual(keys.select(F.sum(call(F.lit("look_up"), "key"))).first()[0], 36_000)
+        parse = F.udf(lambda key: len(re.sub(f"x{key}", "", json.dumps(pd.Timestamp(key).year))), "long")
+        self.assertEqual(rows.select(F.sum(parse("id"))).first()[0], 36)
+
+    def test_large_limit_evaluates_a_function_once(self) -> None:
+        """Without a function, such a plan scans its input again to count the rows of each key range."""
+
+        def scramble(value: int) -> int:
+            return value * 7919 % 1000003
+
+        rows = spark.range(100_000_000).select("id", F.udf(scramble, "long")("id").alias("key"))
+        with contextlib.redirect_stdout(io.StringIO()) as plan:
+            rows.orderBy("key").limit(200_000).explain()
+        self.assertIn("Segment", plan.getvalue())
+        full_scans = re.findall(r"Scan \$range .*\]$", plan.getvalue(), re.MULTILINE)
+        self.assertEqual(len(full_scans), 1, plan.getvalue())
 
     def test_shared_memory_is_denied(self) -> None:
         import mmap

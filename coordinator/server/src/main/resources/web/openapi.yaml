@@ -502,6 +502,13 @@ paths:
             application/json:
               schema: { type: array, items: { $ref: "#/components/schemas/BackupInfo" } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/restore-confirmation:
+    put:
+      summary: Declare that the original of this restored cluster will never run again.
+      responses:
+        "200":
+          description: Success.
+        default: { $ref: "#/components/responses/Error" }
   /health/live:
     get:
       summary: Succeeds while the process serves requests. Its `instance_id` changes with each start.

@@ -18,6 +18,12 @@ public interface BackupApi {
   /** Cancels an operation unless it has ended, and returns its resulting status. */
   BackupOperation cancelOperation(String id);
 
+  /**
+   * Declares that the original of this restored cluster will never run again. Until then the
+   * cluster deletes no backup of the original, and no file of an Iceberg table in its own catalog.
+   */
+  void confirmRestore();
+
   /** Returns the complete backups at {@code location}, oldest first. */
   List<BackupInfo> listBackups(String location);
 }

@@ -46,7 +46,7 @@ final class BackupCommands {
 
     abstract BackupRequest createRequest(String resolvedLocation);
 
-    void printAdvice() {}
+    void printAdvice(BackupOperation.Progress progress) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -68,7 +68,7 @@ final class BackupCommands {
               (hasFailed ? System.err : System.out)
                   .println((hasFailed ? "error: " : "") + describeOperation(status)));
       if (operation.state() == BackupOperation.State.SUCCEEDED) {
-        printAdvice();
+        printAdvice(operation.progress());
       }
       return hasFailed ? 1 : 0;
     }
@@ -137,9 +137,14 @@ final class BackupCommands {
     }
 
     @Override
-    void printAdvice() {
+    void printAdvice(BackupOperation.Progress progress) {
+      if (progress.unfinishedJobCount() > 0) {
+        System.err.printf(
+            "Jobs that were unfinished in the backup (%d) have failed or are held; see 'willow job list' and docs/backups.md.%n",
+            progress.unfinishedJobCount());
+      }
       System.err.println(
-          "Jobs that were unfinished in the backup have failed or are held; see 'willow job list' and docs/backups.md.");
+          "Once the original cluster is gone for good, run 'willow cluster confirm-restore'.");
     }
   }
 
@@ -210,6 +215,21 @@ final class BackupCommands {
               .findFirst()
               .map(running -> describeOperation(api.cancelOperation(running.request().id())))
               .orElse("No backup operation is running."));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "confirm-restore",
+      description =
+          "Declare that the original of this restored cluster will never run again, so that it may delete the files that both have used.")
+  static final class ConfirmRestore implements Callable<Integer> {
+    @Mixin ClusterOption cluster;
+
+    @Override
+    public Integer call() throws IOException {
+      cluster.createClient().getBackupApi().confirmRestore();
+      System.out.println("This cluster has replaced its original, which must never run again.");
       return 0;
     }
   }

@@ -30,7 +30,8 @@ import picocli.CommandLine.Parameters;
       BackupCommands.ListBackups.class,
       BackupCommands.Expire.class,
       BackupCommands.Status.class,
-      BackupCommands.Cancel.class
+      BackupCommands.Cancel.class,
+      BackupCommands.ConfirmRestore.class
     })
 final class ClusterCommand {
   @Command(

@@ -9,6 +9,7 @@ import io.willow.cli.launcher.ByteSizes;
 import io.willow.cli.launcher.ClusterDirectory;
 import io.willow.cli.launcher.HostLauncher;
 import io.willow.cli.launcher.HostSettings;
+import io.willow.cli.launcher.NodeProperties;
 import io.willow.client.WillowClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -327,6 +329,15 @@ final class ClusterUpCommand implements Callable<Integer> {
       if (locations.stream().anyMatch(location -> location.contains(","))) {
         throw new IllegalArgumentException("an allowed path cannot contain a comma: " + locations);
       }
+      List<String> removedLocations =
+          Stream.of(properties.getProperty("allow-path", "").split(","))
+              .map(String::strip)
+              .filter(location -> !location.isEmpty() && !locations.contains(location))
+              .toList();
+      if (!removedLocations.isEmpty()) {
+        System.err.println(
+            "warning: --allow-path replaces the saved list, which also had " + removedLocations);
+      }
       properties.setProperty("allow-path", String.join(",", locations));
     }
     // A later start of a node may have another environment.
@@ -348,6 +359,12 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
     HostSettings settings = HostSettings.parse(properties);
     settings.checkKeepsSavedDisks(directory);
+    // Not an error, since the file may be shared with hosts of another release.
+    for (String key : NodeProperties.listUnknownKeys(settings.nodeProperties().keySet())) {
+      System.err.printf(
+          "warning: the node property '%s' is unknown and has no effect; remove it from %s.%n",
+          key, directory.getSettingsFile());
+    }
     // Training comes first, because other processes could meanwhile take the chosen ports.
     if (settings.aotCacheMode() == AotCacheMode.ON) {
       AotCacheCommand.buildIfPossible();

@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
 /** The entry point. Data goes to standard output; progress and errors go to standard error. */
 @Command(
     name = "willow",
+    versionProvider = ReleaseVersion.class,
     description = "A batch SQL cluster whose tasks shrink, spill or pause under memory pressure.")
 public final class WillowCommand {
   @Option(
@@ -27,6 +28,12 @@ public final class WillowCommand {
       scope = ScopeType.INHERIT,
       description = "Show this help.")
   boolean helpRequested;
+
+  @Option(
+      names = "--version",
+      versionHelp = true,
+      description = "Show the release and its feature levels.")
+  boolean versionRequested;
 
   private WillowCommand() {}
 

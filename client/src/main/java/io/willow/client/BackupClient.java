@@ -1,5 +1,6 @@
 package io.willow.client;
 
+import com.google.gson.JsonObject;
 import io.willow.api.BackupApi;
 import io.willow.api.BackupInfo;
 import io.willow.api.BackupOperation;
@@ -42,6 +43,11 @@ record BackupClient(WillowClient client) implements BackupApi {
   public List<BackupOperation> listOperations() {
     return List.of(
         client.callJson("GET", OPERATIONS, null, TIMEOUT_MILLIS, BackupOperation[].class));
+  }
+
+  @Override
+  public void confirmRestore() {
+    client.callJson("PUT", "restore-confirmation", null, TIMEOUT_MILLIS, JsonObject.class);
   }
 
   @Override

@@ -44,6 +44,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +64,7 @@ public final class WillowClient implements CoordinatorApi {
   private static final int REPORT_TIMEOUT_MILLIS = 30_000;
 
   private static final int NO_TIMEOUT = 0;
+  private static final int CONCURRENT_UPLOAD_COUNT = 4;
 
   private final FailoverTransport transport;
 
@@ -173,14 +178,27 @@ public final class WillowClient implements CoordinatorApi {
             ? request
             : request.withJobs(
                 List.of(),
-                Stream.concat(
-                        parts.stream().map(part -> uploadJobs(part).id()),
-                        request.uploadIds().stream())
-                    .toList());
+                Stream.concat(uploadParts(parts).stream(), request.uploadIds().stream()).toList());
     // Ordering takes time in proportion to the jobs.
     int timeoutMillis = submission.uploadIds().isEmpty() ? WRITE_TIMEOUT_MILLIS : NO_TIMEOUT;
     callWithId(
         request.id(), () -> callJson("POST", "runs", submission, timeoutMillis, JsonObject.class));
+  }
+
+  /** Returns the ids in order. Most of an upload's time goes to encoding and logging it. */
+  private List<String> uploadParts(List<JobUpload> parts) {
+    ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_UPLOAD_COUNT);
+    try {
+      List<CompletableFuture<String>> ids =
+          parts.stream()
+              .map(part -> CompletableFuture.supplyAsync(() -> uploadJobs(part).id(), executor))
+              .toList();
+      return ids.stream().map(CompletableFuture::join).toList();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      executor.shutdownNow();
+    }
   }
 
   private static List<JobUpload> divideJobs(List<RunRequest.JobSource> jobs) {

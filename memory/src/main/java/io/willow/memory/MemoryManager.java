@@ -17,7 +17,7 @@ public interface MemoryManager extends AutoCloseable {
   /**
    * Queues a task. It starts once a task slot and its minimum are free, oldest first.
    *
-   * @throws AdmissionRefusedException if the minimum exceeds {@link #getMaxMinimumBytes()}
+   * @throws AdmissionRejectedException if the minimum exceeds {@link #getMaxMinimumBytes()}
    */
   <T extends @Nullable Object> TaskHandle<T> submit(TaskSpec spec, TaskBody<T> body);
 
@@ -27,7 +27,7 @@ public interface MemoryManager extends AutoCloseable {
    * that waits for disk through it gives up its core as usual.
    *
    * @param minimumBytes must be free now, so create reservations with a minimum at startup
-   * @throws AdmissionRefusedException if {@code minimumBytes} is not free
+   * @throws AdmissionRejectedException if {@code minimumBytes} is not free
    */
   Reservation newReservation(String name, long minimumBytes);
 
@@ -67,6 +67,12 @@ public interface MemoryManager extends AutoCloseable {
   void setBudgetBytes(long budgetBytes);
 
   MemoryStatistics getStatistics();
+
+  /** Returns a part of {@link #getStatistics} without the scheduler's lock. */
+  MemoryStatistics.Pages getPageStatistics();
+
+  /** Returns a part of {@link #getStatistics} without the scheduler's lock. */
+  MemoryStatistics.Spill getSpillStatistics();
 
   /** Predicts the demand of the unfinished tasks from their specifications and their progress. */
   Forecast computeForecast();

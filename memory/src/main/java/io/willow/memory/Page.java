@@ -58,6 +58,19 @@ public interface Page {
    */
   void disableCompression();
 
+  /**
+   * Hints that {@code next}, a page of the same pool, is read right after this one, so that they
+   * are written to adjacent ranges of a disk. The hint lasts while both stay resident.
+   */
+  void setSuccessor(Page next);
+
+  /**
+   * Copies a range of a page that is no longer modified, without a pin and so without the pool's
+   * lock. Returns false, leaving {@code target} undefined, if the caller must pin the page instead.
+   * Only for tasks, since the pool outlives them.
+   */
+  boolean tryCopyUnpinned(int offset, long target, int bytes);
+
   /** Returns whether any reservation has this page pinned. */
   boolean isPinned();
 

@@ -1,5 +1,6 @@
 package io.willow.memory;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,11 @@ public interface Reservation extends AutoCloseable {
 
   /** Frees a page that is unpinned, or pinned only by this reservation. Idempotent. */
   void free(Page page);
+
+  /**
+   * Does {@link #free} for each of {@code pages}, with far fewer acquisitions of the pool's lock.
+   */
+  void freeAll(List<Page> pages);
 
   /** Sets or clears the callback. A reservation that grows above its minimum must have one. */
   void setRevocable(@Nullable Revocable revocable);

@@ -59,7 +59,7 @@ class TaskExecutorTest extends ManagerTestBase {
     startManager(newConfig());
     long maxBytes = manager.getMaxMinimumBytes();
     assertThatThrownBy(() -> manager.submit(TaskSpec.of("wide", maxBytes + 7), _ -> 1))
-        .isInstanceOf(AdmissionRefusedException.class)
+        .isInstanceOf(AdmissionRejectedException.class)
         .hasMessageContainingAll("wide", "guarantee " + maxBytes, "at least 7 bytes");
     assertThat(manager.submit(TaskSpec.of("fits", maxBytes), _ -> 1).result().join()).isEqualTo(1);
   }

@@ -41,9 +41,23 @@ public final class AdaptiveSlicing {
     PROBE
   }
 
-  /** One partitioned exchange; {@code exchangeIndex} counts all exchanges of the stage. */
+  /**
+   * One partitioned exchange.
+   *
+   * @param exchangeIndex counts all exchanges of the stage
+   * @param sourceCount the number of workers that hold the outputs of its maps
+   */
   public record Input(
-      int exchangeIndex, Divisibility divisibility, int mapCount, long[] partitionBytes) {
+      int exchangeIndex,
+      Divisibility divisibility,
+      int mapCount,
+      int sourceCount,
+      long[] partitionBytes) {
+    public Input(
+        int exchangeIndex, Divisibility divisibility, int mapCount, long[] partitionBytes) {
+      this(exchangeIndex, divisibility, mapCount, 1, partitionBytes);
+    }
+
     long sumBytes(int first, int end) {
       return Arrays.stream(
               partitionBytes,
@@ -96,10 +110,12 @@ public final class AdaptiveSlicing {
       }
     }
     List<TaskSlice> slices = new ArrayList<>();
-    for (TaskSlice slice : sizing.mergePartitions(totals)) {
+    int sourceCount = inputs.stream().mapToInt(Input::sourceCount).sum();
+    long readerBytes = sizing.chooseShuffleTaskBytes(totalBytes, sourceCount);
+    for (TaskSlice slice : sizing.mergePartitions(totals, sourceCount)) {
       slices.addAll(
           totals.length > 1
-              ? splitIfHot((TaskSlice.Partitions) slice, inputs, taskBytes)
+              ? splitIfHot((TaskSlice.Partitions) slice, inputs, readerBytes)
               : List.of(slice));
     }
     return slices;

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +28,9 @@ public final class AdmissionQueue {
   /** Bounds the number of drivers, each of which observes every worker failure. */
   private static final int MAX_JOB_LIMIT = 4_096;
 
+  /** Below 1, so that jobs of nearly equal predictions keep their order. */
+  private static final double MIN_MEAN_WORK_FRACTION = 0.9;
+
   private static final Comparator<Candidate> ORDER =
       Comparator.<Candidate>comparingLong(candidate -> candidate.rank.millis())
           .thenComparingLong(Candidate::jobId);
@@ -37,12 +38,20 @@ public final class AdmissionQueue {
   private static final class RunQueue {
     final JobQueue<Candidate> candidates = new JobQueue<>();
     int runningCount;
+    long runningWorkNanos;
     @Nullable Candidate head;
+
+    void addRunningJobs(int count, long workNanos) {
+      runningCount += count;
+      runningWorkNanos += workNanos;
+    }
   }
 
   private final Map<String, RunQueue> runs = new HashMap<>();
   private final Map<Long, Candidate> queued = new HashMap<>();
-  private final Set<Long> runningJobIds = new HashSet<>();
+
+  /** The predicted CPU time of each running job, or 0 if another leader admitted it. */
+  private final Map<Long, Long> runningWorkNanos = new HashMap<>();
 
   /** The first candidate of each run that is below its limit. */
   private final NavigableSet<Candidate> heads = new TreeSet<>(ORDER);
@@ -53,7 +62,7 @@ public final class AdmissionQueue {
   }
 
   public void addCandidate(Candidate candidate) {
-    if (!runningJobIds.contains(candidate.jobId())
+    if (!runningWorkNanos.containsKey(candidate.jobId())
         && queued.putIfAbsent(candidate.jobId(), candidate) == null) {
       updateRun(
           candidate.runId(),
@@ -65,43 +74,63 @@ public final class AdmissionQueue {
 
   /** Removes and returns the next job to admit, which counts as running from now on. */
   public @Nullable Candidate admitNext(ClusterCapacity capacity) {
-    return admitNext(capacity, getJobLimit(capacity));
+    return admitNext(capacity, getJobLimit(capacity), /* isUnderloaded= */ false);
   }
 
-  /** As above, with {@code jobLimit} for the jobs of normal priority in this queue. */
-  @Nullable Candidate admitNext(ClusterCapacity capacity, int jobLimit) {
+  /**
+   * As above, with {@code jobLimit} for the jobs of normal priority in this queue. {@code
+   * isUnderloaded} tells that the workers have too few tasks to stay busy.
+   */
+  @Nullable Candidate admitNext(ClusterCapacity capacity, int jobLimit, boolean isUnderloaded) {
     if (heads.isEmpty()) {
       return null;
     }
+    RunQueue run = requireNonNull(runs.get(heads.first().runId));
     Candidate next =
-        requireNonNull(runs.get(heads.first().runId)).candidates.getNextJob(capacity.coreCount());
-    if (runningJobIds.size() >= jobLimit + (next.priority() > 0 ? getJobLimit(capacity) : 0)) {
+        isUnderloaded && needsLargeJob(run, jobLimit)
+            ? run.candidates.getLastJob()
+            : run.candidates.getNextJob(capacity.coreCount());
+    if (runningWorkNanos.size() >= jobLimit + (next.priority() > 0 ? getJobLimit(capacity) : 0)) {
       return null;
     }
     markRunning(next.jobId(), next.runId());
     return next;
   }
 
+  /**
+   * Small jobs are bound by the coordinators and large ones by the cores, so a run that exceeds the
+   * job limit ends soonest if its running jobs have the mean size. See journal/placement.md.
+   */
+  private static boolean needsLargeJob(RunQueue run, int jobLimit) {
+    return run.runningCount + run.candidates.getRunnableJobs().size() > jobLimit
+        && run.runningWorkNanos
+            < MIN_MEAN_WORK_FRACTION * run.runningCount * run.candidates.getMeanWorkNanos();
+  }
+
   int getRunningCount() {
-    return runningJobIds.size();
+    return runningWorkNanos.size();
   }
 
   boolean isEmpty() {
-    return queued.isEmpty() && runningJobIds.isEmpty();
+    return queued.isEmpty() && runningWorkNanos.isEmpty();
   }
 
   public void markRunning(long jobId, String runId) {
+    long workNanos =
+        queued.get(jobId) instanceof Candidate candidate
+            ? candidate.work.cpuNanos()
+            : runningWorkNanos.getOrDefault(jobId, 0L);
     removeJob(jobId, runId);
-    runningJobIds.add(jobId);
-    updateRun(runId, run -> run.runningCount++);
+    runningWorkNanos.put(jobId, workNanos);
+    updateRun(runId, run -> run.addRunningJobs(1, workNanos));
   }
 
   public void removeJob(long jobId, String runId) {
     Candidate candidate = queued.remove(jobId);
     if (candidate != null) {
       updateRun(runId, run -> run.candidates.removeJob(jobId));
-    } else if (runningJobIds.remove(jobId)) {
-      updateRun(runId, run -> run.runningCount--);
+    } else if (runningWorkNanos.remove(jobId) instanceof Long workNanos) {
+      updateRun(runId, run -> run.addRunningJobs(-1, -workNanos));
     }
   }
 

@@ -4,8 +4,11 @@ import io.willow.memory.PageCache;
 
 /** The total resources of the workers that accept tasks. */
 public record ClusterCapacity(int workerCount, int coreCount, long poolBytes) {
-  /** The fewest cores for which a job sizes its stages. */
+  /** The smallest share of a job on a busy cluster. */
   public static final int MIN_JOB_CORES = 16;
+
+  private static final int MANY_WORKERS = 8;
+  private static final int MIN_JOB_CORES_ON_MANY_WORKERS = 4;
 
   /** Jobs do not all have runnable tasks at once, so each plans for a multiple of its share. */
   private static final int OVERSUBSCRIPTION = 4;
@@ -15,9 +18,23 @@ public record ClusterCapacity(int workerCount, int coreCount, long poolBytes) {
    * cluster that gives fewer, larger tasks, and a shuffle's transfers grow with their square.
    */
   public ClusterCapacity getJobShare(int runningJobCount) {
-    int shareCores =
-        Math.max(MIN_JOB_CORES, coreCount * OVERSUBSCRIPTION / Math.max(1, runningJobCount));
-    return getCoreShare(shareCores);
+    return getJobShare(runningJobCount, MIN_JOB_CORES);
+  }
+
+  private ClusterCapacity getJobShare(int runningJobCount, int minCoreCount) {
+    return getCoreShare(
+        Math.max(minCoreCount, coreCount * OVERSUBSCRIPTION / Math.max(1, runningJobCount)));
+  }
+
+  /**
+   * Like {@link #getJobShare}, for the number of a stage's tasks. Among many workers it may be
+   * smaller, because nearly every task loads its plan and fetches its input on another worker. See
+   * journal/placement.md.
+   */
+  public ClusterCapacity getTaskShare(int runningJobCount) {
+    return getJobShare(
+        runningJobCount,
+        workerCount >= MANY_WORKERS ? MIN_JOB_CORES_ON_MANY_WORKERS : MIN_JOB_CORES);
   }
 
   /** Returns about {@code fraction} of this capacity, and at least one core. */

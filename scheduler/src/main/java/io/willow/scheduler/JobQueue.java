@@ -60,6 +60,16 @@ public final class JobQueue<T> {
         - (entries.get(jobId) instanceof Entry own ? own.remainingWork.cpuNanos() : 0);
   }
 
+  /** Returns the mean predicted CPU time of the jobs. */
+  long getMeanWorkNanos() {
+    return backlogNanos / Math.max(1, entries.size());
+  }
+
+  /** Returns the runnable job that ranks last, which is the largest of its run. */
+  T getLastJob() {
+    return runnableByRank.lastEntry().getValue();
+  }
+
   /** Returns a view of the runnable jobs in rank order. */
   public Collection<T> getRunnableJobs() {
     return runnableByRank.values();

@@ -22,8 +22,11 @@ public record PushMergePolicy(int minSourceCount, long maxFetchBytes, int minFor
 
   public static final int DEFAULT_MIN_FORWARDING_HOST_COUNT = 2;
 
-  /** A worker with this much pool for each other worker keeps connections to all of them. */
-  private static final long POOL_BYTES_PER_PEER = 64L << 20;
+  /**
+   * Above this pool size, {@code minSourceCount} grows in proportion, as do a worker's idle
+   * connections. A stage that may be pushed has no symbol tables, which can double its bytes.
+   */
+  private static final long SMALL_POOL_BYTES = 768L << 20;
 
   /** A reader whose partitions belong to two workers finds no copy. */
   private static final int MIN_FORWARDED_PARTITIONS_PER_WORKER = 8;
@@ -49,8 +52,9 @@ public record PushMergePolicy(int minSourceCount, long maxFetchBytes, int minFor
 
   /** Returns whether a stage with this shape may be pushed, before its output size is known. */
   public boolean mayPush(StageShape shape, int workerCount, ClusterCapacity capacity) {
+    double poolFactor = (double) capacity.poolBytes() / capacity.workerCount() / SMALL_POOL_BYTES;
     return Math.min(shape.tasks().size(), workerCount) >= minSourceCount
-        && capacity.poolBytes() / capacity.workerCount() < workerCount * POOL_BYTES_PER_PEER;
+        && workerCount >= minSourceCount * poolFactor;
   }
 
   /**

@@ -41,6 +41,14 @@ public final class StageSizing {
   private static final int MIN_WRITING_TASKS_PER_CORE = 6;
   private static final long MAX_SHUFFLE_TASK_BYTES = 64L << 20;
 
+  /** Encoded, about 500 KB, which take several times as long to transfer as a request does. */
+  private static final long MIN_FETCH_BYTES = 2L << 20;
+
+  private static final long MAX_FETCHING_TASK_BYTES = 512L << 20;
+
+  /** A worker admits four tasks for each core, and all of them may wait for their fetches. */
+  private static final int FETCHING_TASKS_PER_CORE = 4;
+
   /** A join table addresses its rows, with their headers, by 32-bit offsets. */
   private static final long MAX_SHARED_TABLE_BYTES = 2L << 30;
 
@@ -195,9 +203,22 @@ public final class StageSizing {
   }
 
   /** Merges adjacent partitions into tasks, which preserves the order of range partitions. */
-  public List<TaskSlice> mergePartitions(long[] partitionBytes) {
-    long taskBytes = chooseShuffleTaskBytes(Arrays.stream(partitionBytes).sum());
+  List<TaskSlice> mergePartitions(long[] partitionBytes, int sourceCount) {
+    long taskBytes = chooseShuffleTaskBytes(Arrays.stream(partitionBytes).sum(), sourceCount);
     return groupAdjacent(partitionBytes, taskBytes, TaskSlice.Partitions::new);
+  }
+
+  /**
+   * Returns the input size of tasks that each fetch from {@code sourceCount} workers. With hundreds
+   * of them, tasks of the usual size would spend more on requests than on bytes.
+   */
+  long chooseShuffleTaskBytes(long totalBytes, int sourceCount) {
+    long maxBytes =
+        Math.min(
+            Math.min(MAX_FETCHING_TASK_BYTES, maxShuffleTaskBytes / FETCHING_TASKS_PER_CORE),
+            Math.min(taskBytesLimit, totalBytes / coreCount / MIN_WIDE_TASKS_PER_CORE));
+    return Math.max(
+        chooseShuffleTaskBytes(totalBytes), Math.min(sourceCount * MIN_FETCH_BYTES, maxBytes));
   }
 
   long chooseShuffleTaskBytes(long totalBytes) {

@@ -2,7 +2,6 @@ package io.willow.scheduler;
 
 import io.willow.memory.TaskDemand;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -15,16 +14,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskPlacement {
   private static final int SAMPLE_SIZE = 4;
+  private static final int UNDERLOADED_SAMPLE_SIZE = 16;
   private static final int BACKLOG_TASKS_PER_CORE = 2;
-
-  /** Bounds the search for a sample where few workers are eligible. */
-  private static final int MAX_DRAW_COUNT = 64;
 
   /** The assumed slowdown of a task that reads its input from another worker. */
   private static final double REMOTE_READ_FACTOR = 1.2;
 
   private final RandomGenerator random;
-  private final List<WorkerSlots> freeWorkers = new ArrayList<>();
+  private final WorkerSet freeWorkers = new WorkerSet();
+  private final WorkerSet underloadedWorkers = new WorkerSet();
   private long backlogCount;
   private long overflowRoom;
 
@@ -56,9 +54,33 @@ public final class TaskPlacement {
         .sum();
   }
 
+  /** Returns a view of the workers that have a free slot. */
+  public List<WorkerSlots> getFreeWorkers() {
+    return freeWorkers;
+  }
+
   /** Returns a random worker that has a free slot, or null. */
   public @Nullable WorkerSlots sampleFreeWorker() {
     return freeWorkers.isEmpty() ? null : freeWorkers.get(random.nextInt(freeWorkers.size()));
+  }
+
+  /** Returns whether a worker with a free slot has fewer than two tasks for each core. */
+  public boolean hasUnderloadedWorker() {
+    return !underloadedWorkers.isEmpty();
+  }
+
+  /**
+   * Returns the least loaded of a sample of the underloaded workers that are {@code eligible}, or
+   * null. One that {@code isNear} the task's input goes first, unless that leaves a core idle.
+   */
+  public @Nullable WorkerSlots chooseUnderloadedWorker(
+      Predicate<WorkerSlots> eligible, Predicate<WorkerSlots> isNear) {
+    return underloadedWorkers.drawSample(random, UNDERLOADED_SAMPLE_SIZE, eligible).stream()
+        .min(
+            Comparator.<WorkerSlots, Boolean>comparing(worker -> !worker.hasIdleCore())
+                .thenComparing(worker -> !isNear.test(worker))
+                .thenComparingDouble(WorkerSlots::getTasksPerCore))
+        .orElse(null);
   }
 
   /** Returns the best sampled worker that is {@code eligible}, or null. */
@@ -66,16 +88,7 @@ public final class TaskPlacement {
       TaskDemand demand, List<WorkerSlots> preferred, Predicate<WorkerSlots> eligible) {
     List<WorkerSlots> candidates = filterCandidates(preferred, eligible);
     int preferredCount = candidates.size();
-    // A partial Fisher-Yates shuffle samples without replacement.
-    int drawLimit = Math.min(MAX_DRAW_COUNT, freeWorkers.size());
-    for (int index = 0;
-        index < drawLimit && candidates.size() < preferredCount + SAMPLE_SIZE;
-        index++) {
-      swapFreeWorkers(index, random.nextInt(index, freeWorkers.size()));
-      if (eligible.test(freeWorkers.get(index))) {
-        candidates.add(freeWorkers.get(index));
-      }
-    }
+    candidates.addAll(freeWorkers.drawSample(random, SAMPLE_SIZE, eligible));
     return chooseFastest(demand, candidates, preferredCount);
   }
 
@@ -88,7 +101,7 @@ public final class TaskPlacement {
   private static List<WorkerSlots> filterCandidates(
       List<WorkerSlots> workers, Predicate<WorkerSlots> eligible) {
     List<WorkerSlots> candidates = new ArrayList<>(workers);
-    candidates.removeIf(worker -> worker.freeIndex < 0 || !eligible.test(worker));
+    candidates.removeIf(worker -> !worker.hasFreeSlot || !eligible.test(worker));
     return candidates;
   }
 
@@ -163,20 +176,8 @@ public final class TaskPlacement {
                 - Math.min(worker.slotCount, BACKLOG_TASKS_PER_CORE * worker.coreCount)
             : 0;
     backlogCount += worker.backlogCount;
-    boolean isFree = worker.isAccepting && worker.taskCount < worker.slotCount;
-    if (isFree && worker.freeIndex < 0) {
-      worker.freeIndex = freeWorkers.size();
-      freeWorkers.add(worker);
-    } else if (!isFree && worker.freeIndex >= 0) {
-      swapFreeWorkers(worker.freeIndex, freeWorkers.size() - 1);
-      freeWorkers.removeLast();
-      worker.freeIndex = -1;
-    }
-  }
-
-  private void swapFreeWorkers(int left, int right) {
-    Collections.swap(freeWorkers, left, right);
-    freeWorkers.get(left).freeIndex = left;
-    freeWorkers.get(right).freeIndex = right;
+    worker.hasFreeSlot = worker.isAccepting && worker.taskCount < worker.slotCount;
+    freeWorkers.setMember(worker, worker.hasFreeSlot);
+    underloadedWorkers.setMember(worker, worker.hasFreeSlot && worker.backlogCount < 0);
   }
 }

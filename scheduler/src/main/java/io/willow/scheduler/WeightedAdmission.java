@@ -27,8 +27,12 @@ public final class WeightedAdmission {
     }
   }
 
-  /** Removes and returns the next job to admit, which counts as running from now on. */
-  public AdmissionQueue.@Nullable Candidate admitNext(ClusterCapacity capacity) {
+  /**
+   * Removes and returns the next job to admit, which counts as running from now on. {@code
+   * isUnderloaded} tells that the workers have too few tasks to stay busy.
+   */
+  public AdmissionQueue.@Nullable Candidate admitNext(
+      ClusterCapacity capacity, boolean isUnderloaded) {
     int jobLimit = AdmissionQueue.getJobLimit(capacity);
     int freeCount =
         jobLimit - queues.values().stream().mapToInt(AdmissionQueue::getRunningCount).sum();
@@ -46,7 +50,9 @@ public final class WeightedAdmission {
           entry
               .getValue()
               .admitNext(
-                  capacity, Math.max(shareCount, entry.getValue().getRunningCount() + freeCount));
+                  capacity,
+                  Math.max(shareCount, entry.getValue().getRunningCount() + freeCount),
+                  isUnderloaded);
       if (next != null) {
         return next;
       }

@@ -21,8 +21,7 @@ public final class WorkerSlots {
   int backlogCount;
   int overflowRoom;
 
-  /** The index in the list of workers with a free slot, or -1. */
-  int freeIndex = -1;
+  boolean hasFreeSlot;
 
   public WorkerSlots(String workerId, int coreCount, int slotCount, long poolBytes) {
     load = new PredictedLoad(coreCount, poolBytes);
@@ -44,7 +43,7 @@ public final class WorkerSlots {
   }
 
   public boolean hasFreeSlot() {
-    return freeIndex >= 0;
+    return hasFreeSlot;
   }
 
   /** Includes the tasks of other coordinators. */

@@ -81,6 +81,23 @@ class AdaptiveSlicingTest {
   }
 
   @Test
+  void readersOfManyWorkersGrowAsFarAsTheirMemoryAndTheCoresAllow() {
+    ClusterCapacity share = new ClusterCapacity(2, 4, 16_384 * MEGABYTE);
+    assertThat(countReaders(share, 25)).isEqualTo(256);
+    assertThat(countReaders(share, 128)).isEqualTo(64);
+    assertThat(countReaders(new ClusterCapacity(2, 4, 4_096 * MEGABYTE), 128)).isEqualTo(128);
+    assertThat(countReaders(new ClusterCapacity(32, 64, 262_144 * MEGABYTE), 128)).isEqualTo(128);
+  }
+
+  private static int countReaders(ClusterCapacity capacity, int sourceCount) {
+    long[] partitionBytes = IntStream.range(0, 512).mapToLong(_ -> 32 * MEGABYTE).toArray();
+    return AdaptiveSlicing.sliceInputs(
+            List.of(new Input(0, Divisibility.NONE, 200, sourceCount, partitionBytes)),
+            new StageSizing(capacity))
+        .size();
+  }
+
+  @Test
   void smallBuildInputIsBroadcast() {
     assertThat(
             AdaptiveSlicing.sliceInputs(

@@ -35,6 +35,25 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void largeJobsJoinSmallOnesOnlyWhileWorkersAreUnderloaded() {
+    assertThat(countAdmittedLargeJobs(/* isUnderloaded= */ false)).isZero();
+    // A tenth of the run's jobs are large.
+    assertThat(countAdmittedLargeJobs(/* isUnderloaded= */ true)).isBetween(8L, 12L);
+  }
+
+  private static long countAdmittedLargeJobs(boolean isUnderloaded) {
+    AdmissionQueue night = new AdmissionQueue();
+    for (int jobId = 0; jobId < 1_000; jobId++) {
+      WorkEstimate work = new WorkEstimate(jobId % 10 == 0 ? 100_000_000_000L : 1_000_000_000, 0);
+      night.addCandidate(
+          new AdmissionQueue.Candidate(jobId, JobRank.of(0, 0, work), work, 0, "night", 0));
+    }
+    return IntStream.range(0, 100)
+        .filter(_ -> night.admitNext(CAPACITY, 100, isUnderloaded).jobId() % 10 == 0)
+        .count();
+  }
+
+  @Test
   void waitingJobEventuallyPrecedesNewerUrgentJobs() {
     assertThat(JobRank.of(0, 0, new WorkEstimate(Long.MAX_VALUE, 0)).millis())
         .isLessThan(JobRank.of(3_600_000, 1, WorkEstimate.ZERO).millis());

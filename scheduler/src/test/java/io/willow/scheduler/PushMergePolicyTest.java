@@ -2,6 +2,7 @@ package io.willow.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,17 @@ class PushMergePolicyTest {
     assertThat(groups).hasSize(groupCount);
     assertThat(groups.getFirst()).hasSize(groupSize);
     assertThat(groups.stream().flatMap(List::stream)).containsExactlyElementsOf(workers);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"64, 100, false", "65, 100, true", "400, 5600, false", "1000, 5600, true"})
+  void pushesOnlyAmongMoreWorkersThanOneStaysConnectedTo(
+      int workerCount, long poolMebibytes, boolean expected) {
+    List<TaskSlice> tasks = Collections.nCopies(workerCount, new TaskSlice.Partitions(0, 1, 1));
+    ClusterCapacity capacity =
+        new ClusterCapacity(workerCount, workerCount, workerCount * (poolMebibytes << 20));
+    PushMergePolicy policy = new PushMergePolicy(PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT, 2);
+    assertThat(policy.mayPush(new StageShape(1, tasks), workerCount, capacity)).isEqualTo(expected);
   }
 
   @Test

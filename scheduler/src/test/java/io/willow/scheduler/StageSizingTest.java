@@ -10,7 +10,7 @@ class StageSizingTest {
 
   @Test
   void mergesSmallPartitionsAndIsolatesHotOne() {
-    assertThat(sizing.mergePartitions(new long[] {10, 0, 20, 1L << 30, 5, 0}))
+    assertThat(sizing.mergePartitions(new long[] {10, 0, 20, 1L << 30, 5, 0}, 1))
         .containsExactly(
             new TaskSlice.Partitions(0, 3, 30),
             new TaskSlice.Partitions(3, 4, 1L << 30),
@@ -40,9 +40,9 @@ class StageSizingTest {
     long[] partitionBytes = LongStream.generate(() -> 1L << 20).limit(4_000).toArray();
     StageSizing small = new StageSizing(new ClusterCapacity(1, 4, 100L << 20), 1);
 
-    assertThat(small.withShuffleBytes(4_000L << 20, 3).mergePartitions(partitionBytes))
+    assertThat(small.withShuffleBytes(4_000L << 20, 3).mergePartitions(partitionBytes, 1))
         .hasSize(4_000);
-    assertThat(small.withShuffleBytes(4_000L << 20, 30).mergePartitions(partitionBytes))
+    assertThat(small.withShuffleBytes(4_000L << 20, 30).mergePartitions(partitionBytes, 1))
         .hasSizeBetween(300, 500);
   }
 

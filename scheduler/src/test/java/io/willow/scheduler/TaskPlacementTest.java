@@ -29,6 +29,19 @@ class TaskPlacementTest {
   }
 
   @Test
+  void underloadedWorkerNearTheInputIsChosenUnlessAnotherHasAnIdleCore() {
+    WorkerSlots near = new WorkerSlots("near", 1, 4, 1_000);
+    WorkerSlots far = new WorkerSlots("far", 1, 4, 1_000);
+    List.of(near, far).forEach(worker -> placement.setAccepting(worker, true));
+
+    for (WorkerSlots expected : List.of(near, far, near, far)) {
+      assertThat(placement.chooseUnderloadedWorker(_ -> true, near::equals)).isSameAs(expected);
+      placement.addTask(expected, DEMAND);
+    }
+    assertThat(placement.hasUnderloadedWorker()).isFalse();
+  }
+
+  @Test
   void overtakingTasksLeaveRoomForTheShareOfASecondQueue() {
     WorkerSlots worker = new WorkerSlots("odd", 3, 4, 1_000);
     placement.setAccepting(worker, true);

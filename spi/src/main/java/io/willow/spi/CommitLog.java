@@ -79,6 +79,14 @@ public interface CommitLog {
     return List.of();
   }
 
+  /**
+   * Returns whether another cluster may have a copy of the entry of the job's target, and so may
+   * need any file of that table: this one was restored, and its original may still run.
+   */
+  default boolean mayShareRecord() {
+    return false;
+  }
+
   /** Returns whether the job was cancelled during its pending commit. */
   default boolean isCancelled() {
     return false;

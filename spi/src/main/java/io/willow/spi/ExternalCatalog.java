@@ -17,7 +17,16 @@ public interface ExternalCatalog {
   /** The catalog of this name has the names without a catalog that Willow's own catalog lacks. */
   String DEFAULT_NAME = "spark_catalog";
 
+  /** The property of a table or view with the id of the job that has created it. */
+  String CREATOR_PROPERTY = "willow.creator";
+
   String getName();
+
+  /**
+   * Returns a text that differs between the table or view {@code name} and a later one of that
+   * name, or null if there is none. It is the {@link #CREATOR_PROPERTY}, if the entry has one.
+   */
+  @Nullable String findIdentity(String name);
 
   /**
    * Returns null for a view and for a name that does not exist.
@@ -52,6 +61,11 @@ public interface ExternalCatalog {
   }
 
   List<String> listDatabases();
+
+  /** Like {@link #listDatabases}, with the nested ones. */
+  default List<String> listAllDatabases() {
+    return listDatabases();
+  }
 
   /** Adds what the catalog chooses for a new table, such as its location, to {@code spec}. */
   default TableSpec resolveSpec(String name, TableSpec spec) {

@@ -3,6 +3,8 @@ package io.willow.spi;
 import io.willow.columnar.Schema;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The entry in Willow's replicated catalog of a table whose files are outside the cluster. Its size
@@ -26,12 +28,25 @@ public record TableRecord(
   public static final List<String> DIRECTORY_PROPERTIES =
       List.of(LOCATION, "write.data.path", "write.metadata.path");
 
+  /**
+   * Matches the properties with the directories that the table had before it was moved, in which
+   * its earlier files stay.
+   */
+  public static final Pattern FORMER_DIRECTORY_PROPERTY =
+      Pattern.compile("willow\\.former\\.\\d+\\.location");
+
   /** The property that changes whenever the table may lose rows or columns. */
   public static final String CONTENT_ID = "content_id";
 
-  /** Returns the values of the {@link #DIRECTORY_PROPERTIES}, except for a bare name. */
+  /**
+   * Returns the current and former directories among {@code properties}, except for a bare name.
+   */
   public static List<String> listDirectories(Map<String, String> properties) {
-    return DIRECTORY_PROPERTIES.stream()
+    return Stream.concat(
+            DIRECTORY_PROPERTIES.stream(),
+            properties.keySet().stream()
+                .filter(FORMER_DIRECTORY_PROPERTY.asMatchPredicate())
+                .sorted())
         .map(key -> properties.getOrDefault(key, ""))
         .filter(value -> value.contains("/"))
         .toList();

@@ -75,6 +75,13 @@ public interface TableSnapshot {
   Metadata getMetadata();
 
   /**
+   * Returns the directories of the table's files outside the cluster, without those of partitions.
+   */
+  default List<String> listDirectories() {
+    return TableRecord.listDirectories(getMetadata().properties());
+  }
+
+  /**
    * Returns the splits that may have matching rows, in row order and equally for every driver. The
    * stream is lazy, prunes partitions before it lists or reads them, and is closed by the caller.
    */

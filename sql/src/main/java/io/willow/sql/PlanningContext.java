@@ -104,17 +104,17 @@ public interface PlanningContext {
   }
 
   /** Returns the tables of a database in an outside catalog; empty for any other database. */
-  default List<String> listOutsideTables(String database) {
+  default List<String> listExternalTables(String database) {
     return List.of();
   }
 
-  /** Like {@link #listOutsideTables}, for the views among them. */
-  default List<String> listOutsideViews(String database) {
+  /** Like {@link #listExternalTables}, for the views among them. */
+  default List<String> listExternalViews(String database) {
     return List.of();
   }
 
   /** Returns the databases of all outside catalogs. */
-  default List<String> listOutsideDatabases() {
+  default List<String> listExternalDatabases() {
     return List.of();
   }
 

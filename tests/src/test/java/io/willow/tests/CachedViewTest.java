@@ -320,6 +320,19 @@ class CachedViewTest {
   }
 
   @Test
+  void cachedCharColumnIgnoresItsPadding() {
+    assertThat(
+            cluster.queryRows(
+                """
+                CREATE OR REPLACE TABLE cached_codes (code CHAR(4), size INT DEFAULT 7);
+                INSERT INTO cached_codes (code) VALUES ('a');
+                CACHE TABLE c AS TABLE cached_codes;
+                SELECT code, string(size) FROM c WHERE code = 'a'
+                """))
+        .containsExactly(List.of("a   ", "7"));
+  }
+
+  @Test
   void cachedRowsHaveNoFileName() {
     String cache = "CACHE TABLE c AS TABLE cached_source; ";
     assertThat(cluster.queryRows(cache + "SELECT input_file_name() FROM c"))

@@ -36,6 +36,11 @@ class CommandLineTest {
   }
 
   @Test
+  void versionNamesTheFeatureLevels() {
+    assertThat(cluster.runCommand("--version")).containsPattern("Feature levels \\d+ to \\d+");
+  }
+
+  @Test
   void runIdCoversTheVariablesOfHqlFiles(@TempDir Path directory) throws Exception {
     Files.writeString(
         directory.resolve("load.HQL"),

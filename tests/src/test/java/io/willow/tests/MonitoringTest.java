@@ -122,6 +122,21 @@ class MonitoringTest {
   }
 
   @Test
+  void eventsNameTheInputsOfACacheInsteadOfItsTable() {
+    cluster.queryRows(
+        """
+        CREATE TABLE cache_input AS SELECT id FROM range(5);
+        CACHE TABLE cached AS SELECT id + 1 AS id FROM cache_input;
+        CREATE TABLE cache_reader AS TABLE cached;
+        CREATE TABLE unrelated AS SELECT 1 AS id""");
+
+    assertThat(listDatasets(awaitEvent("cache_reader COMPLETE"), "inputs"))
+        .containsExactly("willow cache_input");
+    assertThat(listDatasets(awaitEvent("unrelated COMPLETE"), "inputs")).isEmpty();
+    assertThat(EVENTS.values().toString()).doesNotContain("$cache_");
+  }
+
+  @Test
   void eventOutlastsAnOutageOfTheReceiver() {
     receiverStatus = 503;
     cluster.queryRows("CREATE TABLE delayed AS SELECT 1 AS id");

@@ -1,11 +1,11 @@
 package io.willow.worker;
 
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.data.ConnectionPool;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.RpcServer;
 import io.willow.rpc.transport.Transport;
-import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.store.BackupTransfers;
 import io.willow.worker.store.BlockStore;
@@ -81,6 +81,7 @@ final class DataService implements RpcServer.Handler {
   private void serveRequest(DataRequest request, Connection connection) throws IOException {
     switch (request) {
       case DataRequest.FetchShuffle fetch -> shuffle.serveFetch(fetch, connection);
+      case DataRequest.FetchShuffleWithDictionary fetch -> shuffle.serveFetch(fetch, connection);
       case DataRequest.PushShuffle push -> shuffle.pushMerger().servePush(push, connection);
       case DataRequest.ForwardOutput forward -> shuffle.serveForward(forward, connection);
       case DataRequest.FetchDictionary fetch -> shuffle.serveDictionary(fetch, connection);

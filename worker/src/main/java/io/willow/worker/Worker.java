@@ -19,16 +19,16 @@ import io.willow.rpc.control.DiskId;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
+import io.willow.rpc.data.ConnectionPool;
 import io.willow.rpc.transport.RpcServer;
 import io.willow.rpc.transport.Transport;
 import io.willow.worker.disk.DataDisk;
 import io.willow.worker.disk.DataDisks;
-import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.store.BackupTransfers;
 import io.willow.worker.store.BlockMaintenance;
 import io.willow.worker.store.BlockStore;
-import io.willow.worker.store.DiskAdoption;
+import io.willow.worker.store.DiskReattachment;
 import io.willow.worker.task.CrashRecorder;
 import io.willow.worker.task.EventSink;
 import io.willow.worker.task.TaskEnvironment;
@@ -72,7 +72,7 @@ public final class Worker implements AutoCloseable {
   private final TaskEnvironment environment;
   private final TaskService tasks;
   private final BlockMaintenance maintenance;
-  private final DiskAdoption adoption;
+  private final DiskReattachment adoption;
   private final boolean isRestored;
   private volatile @Nullable String conflict;
   private final List<String> allowedPaths;
@@ -133,7 +133,7 @@ public final class Worker implements AutoCloseable {
             "worker.scrub.interval-seconds", BlockMaintenance.DEFAULT_SCRUB_INTERVAL.toSeconds());
     maintenance =
         new BlockMaintenance(environment.blocks(), Duration.ofSeconds(scrubIntervalSeconds));
-    adoption = new DiskAdoption(environment.blocks(), disks);
+    adoption = new DiskReattachment(environment.blocks(), disks);
     isRestored = config.getBoolean("worker.restored") && !ProcessReplacement.isReplacement();
     allowedPaths = config.allowedPaths();
     int maxConnections =

@@ -101,7 +101,8 @@ class WorkerTest {
               1,
               false,
               false,
-              new byte[] {42}));
+              new byte[] {42},
+              1));
       channel.send(
           new WorkerCommand.StartTasks(
               JOB_ID,

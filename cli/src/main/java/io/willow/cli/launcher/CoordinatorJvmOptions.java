@@ -8,6 +8,12 @@ final class CoordinatorJvmOptions {
   private static final long LOW_LATENCY_HEAP_BYTES = 4L << 30;
 
   /**
+   * Holds the young generation and 70 MB of live objects below G1's threshold for marking, which
+   * would otherwise run continuously. Regions that are never used do not become resident.
+   */
+  private static final long INITIAL_HEAP_BYTES = 160 << 20;
+
+  /**
    * For a coordinator that shares its cores and memory with a few workers. The serial collector
    * would grow the heap to its maximum; see journal/fault-testing.md.
    */
@@ -19,18 +25,29 @@ final class CoordinatorJvmOptions {
           "-XX:ParallelGCThreads=" + Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8),
           "-XX:ConcGCThreads=1",
           "-XX:MaxTenuringThreshold=2",
-          "-XX:GCTimeRatio=4",
+          // G1 scales this by the heap's share of its maximum. With a ratio of 4 it expands 120 MB
+          // once pauses take 2%, so the resident size follows the load; see journal/soak.md.
+          "-XX:GCTimeRatio=1",
           // The coordinator requests a collection periodically; see journal/resident-size.md.
           "-XX:+ExplicitGCInvokesConcurrent",
           "-XX:MaxHeapFreeRatio=55",
-          "-Xms96m",
           "-Xmn48m",
-          "-XX:TieredStopAtLevel=1",
           // Most code runs once per job, and by default stays interpreted for 200 jobs; see
           // journal/job-latency.md.
           "-XX:Tier3InvocationThreshold=10",
           "-XX:Tier3MinInvocationThreshold=5",
           "-XX:Tier0InvokeNotifyFreqLog=2");
+
+  /**
+   * Only code from C2 has the processor's AES and GHASH instructions. Each of its threads can take
+   * about 35 MB during a compilation, so their number is capped.
+   */
+  private static final List<String> ENCRYPTING_COMPILER_FLAGS =
+      List.of(
+          "-XX:CICompilerCount="
+              + Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 8, 2, 6),
+          "-XX:CompileCommand=quiet",
+          WorkerCompilerOptions.EARLY_CIPHER_COMPILATION_FLAG);
 
   /**
    * For a large cluster, where each collection pause leaves many task slots empty. So does the
@@ -41,7 +58,9 @@ final class CoordinatorJvmOptions {
 
   private CoordinatorJvmOptions() {}
 
-  static List<String> getFlags(long heapBytes, List<String> aotCacheFlags) {
+  /** {@code encryptsTraffic} is whether TLS may carry the cluster's messages or files. */
+  static List<String> getFlags(
+      long heapBytes, boolean encryptsTraffic, List<String> aotCacheFlags) {
     List<String> flags =
         new ArrayList<>(
             List.of(
@@ -64,6 +83,9 @@ final class CoordinatorJvmOptions {
       flags.add("-Xms" + (heapBytes >> 20) + "m");
     } else {
       flags.addAll(SMALL_FOOTPRINT_FLAGS);
+      flags.add("-Xms" + (Math.min(heapBytes, INITIAL_HEAP_BYTES) >> 20) + "m");
+      flags.addAll(
+          encryptsTraffic ? ENCRYPTING_COMPILER_FLAGS : List.of("-XX:TieredStopAtLevel=1"));
       flags.addAll(aotCacheFlags);
     }
     return flags;

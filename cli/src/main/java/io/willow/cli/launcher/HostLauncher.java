@@ -419,6 +419,7 @@ public final class HostLauncher {
     List<String> flags =
         CoordinatorJvmOptions.getFlags(
             readStartSettings().coordinatorHeapBytes(),
+            encryptsTraffic(),
             settings.aotCacheMode().listFlags(NodeProgram.COORDINATOR));
     getProcess(address.id())
         .start(NodeProgram.COORDINATOR, flags, configuration, 0, /* hasLowPriority= */ false);
@@ -450,7 +451,7 @@ public final class HostLauncher {
     List<String> flags =
         new ArrayList<>(options.listFlags(settings.aotCacheMode().listFlags(NodeProgram.WORKER)));
     flags.addAll(KernelCompileCommands.listFlags());
-    if (directory.usesTls() || settings.allowedPaths().contains("://")) {
+    if (encryptsTraffic()) {
       flags.add(WorkerCompilerOptions.EARLY_CIPHER_COMPILATION_FLAG);
     }
     flags.addAll(settings.workerJvmOptions());
@@ -458,6 +459,10 @@ public final class HostLauncher {
     long cgroupLimitBytes = dataDirectories.isAnyMemoryBacked(id) ? 0 : fitted.workerMemoryBytes();
     getProcess(id)
         .start(NodeProgram.WORKER, flags, configuration, cgroupLimitBytes, mayStarveCoordinator());
+  }
+
+  private boolean encryptsTraffic() {
+    return directory.usesTls() || settings.allowedPaths().contains("://");
   }
 
   private static String joinPaths(List<Path> paths) {

@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The inclusive range of feature levels that the nodes of this installation support. */
-record ReleaseLevels(int min, int max) {
+public record ReleaseLevels(int min, int max) {
   /** Asks the jars that a node would load, which are not on the command line's class path. */
-  static ReleaseLevels load() throws IOException {
+  public static ReleaseLevels load() throws IOException {
     List<URL> urls = new ArrayList<>();
     for (Path jar : NodeProgram.WORKER.listJars()) {
       urls.add(jar.toUri().toURL());

@@ -41,7 +41,7 @@ record WorkerCompilerOptions(long limitBytes, int cores) {
           "io.willow.memory.pool.PoolLock::call",
           "io.willow.memory.pool.PagePool::*",
           "io.willow.memory.pool.FrameTable::*",
-          "io.willow.memory.pool.SpanAllocator::*",
+          "io.willow.memory.pool.PoolAllocator::*",
           "io.willow.memory.spill.DiskReader::*",
           "io.willow.memory.spill.DiskWriter::*",
           "io.willow.worker.store.BlockDirectory::*",
@@ -54,7 +54,7 @@ record WorkerCompilerOptions(long limitBytes, int cores) {
           "io.willow.exec.aggregate.GroupTable::lookUp",
           "io.willow.exec.sort.SortBuffer::*",
           "io.willow.columnar.sort.InCacheSorter::sort",
-          "io.willow.format.parquet.write.PageSpool::*");
+          "io.willow.format.parquet.write.CompressedPageBuffer::*");
 
   /**
    * Threads in C1 code contend for its profiling counters, which slows each iteration and loses

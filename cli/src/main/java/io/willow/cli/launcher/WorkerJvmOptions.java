@@ -84,9 +84,12 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls, bool
     boolean isParallel = cores >= 8 && limitBytes >= 8192 * MEGABYTE;
     long heapMegabytes = getHeapBytes() / MEGABYTE;
     // A pause grows with the page handles that survive it, and so with the young generation.
-    long youngMegabytes = Math.min(heapMegabytes / 4, isParallel ? 8L * cores : 32);
+    long youngMegabytes = Math.min(heapMegabytes / 4, isParallel ? 16L * cores : 32);
     return List.of(
         isParallel ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+        // Few objects survive, so waking more threads or copying them again only lengthens a pause.
+        "-XX:ParallelGCThreads=" + Math.min(cores, 8),
+        "-XX:MaxTenuringThreshold=" + (isParallel ? 1 : 15),
         "-XX:-UseAdaptiveSizePolicy",
         "-Xms" + (isSmall() ? youngMegabytes + heapMegabytes / 3 : heapMegabytes) + "m",
         "-Xmx" + (heapMegabytes + EXTRA_HEAP_MEGABYTES) + "m",

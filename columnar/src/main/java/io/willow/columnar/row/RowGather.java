@@ -1,7 +1,6 @@
 package io.willow.columnar.row;
 
 import io.willow.columnar.Batch;
-import io.willow.columnar.PhysicalType;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
@@ -55,14 +54,25 @@ public final class RowGather {
 
   public static Vector gatherColumn(
       RowLayout layout, int column, long rows, int count, Scratch scratch) {
-    int nullBits = unionBytes(rows, count, layout.getNullByteOffset(column));
-    return gatherVector(layout, column, nullBits, rows, count, scratch);
+    Vector values = gatherNonNullColumn(layout, column, rows, count, scratch);
+    long validity = scratch.allocate(Validity.byteSize(count));
+    int nullByteOffset = layout.getNullByteOffset(column);
+    long anyNulls = 0;
+    for (int start = 0; start < count; start += Long.SIZE) {
+      int wordRows = Math.min(Long.SIZE, count - start);
+      long nulls = getNullWord(LongArrays.slice(rows, start), wordRows, nullByteOffset, column & 7);
+      NativeMemory.putLong(validity + (start >>> 3), ~nulls);
+      anyNulls |= nulls;
+    }
+    return anyNulls == 0 ? values : Vector.flat(values.type(), values.values(), validity);
   }
 
   /** Like {@link #gatherColumn}, but saves a pass if the caller knows that no value is NULL. */
   public static Vector gatherNonNullColumn(
       RowLayout layout, int column, long rows, int count, Scratch scratch) {
-    return gatherVector(layout, column, 0, rows, count, scratch);
+    long values = scratch.allocate((long) count * layout.getPhysicalType(column).byteWidth());
+    gatherValues(layout, column, rows, count, values);
+    return Vector.flat(layout.getTypes().get(column), values, 0);
   }
 
   /** Returns the row count at which a gathered batch fills a producer's share of the scratch. */
@@ -72,25 +82,6 @@ public final class RowGather {
       rowBytes += layout.getPhysicalType(column).byteWidth();
     }
     return Math.clamp(scratch.capacityBytes() / 8 / rowBytes, 1, Batch.MAX_ROWS);
-  }
-
-  private static Vector gatherVector(
-      RowLayout layout, int column, int nullBits, long rows, int count, Scratch scratch) {
-    PhysicalType type = layout.getPhysicalType(column);
-    long values = scratch.allocate((long) count * type.byteWidth());
-    gatherValues(layout, column, rows, count, values);
-    long validity = 0;
-    int nullBit = column & 7;
-    if (((nullBits >>> nullBit) & 1) != 0) {
-      validity = scratch.allocate(Validity.byteSize(count));
-      int nullByteOffset = layout.getNullByteOffset(column);
-      for (int start = 0; start < count; start += Long.SIZE) {
-        int wordRows = Math.min(Long.SIZE, count - start);
-        long nulls = getNullWord(LongArrays.slice(rows, start), wordRows, nullByteOffset, nullBit);
-        NativeMemory.putLong(validity + (start >>> 3), ~nulls);
-      }
-    }
-    return Vector.flat(layout.getTypes().get(column), values, validity);
   }
 
   private static void gatherValues(
@@ -115,9 +106,9 @@ public final class RowGather {
 
   private static long getNullWord(long rows, int count, int offset, int nullBit) {
     long word = 0;
-    for (int index = 0; index < count; index++) {
-      long isNull = (NativeMemory.getByte(LongArrays.get(rows, index) + offset) >>> nullBit) & 1L;
-      word |= isNull << index;
+    for (int index = count - 1; index >= 0; index--) {
+      word =
+          2 * word + ((NativeMemory.getByte(LongArrays.get(rows, index) + offset) >>> nullBit) & 1);
     }
     return word;
   }

@@ -18,13 +18,13 @@ import org.apache.spark.connect.proto.Relation;
  */
 public record Checkpoint(String table, List<String> columnNames) {
   public static Checkpoint create(String key, List<String> columnNames) {
-    return new Checkpoint(CacheOwner.SESSION.deriveTableName(key), columnNames);
+    return new Checkpoint(CacheOwner.CHECKPOINT.deriveTableName(key), columnNames);
   }
 
   public static Checkpoint parseId(String id) {
     List<String> parts =
         Lists.map(List.of(id.split(",", -1)), part -> URLDecoder.decode(part, UTF_8));
-    if (!CacheOwner.SESSION.ownsTable(parts.getFirst())) {
+    if (!CacheOwner.CHECKPOINT.ownsTable(parts.getFirst())) {
       throw PlanErrors.createInvalid("The id " + id + " is not that of a checkpoint");
     }
     return new Checkpoint(parts.getFirst(), parts.subList(1, parts.size()));

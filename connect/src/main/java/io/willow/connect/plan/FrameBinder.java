@@ -104,6 +104,19 @@ record FrameBinder(StepBinder binder, PlanIndex index, @Nullable ColumnReference
             new OrderedQuery(NO_SPAN, selectRows(ordered, List.of()), List.of(), limit, offset)));
   }
 
+  /** Changes no row. See {@link OrderedQuery#isRepartitioned}. */
+  Frame markRepartitioned(Frame input) {
+    return input.withRows(
+        bindNode(
+            new OrderedQuery(
+                NO_SPAN,
+                selectRows(input, List.of()),
+                List.of(),
+                null,
+                null,
+                /* isRepartitioned= */ true)));
+  }
+
   private BoundQuery bindNode(RelationNode node) {
     return (BoundQuery) binder.bindStep(node).binding();
   }

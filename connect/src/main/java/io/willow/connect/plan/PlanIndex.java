@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.apache.spark.connect.proto.CallFunction;
 import org.apache.spark.connect.proto.Expression;
+import org.apache.spark.connect.proto.LateralJoin;
 import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.SQL;
 import org.apache.spark.connect.proto.WithRelations;
@@ -39,9 +40,18 @@ import org.jspecify.annotations.Nullable;
  * text, since the binder tells random calls, subqueries and lateral aliases apart by their spans.
  */
 public final class PlanIndex {
+  /** A write to a table that only a subquery reads does not refresh a cache. */
+  private record Source(Node node, int subqueryDepth) {}
+
+  /** The indexes in {@link #sources} of a relation's own, and the depth of that relation. */
+  private record SourceRange(int start, int end, int subqueryDepth) {}
+
   final SessionSettings settings;
   private final Session session;
-  private final List<Node> sources = new ArrayList<>();
+  private final CachedFrames frames;
+  private final List<Source> sources = new ArrayList<>();
+  private final IdentityHashMap<Relation, SourceRange> sourceRanges = new IdentityHashMap<>();
+  private final IdentityHashMap<Relation, String> cachedNames = new IdentityHashMap<>();
   private final IdentityHashMap<Message, Span> spans = new IdentityHashMap<>();
   private final IdentityHashMap<Message, Node> parsedNodes = new IdentityHashMap<>();
   private final IdentityHashMap<Relation, List<RelationNode>> readTables = new IdentityHashMap<>();
@@ -52,6 +62,7 @@ public final class PlanIndex {
   private final @Nullable Long sessionSeed;
   private final boolean isView;
   private int position;
+  private int subqueryDepth;
 
   /** The seed of the current DataFrame's next fragment of SQL text. */
   private @Nullable Long fragmentSeed;
@@ -63,7 +74,13 @@ public final class PlanIndex {
    * spark.sql} when its result becomes a view. Here they derive from {@code sessionSeed} and the
    * DataFrame's plan id.
    */
-  PlanIndex(Session session, int firstPosition, @Nullable Long sessionSeed, boolean isView) {
+  PlanIndex(
+      Session session,
+      CachedFrames frames,
+      int firstPosition,
+      @Nullable Long sessionSeed,
+      boolean isView) {
+    this.frames = frames;
     this.sessionSeed = sessionSeed;
     this.isView = isView;
     this.session = session;
@@ -87,7 +104,7 @@ public final class PlanIndex {
     addMessage(relation);
     return new DeferredQuery(
         new Span(start, position++),
-        List.copyOf(sources.subList(sourceCount, sources.size())),
+        listSourcesFrom(sourceCount),
         binder -> {
           var outputs =
               new RelationTranslator(new FrameBinder(binder, this, null))
@@ -96,9 +113,71 @@ public final class PlanIndex {
         });
   }
 
+  private List<Node> listSourcesFrom(int startIndex) {
+    Set<Node> direct = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<Node> nested = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<Node> nodes = new ArrayList<>();
+    for (Source source : sources.subList(startIndex, sources.size())) {
+      if (source.subqueryDepth == subqueryDepth) {
+        if (direct.add(source.node)) {
+          nodes.add(source.node);
+        }
+      } else if (nested.add(source.node)) {
+        nodes.add(
+            new ExpressionNode.Exists(
+                Syntax.NO_SPAN,
+                new DeferredQuery(
+                    Syntax.NO_SPAN,
+                    List.of(source.node),
+                    _ -> {
+                      throw new IllegalStateException("The sources of a query are not bound");
+                    })));
+      }
+    }
+    return nodes;
+  }
+
+  private void addSource(Node node) {
+    sources.add(new Source(node, subqueryDepth));
+  }
+
+  private void addSubquery(Relation subquery) {
+    subqueryDepth++;
+    addMessage(subquery);
+    subqueryDepth--;
+  }
+
+  /** Defines the hidden view of {@code relation} if it is cached. Its sources are the last ones. */
+  private void addCachedFrame(Relation relation, int sourceIndex) {
+    DeferredQuery query =
+        new DeferredQuery(
+            getSpan(relation),
+            listSourcesFrom(sourceIndex),
+            binder ->
+                binder.keepInputOrder(
+                    CachedRows.selectStoredColumns(
+                        new RelationTranslator(new FrameBinder(binder, this, null))
+                            .translateRelation(relation))));
+    if (frames.findCachedName(relation, query) instanceof String name) {
+      cachedNames.put(relation, name);
+      session.defineFrame(name, query);
+      addSource(new RelationNode.TableName(Syntax.NO_SPAN, List.of(name)));
+    }
+  }
+
+  /** Returns the hidden view of {@code relation}, or null if it is not cached. */
+  @Nullable String findCachedName(Relation relation) {
+    return cachedNames.isEmpty() ? null : cachedNames.get(getFirstOccurrence(relation));
+  }
+
   void addMessage(Message message) {
     if (message instanceof Relation relation
-        && firstOccurrences.putIfAbsent(relation, relation) != null) {
+        && firstOccurrences.putIfAbsent(relation, relation) instanceof Relation first) {
+      SourceRange range = requireNonNull(sourceRanges.get(first));
+      for (Source source : List.copyOf(sources.subList(range.start, range.end))) {
+        sources.add(
+            new Source(source.node, source.subqueryDepth - range.subqueryDepth + subqueryDepth));
+      }
       // Without a plan id, equal relations are different DataFrames that need no more spans.
       if (relation.getCommon().hasPlanId()) {
         repeatedRelations.add(relation);
@@ -106,6 +185,7 @@ public final class PlanIndex {
       return;
     }
     int start = position++;
+    int sourceIndex = sources.size();
     Long outerSeed = fragmentSeed;
     if (message instanceof Relation relation) {
       fragmentSeed =
@@ -134,7 +214,7 @@ public final class PlanIndex {
                         Checkpoint.parseId(relation.getCachedRemoteRelation().getRelationId())
                             .getTableParts()));
         readTables.put(relation, tables);
-        sources.addAll(tables);
+        tables.forEach(this::addSource);
       }
       case Relation relation when isSql(relation) -> {
         if (!(parseSql(relation, /* beginsStatement= */ false)
@@ -143,24 +223,35 @@ public final class PlanIndex {
         }
         addParsedNode(relation, select.query());
       }
+      case WithRelations with -> {
+        addMessage(with.getRoot());
+        for (Relation reference : with.getReferencesList()) {
+          subqueriesByPlanId.put(reference.getCommon().getPlanId(), reference);
+          addSubquery(reference);
+        }
+      }
+      case LateralJoin join -> {
+        addMessage(join.getLeft());
+        addSubquery(join.getRight());
+        addMessage(join.getJoinCondition());
+      }
       default -> {
         if (message instanceof Expression.UnresolvedFunction call) {
           addFunction(call.getFunctionName(), call.getArgumentsCount());
         } else if (message instanceof CallFunction call) {
           addFunction(call.getFunctionName(), call.getArgumentsCount());
-        } else if (message instanceof WithRelations with) {
-          with.getReferencesList()
-              .forEach(
-                  reference ->
-                      subqueriesByPlanId.put(reference.getCommon().getPlanId(), reference));
         }
         Messages.listChildren(message).forEach(this::addMessage);
       }
     }
-    if (message instanceof Relation) {
-      fragmentSeed = outerSeed;
-    }
     spans.put(message, new Span(start, position++));
+    if (message instanceof Relation relation) {
+      fragmentSeed = outerSeed;
+      if (frames.mayBeCached(relation)) {
+        addCachedFrame(relation, sourceIndex);
+      }
+      sourceRanges.put(relation, new SourceRange(sourceIndex, sources.size(), subqueryDepth));
+    }
   }
 
   /** A job needs the persistent functions that it calls in its snapshot, as it does tables. */
@@ -171,13 +262,13 @@ public final class PlanIndex {
             Collections.nCopies(argumentCount, Syntax.NULL),
             /* isDistinct= */ false)
         instanceof ExpressionNode.FunctionCall call) {
-      sources.add(call);
+      addSource(call);
     }
   }
 
   private void addParsedNode(Message message, Node node) {
     parsedNodes.put(message, node);
-    sources.add(node);
+    addSource(node);
   }
 
   private FragmentParser createParser(String text) {
@@ -239,7 +330,7 @@ public final class PlanIndex {
     List<CommonTable> tables = new ArrayList<>();
     for (Relation reference : relation.getWithRelations().getReferencesList()) {
       // The query is a source of the WITH, which also hides its name.
-      PlanIndex own = new PlanIndex(session, position, sessionSeed, isView);
+      PlanIndex own = new PlanIndex(session, frames, position, sessionSeed, isView);
       tables.add(
           new CommonTable(
               reference.getSubqueryAlias().getAlias().toLowerCase(Locale.ROOT),
@@ -275,7 +366,9 @@ public final class PlanIndex {
 
   /** Returns whether anything but its one reader refers to {@code relation}. */
   boolean isReferenced(Relation relation) {
-    return isRepeated(relation) || referencedPlanIds.contains(relation.getCommon().getPlanId());
+    return isRepeated(relation)
+        || findCachedName(relation) != null
+        || referencedPlanIds.contains(relation.getCommon().getPlanId());
   }
 
   boolean isRepeated(Relation relation) {

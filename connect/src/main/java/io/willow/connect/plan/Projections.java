@@ -27,16 +27,22 @@ import org.apache.spark.connect.proto.WithColumnsRenamed;
 /** Translates the operations that add, drop or rename columns. */
 record Projections(RelationTranslator relations, FrameBinder binder) {
   Frame translateProject(Project project) {
-    Frame input =
-        project.hasInput()
-            ? relations.translateRelation(project.getInput())
-            : binder.bindRelation(new InlineTable(NO_SPAN, List.of(Syntax.NULL)));
+    return project.hasInput()
+        ? relations.bindWithDroppedColumns(project.getInput(), input -> selectItems(input, project))
+        : selectItems(binder.bindRelation(new InlineTable(NO_SPAN, List.of(Syntax.NULL))), project);
+  }
+
+  private Frame selectItems(Frame input, Project project) {
     return binder.project(
         input, binder.createTranslator(input).translateItems(project.getExpressionsList()));
   }
 
   Frame translateWithColumns(WithColumns operation) {
-    Frame input = relations.translateRelation(operation.getInput());
+    return relations.bindWithDroppedColumns(
+        operation.getInput(), input -> addColumns(input, operation));
+  }
+
+  private Frame addColumns(Frame input, WithColumns operation) {
     Map<String, ExpressionNode> itemsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     List<ExpressionNode> addedItems = new ArrayList<>();
     for (Expression.Alias alias : operation.getAliasesList()) {

@@ -4,18 +4,33 @@ import static io.willow.connect.plan.Syntax.NO_SPAN;
 import static io.willow.connect.plan.Syntax.createCall;
 import static io.willow.connect.plan.Syntax.createLong;
 
+import com.google.protobuf.Message;
+import io.willow.columnar.WillowException;
+import io.willow.sql.binder.BoundQuery;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.RelationNode;
 import io.willow.sql.syntax.RelationNode.BoundRelation;
 import io.willow.sql.syntax.RelationNode.TableFunction;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
+import org.apache.spark.connect.proto.Hint;
 import org.apache.spark.connect.proto.Range;
 import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.UnresolvedTableValuedFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Translates a DataFrame from its leaves upward, binding each operation before the next. */
-record RelationTranslator(FrameBinder binder) {
+/**
+ * Translates a DataFrame from its leaves upward, binding each operation before the next.
+ *
+ * @param ignoredCaches the hidden views of cached DataFrames that are to be evaluated
+ */
+record RelationTranslator(FrameBinder binder, List<String> ignoredCaches) {
+  RelationTranslator(FrameBinder binder) {
+    this(binder, List.of());
+  }
+
   BoundRelation translateOutputs(Relation relation) {
     Frame frame = translateRelation(relation);
     return frame.withColumns(frame.listOutputs()).toNode();
@@ -31,9 +46,46 @@ record RelationTranslator(FrameBinder binder) {
                 .bindDefinition(
                     binder.index().getSpan(relation), () -> translateOperation(relation))
             : translateOperation(relation);
+    if (binder.index().findCachedName(relation) instanceof String name
+        && !ignoredCaches.contains(name)
+        && binder.binder().findCachedRows(name) instanceof BoundRelation stored) {
+      frame = CachedRows.replaceRows(frame, (BoundQuery) stored.binding());
+    }
     return relation.getCommon().hasPlanId()
         ? frame.withPlanId(relation.getCommon().getPlanId())
         : frame;
+  }
+
+  /**
+   * Applies {@code operation}, which can name {@code _metadata} or the dropped columns of {@code
+   * input}. A cache lacks those, so as in Spark such an operation does not read it.
+   */
+  Frame bindWithDroppedColumns(Relation input, UnaryOperator<Frame> operation) {
+    Frame frame = translateRelation(input);
+    try {
+      return operation.apply(frame);
+    } catch (WillowException error) {
+      if (!(findNearestCache(input) instanceof String name)) {
+        throw error;
+      }
+      return new RelationTranslator(binder, Lists.concat(ignoredCaches, List.of(name)))
+          .bindWithDroppedColumns(input, operation);
+    }
+  }
+
+  private @Nullable String findNearestCache(Relation input) {
+    if (binder.index().findCachedName(input) instanceof String name
+        && !ignoredCaches.contains(name)) {
+      return name;
+    }
+    List<Message> inputs =
+        Messages.listChildren(input).stream()
+            .flatMap(operation -> Messages.listChildren(operation).stream())
+            .filter(Relation.class::isInstance)
+            .toList();
+    return inputs.size() == 1 || input.hasWithRelations()
+        ? findNearestCache((Relation) inputs.getFirst())
+        : null;
   }
 
   private Frame translateOperation(Relation relation) {
@@ -70,10 +122,14 @@ record RelationTranslator(FrameBinder binder) {
                   relation.getUnresolvedTableValuedFunction(), binder.createTranslator()));
       case WITH_RELATIONS -> translateRelation(relation.getWithRelations().getRoot());
       // Willow chooses partitions and join methods from the data's sizes.
-      case HINT -> translateRelation(relation.getHint().getInput());
-      case REPARTITION -> translateRelation(relation.getRepartition().getInput());
+      case HINT ->
+          translateLayout(relation.getHint().getInput(), choosesPartitions(relation.getHint()));
+      case REPARTITION ->
+          translateLayout(
+              relation.getRepartition().getInput(),
+              relation.getRepartition().getNumPartitions() == 1);
       case REPARTITION_BY_EXPRESSION ->
-          translateRelation(relation.getRepartitionByExpression().getInput());
+          translateLayout(relation.getRepartitionByExpression().getInput(), true);
       case PROJECT -> projections.translateProject(relation.getProject());
       case WITH_COLUMNS -> projections.translateWithColumns(relation.getWithColumns());
       case WITH_COLUMNS_RENAMED -> projections.translateRenames(relation.getWithColumnsRenamed());
@@ -112,6 +168,23 @@ record RelationTranslator(FrameBinder binder) {
       case FREQ_ITEMS -> statistics.translateFrequentItems(relation.getFreqItems());
       default -> throw PlanErrors.createUnsupported(relation.getRelTypeCase());
     };
+  }
+
+  /**
+   * With {@code choosesPartitions}, a user function could rely on which rows Spark keeps together.
+   */
+  private Frame translateLayout(Relation input, boolean choosesPartitions) {
+    Frame frame = translateRelation(input);
+    return choosesPartitions ? binder.markRepartitioned(frame) : frame;
+  }
+
+  private static boolean choosesPartitions(Hint hint) {
+    return hint.getName().matches("(?i)coalesce|repartition(_by_range)?|rebalance")
+        && hint.getParametersList().stream()
+            .anyMatch(
+                parameter ->
+                    !parameter.getLiteral().hasInteger()
+                        || parameter.getLiteral().getInteger() == 1);
   }
 
   private Frame translateRange(Range range) {

@@ -36,12 +36,14 @@ record RowSelections(RelationTranslator relations, FrameBinder binder) {
     if (filter.getInput().hasAggregate() && hasAggregate(filter.getCondition())) {
       return extendAggregate(filter.getInput(), filter.getCondition(), List.of());
     }
-    Frame input = relations.translateRelation(filter.getInput());
-    return binder.filter(
-        input,
-        binder
-            .createTranslator(input.restoreDroppedColumns())
-            .translateValue(filter.getCondition()));
+    return relations.bindWithDroppedColumns(
+        filter.getInput(),
+        input ->
+            binder.filter(
+                input,
+                binder
+                    .createTranslator(input.restoreDroppedColumns())
+                    .translateValue(filter.getCondition())));
   }
 
   /** A sort within partitions is a total one, since no operation can observe a partition. */
@@ -50,7 +52,10 @@ record RowSelections(RelationTranslator relations, FrameBinder binder) {
         && sort.getOrderList().stream().anyMatch(order -> hasAggregate(order.getChild()))) {
       return extendAggregate(sort.getInput(), null, sort.getOrderList());
     }
-    Frame input = relations.translateRelation(sort.getInput());
+    return relations.bindWithDroppedColumns(sort.getInput(), input -> sortFrame(input, sort));
+  }
+
+  private Frame sortFrame(Frame input, Sort sort) {
     ExpressionTranslator expressions = binder.createTranslator(input.restoreDroppedColumns());
     List<SortItem> order = new ArrayList<>();
     for (SortItem item : Lists.map(sort.getOrderList(), expressions::translateSortItem)) {

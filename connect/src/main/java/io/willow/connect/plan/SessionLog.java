@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.session.CachedViews;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,6 +81,29 @@ public record SessionLog(List<Message> entries) {
           "The stored Spark Connect session is malformed: " + e.getMessage());
     }
     return new SessionLog(entries);
+  }
+
+  /** They are one entry, which overrides the effects of the others on the caches. */
+  public CachedViews getCachedViews() {
+    return entries.reversed().stream()
+        .filter(SessionLog::isCacheEntry)
+        .findFirst()
+        .map(entry -> CachedViews.parseValue(((KeyValue) entry).getValue()))
+        .orElse(CachedViews.EMPTY);
+  }
+
+  public SessionLog withCachedViews(CachedViews views) {
+    List<Message> changed = new ArrayList<>(entries);
+    changed.removeIf(SessionLog::isCacheEntry);
+    if (!views.entries().isEmpty()) {
+      changed.add(
+          KeyValue.newBuilder().setKey(CachedViews.SETTING).setValue(views.formatValue()).build());
+    }
+    return new SessionLog(changed);
+  }
+
+  static boolean isCacheEntry(Message entry) {
+    return entry instanceof KeyValue setting && setting.getKey().equals(CachedViews.SETTING);
   }
 
   /** Returns the log with {@code entry}, and without the entries that no longer have an effect. */
@@ -204,7 +228,7 @@ public record SessionLog(List<Message> entries) {
     return words;
   }
 
-  private static Set<String> splitWords(String text) {
+  static Set<String> splitWords(String text) {
     return text.isEmpty()
         ? Set.of()
         : Arrays.stream(text.toLowerCase(Locale.ROOT).split("\\W+"))

@@ -30,12 +30,16 @@ public final class SessionReplay {
   private int position = 2;
 
   private @Nullable Long randomSeed;
-  private CachedViews latestCachedViews = CachedViews.EMPTY;
+  private final CachedFrames frames;
 
   /** {@code parameters} are the settings that the session starts with. */
   public SessionReplay(List<Message> entries, Map<String, String> parameters) {
     session = StatementParser.createSession(parameters);
+    CachedViews cachedViews = new SessionLog(entries).getCachedViews();
+    frames = new CachedFrames(session, cachedViews);
     entries.forEach(this::tryApplyEntry);
+    session.takeEagerView();
+    session.setCachedViews(cachedViews);
   }
 
   public Session getSession() {
@@ -54,6 +58,9 @@ public final class SessionReplay {
 
   /** Returns false, and changes nothing, if {@code entry} is a job or drops a missing view. */
   public boolean tryApplyEntry(Message entry) {
+    if (SessionLog.isCacheEntry(entry)) {
+      return true;
+    }
     if (entry instanceof KeyValue setting) {
       if (setting.getKey().equals(SessionLog.RANDOM_SEED_KEY)) {
         randomSeed = Hashing.hashLong(Long.parseLong(setting.getValue()));
@@ -68,26 +75,44 @@ public final class SessionReplay {
     PlanIndex index = beginPlan(plan);
     boolean isApplied = tryApplyPlan(plan, index);
     position = index.getEndPosition();
-    // CACHE TABLE is only a hint here, like cache().
-    latestCachedViews = session.getCachedViews();
-    session.setCachedViews(CachedViews.EMPTY);
+    frames.recordDefinitions(plan);
     return isApplied;
   }
 
-  /** Returns the quoted names of the views that the latest applied plan has asked to cache. */
-  public List<String> listCachedViews() {
-    return Lists.map(
-        latestCachedViews.entries(),
-        entry -> String.join(".", Lists.map(entry.listNameParts(), TableScope::quoteName)));
+  /** Returns the name that {@code frame} has in {@link CachedViews} once it is cached. */
+  public String formatCacheName(Relation frame) {
+    Relation relation = removeAliases(frame);
+    PlanIndex index = beginPlan(Plan.getDefaultInstance());
+    QueryNode query = index.createQuery(relation);
+    position = index.getEndPosition();
+    return relation.getRead().hasNamedTable()
+            && index.getReadTables(relation).getFirst() instanceof RelationNode.TableName table
+            && TableScope.findFiles(table.parts()) == null
+        ? session.formatCacheName(table.parts())
+        : CachedViews.formatTemporaryName(frames.deriveName(relation, query));
+  }
+
+  private static Relation removeAliases(Relation relation) {
+    return relation.hasSubqueryAlias()
+        ? removeAliases(relation.getSubqueryAlias().getInput())
+        : relation;
+  }
+
+  /** Returns, once, the quoted name of the view whose rows CACHE TABLE must store at once. */
+  public @Nullable String takeEagerView() {
+    return session.takeEagerView() instanceof String view
+        ? String.join(".", Lists.map(CachedViews.listNameParts(view), TableScope::quoteName))
+        : null;
   }
 
   private boolean tryApplyPlan(Plan plan, PlanIndex index) {
     Catalog catalog = plan.getRoot().getCatalog();
     if (SessionLog.findDefinedView(plan) instanceof String name) {
-      session.defineFixedView(
-          name, index.createQuery(plan.getCommand().getCreateDataframeView().getInput()));
+      Relation input = plan.getCommand().getCreateDataframeView().getInput();
+      QueryNode query = index.createQuery(input);
+      session.defineFixedView(name, query, frames.deriveName(removeAliases(input), query));
     } else if (SessionLog.findDroppedView(plan) instanceof String name) {
-      return session.dropView(name);
+      return session.dropViewWithFrame(name);
     } else if (plan.getCommand().hasRegisterFunction()) {
       var function = plan.getCommand().getRegisterFunction();
       session.defineFunction(
@@ -103,11 +128,24 @@ public final class SessionReplay {
   private PlanIndex beginPlan(Plan plan) {
     Command command = plan.getCommand();
     session.beginStatement(new SourceText("", Writes.hasSinglePartition(command)));
-    return new PlanIndex(session, position, randomSeed, command.hasCreateDataframeView());
+    return new PlanIndex(session, frames, position, randomSeed, command.hasCreateDataframeView());
   }
 
   /** Begins the statement of a job. No entry may be applied afterwards. */
   public Statement translatePlan(Plan plan) {
+    Statement statement = translateRequest(plan);
+    // The job that stores a cache has the plan of its reader, which defines the cached DataFrames.
+    if (!(session.getCachedViews().findTarget() instanceof CachedViews.Entry cache)) {
+      return statement;
+    }
+    session.beginStatement(new SourceText(""));
+    return new Statement.StoreCache(
+        cache.table(),
+        QueryNode.Select.createAll(
+            new RelationNode.TableName(Syntax.NO_SPAN, cache.listNameParts())));
+  }
+
+  private Statement translateRequest(Plan plan) {
     if (plan.hasCommand()) {
       Writes.applySettings(plan.getCommand(), session);
       PlanIndex index = beginPlan(plan);
@@ -118,9 +156,15 @@ public final class SessionReplay {
     if (root.hasCatalog()) {
       return translateCatalogCall(root.getCatalog(), index);
     }
-    return PlanIndex.isSql(root)
-        ? index.parseSql(root, /* beginsStatement= */ true)
-        : new Statement.Select(index.createQuery(root, /* isCollected= */ true));
+    if (!PlanIndex.isSql(root)) {
+      return new Statement.Select(index.createQuery(root, /* isCollected= */ true));
+    }
+    Statement statement = index.parseSql(root, /* beginsStatement= */ true);
+    if (statement instanceof Statement.Select && frames.mayBeCached(root)) {
+      QueryNode query = index.createQuery(root);
+      return index.findCachedName(root) == null ? statement : new Statement.Select(query);
+    }
+    return statement;
   }
 
   private Statement translateCatalogCall(Catalog call, PlanIndex index) {

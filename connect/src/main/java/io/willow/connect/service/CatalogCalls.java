@@ -9,11 +9,13 @@ import io.willow.connect.arrow.RowSet;
 import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.SessionReplay;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.TableScope;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.Catalog;
@@ -21,7 +23,6 @@ import org.apache.spark.connect.proto.GetDatabase;
 import org.apache.spark.connect.proto.ListColumns;
 import org.apache.spark.connect.proto.ListTables;
 import org.apache.spark.connect.proto.Relation;
-import org.apache.spark.connect.proto.StorageLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,23 +117,39 @@ record CatalogCalls(
       }
       case IS_CACHED ->
           createValue(
-              session.storageLevels.containsKey(resolveTable(call.getIsCached().getTableName())));
+              session.findStorageLevel(queries.log(), readTable(call.getIsCached().getTableName()))
+                  != null);
       case CACHE_TABLE -> {
-        queries.checkCacheable(SessionQueries.createTableRead(call.getCacheTable().getTableName()));
-        session.storageLevels.put(
-            resolveTable(call.getCacheTable().getTableName()), StorageLevel.getDefaultInstance());
+        session.cacheFrame(
+            observedId,
+            readTable(call.getCacheTable().getTableName()),
+            call.getCacheTable().hasStorageLevel()
+                ? call.getCacheTable().getStorageLevel()
+                : ConnectSession.DEFAULT_STORAGE_LEVEL);
         yield NO_RESULT;
       }
       case UNCACHE_TABLE -> {
-        session.storageLevels.remove(resolveTable(call.getUncacheTable().getTableName()));
+        session.uncacheFrame(observedId, readTable(call.getUncacheTable().getTableName()));
         yield NO_RESULT;
       }
       case CLEAR_CACHE -> {
-        session.storageLevels.clear();
+        session.clearCaches(observedId);
         yield NO_RESULT;
       }
-      // Each job lists its files anew.
-      case REFRESH_TABLE, REFRESH_BY_PATH -> NO_RESULT;
+      // Each job lists its files anew, so only caches need a refresh.
+      case REFRESH_TABLE ->
+          refreshCaches(
+              state ->
+                  state.formatCacheName(
+                      SessionReplay.splitName(call.getRefreshTable().getTableName())));
+      case REFRESH_BY_PATH ->
+          refreshCaches(
+              state ->
+                  TableScope.formatPathName(
+                      TableScope.removeFileScheme(
+                          state
+                              .resolveSettings()
+                              .qualifyLocation(call.getRefreshByPath().getPath()))));
       default -> throw PlanErrors.createUnsupported(call.getCatTypeCase());
     };
   }
@@ -160,9 +177,20 @@ record CatalogCalls(
   }
 
   /** Throws if the table does not exist. */
-  private String resolveTable(String name) {
-    queries.describeQuery(SessionQueries.createTableRead(name));
-    return settings.getTableScope().resolveName(SessionReplay.splitName(name));
+  private Relation readTable(String name) {
+    Relation read = SessionQueries.createTableRead(name);
+    queries.describeQuery(read);
+    return read;
+  }
+
+  private RowSet refreshCaches(Function<Session, String> nameResolver) {
+    session.changeCaches(
+        observedId,
+        replay -> {
+          Session state = replay.getSession();
+          state.addCacheChange(CachedViews.ChangeKind.WRITE, nameResolver.apply(state));
+        });
+    return NO_RESULT;
   }
 
   private List<?> describeDatabase(String name) {

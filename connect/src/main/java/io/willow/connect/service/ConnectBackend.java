@@ -1,6 +1,7 @@
 package io.willow.connect.service;
 
 import io.willow.columnar.Schema;
+import io.willow.sql.script.CacheScope;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,8 +40,7 @@ public interface ConnectBackend {
   /** Binds a query against the latest catalog, and runs nothing. */
   Schema describeQuery(Payload query);
 
-  /** Binds a query, and returns whether two jobs may get different rows from equal inputs. */
-  boolean isNondeterministic(Payload query);
+  CacheScope.NameKind findNameKind(String name);
 
   /** The caller closes the result. One request may run several queries. */
   Result executeQuery(String requestId, Payload query);
@@ -54,7 +54,7 @@ public interface ConnectBackend {
   /** Like {@link #executeWrite}, for a write that {@link #isWriteSubmitted}. */
   void awaitWrite(String requestId);
 
-  /** Starts to drop the hidden table of a checkpoint, after the jobs that read it. */
+  /** Starts to drop the hidden table of a checkpoint or cache, after the jobs that read it. */
   void dropHiddenTable(String table);
 
   /** Cancels the request's jobs, including any that it has yet to submit. */

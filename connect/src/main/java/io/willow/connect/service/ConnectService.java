@@ -150,7 +150,7 @@ public final class ConnectService implements AutoCloseable {
   private Message releaseSession(ReleaseSessionRequest request) {
     ConnectSession session = getSession(request.getSessionId());
     session.listOperations().forEach(operation -> session.releaseOperation(operation.id));
-    backend.saveSession(session.id, "");
+    session.deleteLog();
     sessions.remove(session.id);
     return ReleaseSessionResponse.newBuilder()
         .setSessionId(session.id)

@@ -8,6 +8,10 @@ import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.SessionLog;
 import io.willow.connect.plan.SessionReplay;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.script.CacheScope;
+import io.willow.sql.script.CacheTracker;
+import io.willow.sql.session.CacheOwner;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
 import java.time.Duration;
 import java.util.Base64;
@@ -16,9 +20,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.connect.proto.Plan;
+import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.StorageLevel;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's session on this coordinator. Its settings and views are replicated, so it continues on
@@ -29,13 +36,27 @@ final class ConnectSession {
   private static final Duration IDLE_TIMEOUT = Duration.ofHours(1);
   private static final int MAX_OPERATIONS = 1_000;
 
+  /** Spark's default. No level changes how Willow stores the rows. */
+  static final StorageLevel DEFAULT_STORAGE_LEVEL =
+      StorageLevel.newBuilder()
+          .setUseDisk(true)
+          .setUseMemory(true)
+          .setDeserialized(true)
+          .setReplication(1)
+          .build();
+
+  record CacheChange(CachedViews before, CachedViews after) {}
+
   final String id;
+
+  /** Held while a job stores a cache, so that a write's later effect on that cache is not lost. */
+  final Object cacheStorageLock = new Object();
 
   /** Equal on all coordinators, since the client closes its session if this changes. */
   final String serverSideId;
 
-  /** What cache() has been called on, by a hash of its plan or by its table's name. */
-  final Map<Object, StorageLevel> storageLevels = new ConcurrentHashMap<>();
+  /** What cache() has been called on, by its name in {@link CachedViews}. Not replicated. */
+  final Map<String, StorageLevel> storageLevels = new ConcurrentHashMap<>();
 
   private final ConnectBackend backend;
   private final Map<String, Operation> operations = new ConcurrentHashMap<>();
@@ -95,6 +116,7 @@ final class ConnectSession {
   /** Saves all {@code entries}, or none if one is invalid or does not change the session. */
   synchronized boolean tryAddEntries(String observedId, List<? extends Message> entries) {
     SessionLog log = readLog(observedId);
+    CachedViews formerViews = log.getCachedViews();
     SessionReplay replay = replayLog(log);
     for (Message entry : entries) {
       if (entry instanceof Plan plan) {
@@ -105,8 +127,94 @@ final class ConnectSession {
       }
       log = log.addEntry(entry);
     }
-    saveLog(log);
+    createCacheTracker(replay).assignTable();
+    CachedViews views = replay.getSession().getCachedViews();
+    saveLog(log.withCachedViews(views));
+    freeCacheTables(new CacheChange(formerViews, views));
     return true;
+  }
+
+  CacheTracker createCacheTracker(SessionReplay replay) {
+    return new CacheTracker(
+        replay.getSession(),
+        new CacheScope(CacheOwner.SESSION, UUID.randomUUID().toString(), backend::findNameKind));
+  }
+
+  /** Replicates the effect of {@code action} on the cached views, and frees no rows. */
+  synchronized CacheChange changeCaches(String observedId, Consumer<SessionReplay> action) {
+    SessionLog log = readLog(observedId);
+    SessionReplay replay = replayLog(log);
+    action.accept(replay);
+    createCacheTracker(replay).assignTable();
+    CacheChange change =
+        new CacheChange(log.getCachedViews(), replay.getSession().getCachedViews());
+    if (!change.after.equals(change.before)) {
+      saveLog(log.withCachedViews(change.after));
+    }
+    return change;
+  }
+
+  /** Has no effect if a concurrent request has changed the caches or may rely on {@code change}. */
+  synchronized void revertCacheChange(String observedId, CacheChange change) {
+    SessionLog log = readLog(observedId);
+    if (log.getCachedViews().equals(change.after)
+        && operations.values().stream().filter(Operation::isRunning).count() <= 1) {
+      saveLog(log.withCachedViews(change.before));
+    }
+  }
+
+  void freeCacheTables(CacheChange change) {
+    for (CachedViews.Entry entry : change.before.entries()) {
+      if (change.after.findEntry(entry.view()) == null) {
+        storageLevels.remove(entry.view());
+        backend.dropHiddenTable(entry.table());
+      }
+    }
+  }
+
+  void cacheFrame(String observedId, Relation frame, StorageLevel level) {
+    changeCaches(
+        observedId,
+        replay -> {
+          String name = replay.formatCacheName(frame);
+          replay.getSession().cacheView(name, /* isLazy= */ true);
+          storageLevels.put(name, level);
+        });
+  }
+
+  void uncacheFrame(String observedId, Relation frame) {
+    freeCacheTables(
+        changeCaches(
+            observedId,
+            replay -> {
+              String name = replay.formatCacheName(frame);
+              replay.getSession().uncacheView(name);
+              storageLevels.remove(name);
+            }));
+  }
+
+  void clearCaches(String observedId) {
+    storageLevels.clear();
+    freeCacheTables(
+        changeCaches(observedId, replay -> replay.getSession().setCachedViews(CachedViews.EMPTY)));
+  }
+
+  /** Returns null unless {@code frame} is cached. */
+  @Nullable StorageLevel findStorageLevel(SessionLog log, Relation frame) {
+    SessionReplay replay = replayLog(log);
+    String name = replay.formatCacheName(frame);
+    if (replay.getSession().isViewCached(name)) {
+      return storageLevels.getOrDefault(name, DEFAULT_STORAGE_LEVEL);
+    }
+    return CachedViews.isTemporaryName(name) ? null : storageLevels.get(name);
+  }
+
+  /** Deletes the replicated session, and frees the rows of its caches. */
+  synchronized void deleteLog() {
+    CachedViews views =
+        backend.readSession(id) == null ? CachedViews.EMPTY : readLog("").getCachedViews();
+    backend.saveSession(id, "");
+    freeCacheTables(new CacheChange(views, CachedViews.EMPTY));
   }
 
   private void saveLog(SessionLog log) {

@@ -107,6 +107,10 @@ final class Operation {
     return this;
   }
 
+  synchronized boolean isRunning() {
+    return !isFinished;
+  }
+
   private synchronized void finish(@Nullable RpcException error) {
     isFinished = true;
     failure =

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import io.willow.api.RunIds;
 import io.willow.columnar.DataType;
-import io.willow.connect.plan.Messages;
 import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.ProtoTypes;
 import io.willow.sql.logical.TypeNames;
@@ -12,6 +11,7 @@ import io.willow.sql.parser.TypeParser;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.TableScope;
 import java.util.Locale;
+import java.util.Objects;
 import org.apache.spark.connect.proto.AnalyzePlanRequest;
 import org.apache.spark.connect.proto.AnalyzePlanResponse;
 import org.apache.spark.connect.proto.Plan;
@@ -24,17 +24,15 @@ record PlanAnalyzer(ConnectSession session, ConnectBackend backend) {
   private static final String SPARK_VERSION = "4.1.2";
 
   AnalyzePlanResponse analyzePlan(AnalyzePlanRequest original) {
+    String observedId = original.getClientObservedServerSideSessionId();
     SessionQueries queries =
-        new SessionQueries(
-            backend,
-            session.readLog(original.getClientObservedServerSideSessionId()),
-            RunIds.generateId());
+        SessionQueries.create(session, backend, observedId, RunIds.generateId());
     Session settings = session.replaySettings(queries.log());
     PlanResolver resolver = new PlanResolver(queries, settings);
     AnalyzePlanRequest request =
-        original.hasSchema() || original.hasTreeString() || original.hasExplain()
-            ? resolver.resolvePivots(original)
-            : original;
+        original.hasIsLocal() || original.hasIsStreaming()
+            ? original
+            : resolver.resolvePivots(original);
     AnalyzePlanResponse.Builder response =
         AnalyzePlanResponse.newBuilder()
             .setSessionId(session.id)
@@ -86,31 +84,26 @@ record PlanAnalyzer(ConnectSession session, ConnectBackend backend) {
                       TypeParser.parseTypeOrSchema(
                           request.getJsonToDdl().getJsonString(), settings.resolveSettings())));
       case PERSIST -> {
-        queries.checkCacheable(resolver.resolvePivots(request.getPersist().getRelation()));
-        session.storageLevels.put(
-            hashPlan(request.getPersist().getRelation()), request.getPersist().getStorageLevel());
+        Relation frame = request.getPersist().getRelation();
+        queries.describeQuery(frame);
+        session.cacheFrame(observedId, frame, request.getPersist().getStorageLevel());
         response.getPersistBuilder();
       }
       case UNPERSIST -> {
-        session.storageLevels.remove(hashPlan(request.getUnpersist().getRelation()));
+        session.uncacheFrame(observedId, request.getUnpersist().getRelation());
         response.getUnpersistBuilder();
       }
       case GET_STORAGE_LEVEL ->
           response
               .getGetStorageLevelBuilder()
               .setStorageLevel(
-                  session.storageLevels.getOrDefault(
-                      hashPlan(request.getGetStorageLevel().getRelation()),
+                  Objects.requireNonNullElse(
+                      session.findStorageLevel(
+                          queries.log(), request.getGetStorageLevel().getRelation()),
                       StorageLevel.newBuilder().setReplication(1).build()));
       default -> throw PlanErrors.createUnsupported(request.getAnalyzeCase());
     }
     return response.build();
-  }
-
-  private static int hashPlan(Relation relation) {
-    return Messages.replaceRelations(
-            relation, Relation::hasCommon, part -> part.toBuilder().clearCommon().build())
-        .hashCode();
   }
 
   private static DataType describePlan(Plan plan, SessionQueries queries) {

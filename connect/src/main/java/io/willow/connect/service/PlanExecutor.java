@@ -10,7 +10,6 @@ import io.willow.connect.plan.Checkpoint;
 import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.PlanIndex;
 import io.willow.connect.plan.ProtoTypes;
-import io.willow.connect.plan.SessionLog;
 import io.willow.connect.plan.SessionReplay;
 import io.willow.sql.session.Session;
 import io.willow.sql.syntax.Statement;
@@ -52,9 +51,8 @@ final class PlanExecutor {
     this.session = session;
     this.operation = operation;
     this.observedId = observedId;
-    SessionLog log = session.readLog(observedId);
-    queries = new SessionQueries(backend, log, operation.requestId);
-    settings = session.replaySettings(log);
+    queries = SessionQueries.create(session, backend, observedId, operation.requestId);
+    settings = session.replaySettings(queries.log());
     resolver = new PlanResolver(queries, settings);
   }
 
@@ -221,11 +219,17 @@ final class PlanExecutor {
     Plan plan = SessionQueries.toPlan(sql);
     SessionReplay replay = session.replayLog(queries.log());
     if (replay.tryApplyEntry(plan)) {
-      for (String view : replay.listCachedViews()) {
-        new SessionQueries(queries.backend(), queries.log().addEntry(plan), queries.requestId())
-            .checkCacheable(SessionQueries.createTableRead(view));
+      Relation eagerRead =
+          replay.takeEagerView() instanceof String view
+              ? SessionQueries.createTableRead(view)
+              : null;
+      if (eagerRead != null) {
+        queries.withLog(queries.log().addEntry(plan)).describeQuery(eagerRead);
       }
       session.tryAddEntries(observedId, List.of(plan));
+      if (eagerRead != null) {
+        queries.withLog(session.readLog(observedId)).storeCaches(SessionQueries.toPlan(eagerRead));
+      }
       return describeSetting(PlanIndex.getSql(sql).getQuery(), replay.getSession());
     }
     Statement statement = replay.translatePlan(plan);

@@ -78,6 +78,12 @@ final class RpcException extends RuntimeException {
         : null;
   }
 
+  /** Returns whether {@code failure} proves that its job has committed nothing. */
+  static boolean isStatementError(Throwable failure) {
+    return findErrorCode(failure) instanceof ErrorCode code
+        && code != ErrorCode.COMMIT_OUTCOME_UNKNOWN;
+  }
+
   private static String getSparkClass(ErrorCode error) {
     return switch (error) {
       case SYNTAX_ERROR -> "org.apache.spark.sql.catalyst.parser.ParseException";

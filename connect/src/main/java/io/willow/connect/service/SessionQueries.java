@@ -22,9 +22,19 @@ import org.apache.spark.connect.proto.Relation;
  *
  * @param requestId the idempotency key of those jobs
  */
-record SessionQueries(ConnectBackend backend, SessionLog log, String requestId) {
+record SessionQueries(
+    ConnectBackend backend, SessionLog log, String requestId, SessionCaches caches) {
   /** Bounds the rows that the coordinator keeps for show(), tail() and the catalog. */
   private static final long MAX_COLLECTED_BYTES = 64 << 20;
+
+  static SessionQueries create(
+      ConnectSession session, ConnectBackend backend, String observedId, String requestId) {
+    return new SessionQueries(
+        backend,
+        session.readLog(observedId),
+        requestId,
+        new SessionCaches(session, observedId, requestId));
+  }
 
   static Plan toPlan(Relation relation) {
     return Plan.newBuilder().setRoot(relation).build();
@@ -40,15 +50,6 @@ record SessionQueries(ConnectBackend backend, SessionLog log, String requestId) 
     return backend.describeQuery(createPayload(toPlan(query), /* isExplained= */ false));
   }
 
-  /** A cache stores nothing, so each of its readers would evaluate such functions again. */
-  void checkCacheable(Relation query) {
-    if (backend.isNondeterministic(createPayload(toPlan(query), /* isExplained= */ false))) {
-      throw new WillowException(
-          ErrorCode.UNSUPPORTED,
-          "A cache stores no rows, so it cannot keep the results of a nondeterministic function or of a random function without a seed. Use localCheckpoint() instead");
-    }
-  }
-
   boolean hasTable(String name) {
     try {
       describeQuery(createTableRead(name));
@@ -62,7 +63,9 @@ record SessionQueries(ConnectBackend backend, SessionLog log, String requestId) 
   }
 
   ConnectBackend.Result executeQuery(Relation query) {
-    return backend.executeQuery(requestId, createPayload(toPlan(query), /* isExplained= */ false));
+    Plan plan = toPlan(query);
+    return backend.executeQuery(
+        requestId, storeCaches(plan).createPayload(plan, /* isExplained= */ false));
   }
 
   RowSet collectRows(Relation query) {
@@ -102,7 +105,7 @@ record SessionQueries(ConnectBackend backend, SessionLog log, String requestId) 
   }
 
   void executeWrite(Plan write) {
-    backend.executeWrite(requestId, createPayload(write, /* isExplained= */ false));
+    executeWrite(requestId, write);
   }
 
   /**
@@ -110,8 +113,26 @@ record SessionQueries(ConnectBackend backend, SessionLog log, String requestId) 
    * the client repeats its request, which then joins the job.
    */
   void executeInnerWrite(Plan write) {
-    backend.executeWrite(
-        RunIds.deriveWriteId(requestId, 1), createPayload(write, /* isExplained= */ false));
+    executeWrite(RunIds.deriveWriteId(requestId, 1), write);
+  }
+
+  private void executeWrite(String runId, Plan write) {
+    SessionLog prepared = storeCaches(write).log;
+    caches.followWrite(prepared, write, () -> submitWrite(runId, prepared, write));
+  }
+
+  /** Stores the stale caches that {@code plan} reads, and returns the session with their rows. */
+  SessionQueries storeCaches(Plan plan) {
+    return withLog(caches.storeCaches(log, plan, this));
+  }
+
+  SessionQueries withLog(SessionLog newLog) {
+    return new SessionQueries(backend, newLog, requestId, caches);
+  }
+
+  /** Runs the job of {@code write} in {@code jobLog}, and leaves the session's caches unchanged. */
+  void submitWrite(String runId, SessionLog jobLog, Plan write) {
+    backend.executeWrite(runId, withLog(jobLog).createPayload(write, /* isExplained= */ false));
   }
 
   private ConnectBackend.Payload createPayload(Plan plan, boolean isExplained) {
@@ -122,8 +143,10 @@ record SessionQueries(ConnectBackend backend, SessionLog log, String requestId) 
             .toString();
     return new ConnectBackend.Payload(
         ConnectFormat.encodePayload(log, plan, isExplained),
-        PlanIndex.isSql(plan.getRoot())
-            ? PlanIndex.getSql(plan.getRoot()).getQuery()
-            : "DataFrame " + operation.toLowerCase(Locale.ROOT));
+        log.getCachedViews().findTarget() != null
+            ? "Cache"
+            : PlanIndex.isSql(plan.getRoot())
+                ? PlanIndex.getSql(plan.getRoot()).getQuery()
+                : "DataFrame " + operation.toLowerCase(Locale.ROOT));
   }
 }

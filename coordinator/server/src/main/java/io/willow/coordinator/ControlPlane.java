@@ -297,9 +297,6 @@ public final class ControlPlane {
     cacheExpiry
         .listDueDrops(loop.getElapsedMillis())
         .forEach(drop -> runIfLeader(_ -> proposer.propose(drop)));
-    cacheExpiry
-        .listDueDrops(loop.getElapsedMillis())
-        .forEach(drop -> runIfLeader(_ -> proposer.propose(drop)));
     environment.observer().onProgress();
     loop.schedule(TICK_MILLIS, this::runTick);
   }
@@ -375,7 +372,7 @@ public final class ControlPlane {
    * Call when the state is that of a backup. The command precedes every driver that this process
    * assigns.
    */
-  public void failRestoredJobs(Predicate<String> isOutsideName, Runnable onApplied) {
+  public void failRestoredJobs(Predicate<String> isExternalName, Runnable onApplied) {
     List<Long> writerIds = new ArrayList<>();
     List<Long> otherIds = new ArrayList<>();
     List<Long> heldIds = new ArrayList<>();
@@ -384,7 +381,7 @@ public final class ControlPlane {
       JobSpec spec = job.spec();
       boolean writesExternalData = environment.preparer().writesOutsideCluster(spec);
       boolean usesExternalData =
-          !spec.locks().locations().isEmpty() || spec.inputs().stream().anyMatch(isOutsideName);
+          !spec.locks().locations().isEmpty() || spec.inputs().stream().anyMatch(isExternalName);
       boolean isQuery = state.getJobs().getRun(job).spec().hasResultSession();
       if (job.execution() != null && job.id() <= lastKeptJobId) {
         // Only the operator knows whether the original cluster has run the job since the backup.
@@ -463,7 +460,7 @@ public final class ControlPlane {
     }
     switch (event) {
       case WorkerEvent.Heartbeat heartbeat -> {
-        worker.recordStoredJobs(heartbeat.storedJobIds(), state.getJobs()::hasEnded);
+        worker.recordStoredJobs(heartbeat, state.getJobs()::hasEnded);
         environment.observer().onHeartbeat(worker, heartbeat);
       }
       case WorkerEvent.TaskEnded ended ->

@@ -66,7 +66,8 @@ public final class CoordinatorMain {
     node.start();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeLog(node), "log-shutdown"));
     LOG.info("{} is serving", config.nodeId());
-    for (long seconds = 1; !node.hasFailed(); seconds++) {
+    for (long seconds = 1; ; seconds++) {
+      node.checkRaftServer();
       Thread.sleep(Duration.ofSeconds(1));
       if (node.checkRemoval()) {
         LOG.info("{} has been removed from the cluster, and stops", config.nodeId());
@@ -77,7 +78,6 @@ public final class CoordinatorMain {
         System.gc();
       }
     }
-    throw new IllegalStateException("The Raft server has stopped");
   }
 
   /** Only shortens the next start, so a stalled disk must not delay the exit. */

@@ -401,9 +401,11 @@ public final class CoordinatorNode implements AutoCloseable {
     return coordinators.get().hasPhase(config.nodeId(), Phase.REMOVED);
   }
 
-  /** Returns true once the Raft server has failed for good. */
-  public boolean hasFailed() {
-    return raft.hasStopped();
+  /** Throws once the Raft server has failed for good. */
+  public void checkRaftServer() {
+    if (raft.hasStopped()) {
+      throw new IllegalStateException("The Raft server has stopped. " + raft.getRejoinWaitReason());
+    }
   }
 
   private Set<String> runSubquery(JobSpec.Subquery subquery) {
@@ -626,7 +628,7 @@ public final class CoordinatorNode implements AutoCloseable {
       loop.execute(
           () ->
               controlPlane.runInLogOrder(
-                  () -> controlPlane.failRestoredJobs(catalogs::isOutsideName, onHandled)));
+                  () -> controlPlane.failRestoredJobs(catalogs::isExternalName, onHandled)));
     }
   }
 

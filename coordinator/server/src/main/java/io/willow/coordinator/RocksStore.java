@@ -41,6 +41,7 @@ public final class RocksStore implements DiskStore {
   private final Path directory;
   private final AttachmentStore attachments;
   private final Consumer<Throwable> failureHandler;
+  private final BloomFilter filter;
   private final org.rocksdb.Options options;
   private final RocksDB database;
 
@@ -72,6 +73,7 @@ public final class RocksStore implements DiskStore {
     this.failureHandler = failureHandler;
     loadLibrary(Files.createDirectories(root));
     directory = Files.createTempDirectory(root, "store-");
+    filter = new BloomFilter();
     options =
         new org.rocksdb.Options()
             .setCreateIfMissing(files.isEmpty())
@@ -82,7 +84,7 @@ public final class RocksStore implements DiskStore {
             .setMaxManifestFileSize(1 << 20)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setAllowFAllocate(false)
-            .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(new BloomFilter()));
+            .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter));
     try {
       for (File file : files) {
         Path target = directory.resolve(file.name());
@@ -95,6 +97,7 @@ public final class RocksStore implements DiskStore {
       database = RocksDB.open(options, directory.toString());
     } catch (IOException | RocksDBException e) {
       options.close();
+      filter.close();
       FileUtils.deleteFully(directory);
       throw new IOException("Cannot open " + directory + ": " + e, e);
     }
@@ -200,6 +203,7 @@ public final class RocksStore implements DiskStore {
         isClosed = true;
         database.close();
         options.close();
+        filter.close();
         FileUtils.deleteFully(directory);
       }
     } catch (IOException _) {

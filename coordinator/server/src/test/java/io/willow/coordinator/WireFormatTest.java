@@ -35,7 +35,7 @@ class WireFormatTest {
           MapLocations.class,
           ScanSplit.class,
           WrittenFile.class,
-          OutputHeader.SpoolIndex.class,
+          OutputHeader.RunIndex.class,
           Stage.class);
 
   @Test

@@ -36,12 +36,19 @@ final class MomentsAccumulator implements Accumulator {
 
   private static final double SMALL_INTEGER_LIMIT = 0x1p26;
 
+  /** The states of this many rows fit the L1 cache. */
+  private static final int PREFETCHED_ROW_COUNT = 64;
+
   private final AggregateFunction function;
   private final boolean isBivariate;
   private final DoubleDouble leftEstimate = new DoubleDouble();
   private final DoubleDouble rightEstimate = new DoubleDouble();
   private final DoubleDouble productEstimate = new DoubleDouble();
   private final Scratch scratch;
+
+  /** Consumes the loads of {@link #prefetchStates}, so that the compiler keeps them. */
+  @SuppressWarnings("unused")
+  private long prefetchSink;
 
   MomentsAccumulator(AggregateFunction function, int argumentCount, Scratch scratch) {
     this.function = function;
@@ -61,7 +68,29 @@ final class MomentsAccumulator implements Accumulator {
     long yValues = isBivariate ? Arguments.toDoubles(batch, 1, scratch) : 0;
     long rows = Selection.toArray(batch.selection());
     int count = batch.rowCount();
-    for (int i = 0; i < count; i++) {
+    for (int start = 0; start < count; start += PREFETCHED_ROW_COUNT) {
+      int end = Math.min(count, start + PREFETCHED_ROW_COUNT);
+      prefetchSink = prefetchStates(states, rows, start, end);
+      addRows(states, rows, start, end, xValues, yValues);
+    }
+  }
+
+  /** Overlaps the cache misses on the sums, which the long code of a row would serialize. */
+  private long prefetchStates(States states, long rows, int start, int end) {
+    long bases = states.bases();
+    int offset = states.offset();
+    int lastOffset = isBivariate ? XY : XX;
+    long sum = 0;
+    for (int i = start; i < end; i++) {
+      long state = getLong(bases + 8L * Selection.get(rows, i)) + offset;
+      sum += getLong(state + X) + getLong(state + XX) + getLong(state + lastOffset);
+      sum += getLong(state + Math.min(Y, lastOffset)) + getLong(state + Math.min(YY, lastOffset));
+    }
+    return sum;
+  }
+
+  private void addRows(States states, long rows, int start, int end, long xValues, long yValues) {
+    for (int i = start; i < end; i++) {
       addRow(states.getAddress(Selection.get(rows, i)), xValues + 8L * i, yValues + 8L * i);
     }
   }

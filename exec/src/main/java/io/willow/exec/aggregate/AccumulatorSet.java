@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.toMap;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
+import io.willow.columnar.row.LongArrays;
 import io.willow.exec.accumulator.Accumulator;
 import io.willow.exec.accumulator.Accumulators;
 import io.willow.exec.accumulator.StateHeap;
@@ -98,18 +100,32 @@ final class AccumulatorSet {
   /** Adds input rows to {@code groups}, an array of addresses that is indexed by vector row. */
   void update(Batch input, long groups) {
     sortRows(input);
+    boolean hasOneGroup = !hasKeys || (!members.isEmpty() && hasOneGroup(input, groups));
     for (Member member : members) {
       Batch arguments = selectArguments(member, input);
       if (arguments.rowCount() == 0) {
         continue;
       }
       States states = new States(groups, member.stateOffset);
-      if (hasKeys) {
-        member.accumulator.update(arguments, states);
-      } else {
+      if (hasOneGroup) {
         member.accumulator.updateOne(arguments, states.getAddress(arguments.rowAt(0)), scratch);
+      } else {
+        member.accumulator.update(arguments, states);
       }
     }
+  }
+
+  /** Stops at the first row of another group, which is usually the second row. */
+  private static boolean hasOneGroup(Batch input, long groups) {
+    long rows = Selection.toArray(input.selection());
+    int count = input.rowCount();
+    long first = count == 0 ? 0 : LongArrays.get(groups, Selection.get(rows, 0));
+    for (int i = 1; i < count; i++) {
+      if (LongArrays.get(groups, Selection.get(rows, i)) != first) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void sortRows(Batch input) {

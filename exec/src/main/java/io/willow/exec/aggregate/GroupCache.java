@@ -51,6 +51,9 @@ final class GroupCache implements AutoCloseable {
 
   /** Has the contract of {@link GroupTable#findGroups}. */
   boolean findGroups(Batch keys, long groups, boolean mayInsert) {
+    if (keys.rowCount() > 0 && isConstant(keys)) {
+      return findOneGroup(keys, groups, mayInsert);
+    }
     credit = Math.min(credit + 2L * keys.rowCount(), 4L * MAX_ENTRY_COUNT);
     // An empty table goes first, so that the cache never takes the memory of the first group.
     if (!mayInsert || table.getGroupCount() == 0 || --skippedBatchCount >= 0) {
@@ -69,6 +72,28 @@ final class GroupCache implements AutoCloseable {
     boolean isComplete = fillEntries(keys, entries, codes, groups);
     loadEntries(entries, codes, selection, keys.rowCount(), groups);
     return isComplete;
+  }
+
+  private static boolean isConstant(Batch keys) {
+    for (int key = 0; key < keys.columnCount(); key++) {
+      if (!keys.column(key).isConstant()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean findOneGroup(Batch keys, long groups, boolean mayInsert) {
+    boolean isFound = table.findGroups(keys.slice(0, 1), groups, mayInsert);
+    table.countOmittedRows(keys.rowCount() - 1);
+    CopyKernels.scatter(
+        PhysicalType.INT64,
+        LongArrays.slice(groups, keys.rowAt(0)),
+        Selection.ZEROS,
+        keys.rowCount(),
+        groups,
+        Selection.toArray(keys.selection()));
+    return isFound;
   }
 
   private boolean tryEncode(Batch keys, long codes) {
@@ -90,7 +115,10 @@ final class GroupCache implements AutoCloseable {
     }
     if (entryCount > Math.min(credit, MAX_ENTRY_COUNT) || !tryEnsurePage(8 * entryCount)) {
       skippedBatchCount = RETRY_INTERVAL;
-      Arrays.stream(domains).forEach(KeyDomain::clear);
+      // Ranges that only lack credit are kept, or those of skewed keys would never converge.
+      if (entryCount > MAX_ENTRY_COUNT) {
+        Arrays.stream(domains).forEach(KeyDomain::clear);
+      }
       return false;
     }
     credit -= entryCount;

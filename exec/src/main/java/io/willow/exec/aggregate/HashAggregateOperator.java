@@ -30,6 +30,7 @@ public final class HashAggregateOperator implements Operator {
   /** Keys by which the input is clustered. */
   private final int[] clusterColumns;
 
+  private final GroupFilters groupFilters = new GroupFilters();
   private boolean keepsAllGroups;
 
   public HashAggregateOperator(OperatorContext context, Operator input, PlanNode.Aggregate node) {
@@ -54,9 +55,16 @@ public final class HashAggregateOperator implements Operator {
   @Override
   public void addRuntimeFilter(RuntimeFilter filter) {
     List<Integer> keyColumns = aggregation.keyColumns();
-    if ((aggregation.isPartial() || aggregation.calls().isEmpty())
-        && filter.columns().stream().allMatch(column -> column < keyColumns.size())) {
+    if (filter.columns().stream().anyMatch(column -> column >= keyColumns.size())) {
+      return;
+    }
+    if (aggregation.isPartial() || aggregation.calls().isEmpty()) {
       filter.forwardTo(input, keyColumns);
+    }
+    // The input of a final step is a shuffle, which applies no filter.
+    if (aggregation.isInputIntermediate()
+        && aggregation.calls().stream().allMatch(GroupFilters::isInfallible)) {
+      groupFilters.addFilter(filter, keyColumns);
     }
   }
 
@@ -81,7 +89,7 @@ public final class HashAggregateOperator implements Operator {
           input.offerRowMemory(memory.reader());
           aggregator.expectRows(input.estimateRowCount());
         }
-        input.produce(batch -> addRows(aggregator, batch));
+        input.produce(batch -> addFilteredRows(aggregator, batch));
         aggregator.emitResults();
       }
     }
@@ -103,6 +111,15 @@ public final class HashAggregateOperator implements Operator {
       input.produce(combiner::add);
       combiner.flush();
     }
+  }
+
+  private void addFilteredRows(Aggregator aggregator, Batch batch) {
+    long mark = context.getScratch().mark();
+    Batch rows = groupFilters.selectRows(batch);
+    if (rows.rowCount() > 0) {
+      addRows(aggregator, rows);
+    }
+    context.getScratch().release(mark);
   }
 
   /** With clustered input, emits at the end of a cluster, so that the table stays in the cache. */

@@ -3,7 +3,7 @@ package io.willow.exec.aggregate;
 import io.willow.columnar.Batch;
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.exec.BatchSink;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.hash.HashMemory;
@@ -19,6 +19,9 @@ import java.util.Arrays;
  */
 final class SpillingAggregator implements Aggregator {
   static final long CACHED_TABLE_BYTES = 512 << 10;
+
+  /** Standard pages for all partitions take at most 1/16 of a table of this size. */
+  private static final long LARGE_TABLE_BYTES = 64 << 20;
 
   private final Aggregation aggregation;
   private final int level;
@@ -51,6 +54,9 @@ final class SpillingAggregator implements Aggregator {
   @Override
   public void add(Batch batch) {
     combiner.add(batch);
+    if (memory.table().pinnedBytes() >= LARGE_TABLE_BYTES) {
+      partitions.expectLargeInput();
+    }
   }
 
   @Override
@@ -61,10 +67,10 @@ final class SpillingAggregator implements Aggregator {
   @Override
   public void emitResults() {
     combiner.emitResults(sink);
-    partitions.unpinAll();
+    partitions.finishInput();
     for (int index = 0; partitions.getNonEmptyMask() != 0; index++) {
       if (partitions.get(index).getRowCount() > 0) {
-        try (RowSpool partition = partitions.remove(index);
+        try (SpillableRowBuffer partition = partitions.remove(index);
             SpillingAggregator next =
                 new SpillingAggregator(aggregation.toFinalStep(), level + 1, memory, sink)) {
           next.expectRows(partition.getRowCount());

@@ -110,18 +110,32 @@ final class RowSets {
 
   /** Narrows {@code arguments} to the rows without a NULL; clears the bits of the others. */
   static Batch removeNulls(Batch arguments, long validity, Scratch scratch) {
-    Batch rows = arguments;
+    // The bitmaps of flat columns are combined by words, so that their rows are selected once.
+    long flatValidity = 0;
     for (int index = 0; index < arguments.columnCount(); index++) {
       Vector column = arguments.column(index);
-      Batch validRows = Vectors.selectNonNull(column, rows, scratch);
-      if (validity != 0 && validRows.rowCount() < rows.rowCount()) {
-        // Whole words are faster than single rows, and the bits of other rows are undefined.
-        copyNulls(
-            column,
-            column.isFlat() ? rows.withSelection(Selection.ALL, rows.rowLimit()) : rows,
-            validity);
+      if (column.isFlat()) {
+        flatValidity =
+            Validity.intersect(flatValidity, column.validity(), arguments.rowLimit(), scratch);
       }
-      rows = validRows;
+    }
+    Batch rows = arguments;
+    if (flatValidity != 0) {
+      rows = Vectors.selectNonNull(Vector.flat(DataType.BOOLEAN, 0, flatValidity), rows, scratch);
+      if (validity != 0 && rows.rowCount() < arguments.rowCount()) {
+        // The bits of unselected rows are undefined.
+        Validity.copyNulls(flatValidity, arguments.rowLimit(), validity);
+      }
+    }
+    for (int index = 0; index < arguments.columnCount(); index++) {
+      Vector column = arguments.column(index);
+      if (!column.isFlat()) {
+        Batch validRows = Vectors.selectNonNull(column, rows, scratch);
+        if (validity != 0 && validRows.rowCount() < rows.rowCount()) {
+          copyNulls(column, rows, validity);
+        }
+        rows = validRows;
+      }
     }
     return rows;
   }

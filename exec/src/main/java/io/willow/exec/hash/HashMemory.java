@@ -1,10 +1,11 @@
 package io.willow.exec.hash;
 
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowCursor;
 import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.Reservation;
@@ -16,8 +17,8 @@ import io.willow.plan.sizing.HashMinimums;
  * never take the memory that spilling it needs.
  *
  * @param table holds the hash table, grows, and is revocable
- * @param writer holds the pages being written to spools
- * @param reader holds the page being read from a spool
+ * @param writer holds the pages being written to buffers
+ * @param reader holds the page being read from a buffer
  */
 public record HashMemory(
     Reservation table, Reservation writer, Reservation reader, OperatorContext context)
@@ -42,20 +43,23 @@ public record HashMemory(
     return new HashMinimums(context.getPageBytes(), context.maxRowBytes());
   }
 
-  /** Returns an empty, unpinned spool on the writer reservation. */
-  public RowSpool createSpool(RowLayout layout) {
-    return RowSpool.createUnpinned(layout, writer, context.getPageBytes());
+  /** Returns an empty, unpinned buffer on the writer reservation. */
+  public SpillableRowBuffer createBuffer(RowLayout layout) {
+    return SpillableRowBuffer.createUnpinned(layout, writer, context.getPageBytes());
   }
 
-  /** Returns an operator that produces the rows of {@code spool}, freeing pages as it goes. */
-  public Operator drain(RowSpool spool) {
-    return sink ->
-        scan(
-            spool.openConsumingReader(reader),
-            spool.getLayout(),
-            (rows, count) ->
-                sink.push(
-                    RowGather.gatherBatch(spool.getLayout(), rows, count, context.getScratch())));
+  /** Returns an operator that produces the rows of {@code buffer}, freeing pages as it goes. */
+  public Operator drain(SpillableRowBuffer buffer) {
+    return sink -> {
+      RowBufferReader cursor = buffer.openConsumingReader(reader);
+      cursor.setPrefetchBytes(RowBufferReader.choosePrefetchBytes(context.task(), 1));
+      scan(
+          cursor,
+          buffer.getLayout(),
+          (rows, count) ->
+              sink.push(
+                  RowGather.gatherBatch(buffer.getLayout(), rows, count, context.getScratch())));
+    };
   }
 
   /** Passes all rows of {@code cursor} to {@code sink}, with safe points, and closes it. */

@@ -55,7 +55,9 @@ public final class KeyMatcher {
       hasMismatch |=
           switch (vector.physicalType()) {
             case BOOLEAN, INT32, INT64 ->
-                (vector.mayHaveNulls() || differsAnywhere(vector, indexes, column, rows, count))
+                (vector.mayHaveNulls()
+                        ? differsAnywhereWithNulls(vector, indexes, column, rows, count)
+                        : differsAnywhere(vector, indexes, column, rows, count))
                     && compareWords(vector, 0, indexes, column, rows, count, flags);
             case INT128 -> {
               boolean lowDiffers = compareWords(vector, 0, indexes, column, rows, count, flags);
@@ -85,6 +87,27 @@ public final class KeyMatcher {
     }
     return (differences << (Long.SIZE - Byte.SIZE * width)) != 0
         || ((nullBits >>> (column & 7)) & 1) != 0;
+  }
+
+  /** Like {@link #differsAnywhere}. A stored NULL is zero. */
+  private boolean differsAnywhereWithNulls(
+      Vector vector, long indexes, int column, long rows, int count) {
+    int width = vector.physicalType().byteWidth();
+    long values = vector.values();
+    long validity = vector.validity();
+    int offset = layout.getValueOffset(column);
+    int nullOffset = layout.getNullByteOffset(column);
+    long differences = 0;
+    long nullDifferences = 0;
+    for (int i = 0; i < count; i++) {
+      long row = LongArrays.get(rows, i);
+      int index = Selection.get(indexes, i);
+      long validMask = -Validity.getBit(validity, index);
+      differences |= (getLong(values + (long) width * index) & validMask) ^ getLong(row + offset);
+      nullDifferences |= ~validMask ^ getByte(row + nullOffset);
+    }
+    return (differences << (Long.SIZE - Byte.SIZE * width)) != 0
+        || ((nullDifferences >>> (column & 7)) & 1) != 0;
   }
 
   /** Loads whole words and masks them, so one loop serves every width. A stored NULL is zero. */

@@ -19,6 +19,8 @@ import java.util.function.BooleanSupplier;
  */
 public final class RowArena implements AutoCloseable {
   private static final int RELEASE_STEP_BYTES = 1 << 20;
+  private static final int FREED_STEP_DIVISOR = 64;
+  private static final int MAX_FREED_STEP_PAGE_COUNT = 16;
   private static final int CACHED_BYTES = 512 << 10;
 
   private final Reservation reservation;
@@ -143,8 +145,12 @@ public final class RowArena implements AutoCloseable {
 
   /** Frees the pages before {@code pageNumber}, and returns their grant in steps. */
   void freePagesBefore(int pageNumber) {
-    while (freedPageCount < Math.min(pageNumber - 1, pages.size())) {
-      reservation.free(pages.get(freedPageCount++));
+    int endIndex = Math.min(pageNumber - 1, pages.size());
+    // A large arena frees several pages at a time, since that takes the pool's lock.
+    int minCount = Math.clamp(pages.size() / FREED_STEP_DIVISOR, 1, MAX_FREED_STEP_PAGE_COUNT);
+    if (endIndex - freedPageCount >= minCount) {
+      reservation.freeAll(pages.subList(freedPageCount, endIndex));
+      freedPageCount = endIndex;
     }
     if (reservation.availableBytes() >= RELEASE_STEP_BYTES) {
       reservation.releaseUnused();
@@ -178,7 +184,7 @@ public final class RowArena implements AutoCloseable {
   /** Frees all rows. The arena may be used again. */
   @Override
   public void close() {
-    pages.forEach(reservation::free);
+    reservation.freeAll(pages.subList(freedPageCount, pages.size()));
     pages.clear();
     freedPageCount = 0;
     allocatedBytes = 0;

@@ -4,7 +4,7 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.Selection;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.plan.sizing.HashMinimums;
@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 
 /**
- * Rows divided by key hash into unpinned spools. Only the page that each partition is writing is
+ * Rows divided by key hash into unpinned buffers. Only the page that each partition is writing is
  * pinned, within the operator's minimum, so spilling needs no grant.
  *
  * <p>Those pages are small, but each page costs a handle on the heap. So partitions that grow large
@@ -29,9 +29,10 @@ public final class SpillPartitions implements AutoCloseable {
   private final int level;
   private final HashMemory memory;
   private final Scratch scratch;
-  private final RowSpool[] spools = new RowSpool[COUNT];
+  private final SpillableRowBuffer[] buffers = new SpillableRowBuffer[COUNT];
   private final int smallPageBytes;
   private int appendCount;
+  private boolean expectsLargeInput;
 
   /** Creates empty partitions for partitioning pass {@code level}, counted from 0. */
   public SpillPartitions(RowLayout layout, int level, HashMemory memory) {
@@ -40,7 +41,7 @@ public final class SpillPartitions implements AutoCloseable {
     this.memory = memory;
     this.scratch = memory.context().getScratch();
     this.smallPageBytes = HashMemory.getMinimums(memory.context()).getPartitionPageBytes();
-    Arrays.setAll(spools, _ -> createSpool());
+    Arrays.setAll(buffers, _ -> createBuffer());
   }
 
   /** Appends the selected rows of {@code batch}, whose {@link KeyHashes} are {@code hashes}. */
@@ -58,40 +59,63 @@ public final class SpillPartitions implements AutoCloseable {
     for (int partition = 0; partition < COUNT; partition++) {
       if (counts[partition] > 0) {
         long selection = selections + 4L * count * partition;
-        appendTo(spools[partition], batch.withSelection(selection, counts[partition]), rows);
+        appendTo(buffers[partition], batch.withSelection(selection, counts[partition]), rows);
       }
     }
     scratch.release(mark);
   }
 
-  private RowSpool createSpool() {
-    RowSpool spool = memory.createSpool(layout);
-    spool.setPageBytes(smallPageBytes);
-    return spool;
+  /**
+   * Starts all partitions with standard pages, if that is granted. A revocation cannot get the
+   * grant later, and gigabytes of small pages fragment the pool; see journal/revocation-latency.md.
+   */
+  public void expectLargeInput() {
+    if (!expectsLargeInput) {
+      expectsLargeInput = true;
+      resizePages();
+    }
+  }
+
+  /** Ends {@link #expectLargeInput}, and returns its grant. */
+  public void finishInput() {
+    unpinAll();
+    if (expectsLargeInput) {
+      expectsLargeInput = false;
+      Arrays.stream(buffers).forEach(buffer -> buffer.setPageBytes(smallPageBytes));
+      memory.writer().releaseUnused();
+    }
+  }
+
+  private SpillableRowBuffer createBuffer() {
+    SpillableRowBuffer buffer = memory.createBuffer(layout);
+    buffer.setPageBytes(smallPageBytes);
+    return buffer;
   }
 
   private void resizePages() {
     Reservation writer = memory.writer();
 
     int pageBytes = memory.context().getPageBytes();
-    RowSpool[] largestFirst = spools.clone();
-    Arrays.sort(largestFirst, Comparator.comparingLong(RowSpool::getAllocatedBytes).reversed());
+    SpillableRowBuffer[] largestFirst = buffers.clone();
+    Arrays.sort(
+        largestFirst, Comparator.comparingLong(SpillableRowBuffer::getAllocatedBytes).reversed());
     long neededBytes = (long) COUNT * smallPageBytes;
     boolean isGranted = true;
-    for (RowSpool spool : largestFirst) {
+    for (SpillableRowBuffer buffer : largestFirst) {
       neededBytes += pageBytes - smallPageBytes;
       isGranted =
           isGranted
-              && spool.getAllocatedBytes() >= (long) LARGE_PARTITION_PAGE_COUNT * pageBytes
+              && (expectsLargeInput
+                  || buffer.getAllocatedBytes() >= (long) LARGE_PARTITION_PAGE_COUNT * pageBytes)
               && writer.tryEnsureAvailable(neededBytes - writer.pinnedBytes());
-      spool.setPageBytes(isGranted ? pageBytes : smallPageBytes);
+      buffer.setPageBytes(isGranted ? pageBytes : smallPageBytes);
     }
   }
 
   private void shrinkPages() {
     if (memory.writer().reservedBytes() > memory.writer().minimumBytes()) {
       unpinAll();
-      Arrays.stream(spools).forEach(spool -> spool.setPageBytes(smallPageBytes));
+      Arrays.stream(buffers).forEach(buffer -> buffer.setPageBytes(smallPageBytes));
     }
   }
 
@@ -105,32 +129,32 @@ public final class SpillPartitions implements AutoCloseable {
     return counts;
   }
 
-  private void appendTo(RowSpool spool, Batch batch, long rows) {
-    int start = spool.tryAppend(batch, rows, scratch);
+  private void appendTo(SpillableRowBuffer buffer, Batch batch, long rows) {
+    int start = buffer.tryAppend(batch, rows, scratch);
     while (start < batch.rowCount()) {
       // A wide row takes the memory of all partitions.
       unpinAll();
-      spool.append(batch.slice(start++, 1), scratch);
-      start += spool.tryAppend(batch.slice(start, batch.rowCount() - start), rows, scratch);
+      buffer.append(batch.slice(start++, 1), scratch);
+      start += buffer.tryAppend(batch.slice(start, batch.rowCount() - start), rows, scratch);
     }
   }
 
   /** Unpins the pages being written, so that the reservation is free for others. */
   public void unpinAll() {
-    for (RowSpool spool : spools) {
-      spool.unpinAll();
+    for (SpillableRowBuffer buffer : buffers) {
+      buffer.unpinAll();
     }
   }
 
-  public RowSpool get(int partition) {
-    return spools[partition];
+  public SpillableRowBuffer get(int partition) {
+    return buffers[partition];
   }
 
   /** Returns a partition, unpinned, for the caller to close, and replaces it by an empty one. */
-  public RowSpool remove(int partition) {
-    RowSpool removed = spools[partition];
+  public SpillableRowBuffer remove(int partition) {
+    SpillableRowBuffer removed = buffers[partition];
     removed.unpinAll();
-    spools[partition] = createSpool();
+    buffers[partition] = createBuffer();
     return removed;
   }
 
@@ -138,19 +162,19 @@ public final class SpillPartitions implements AutoCloseable {
   public int getNonEmptyMask() {
     int mask = 0;
     for (int partition = 0; partition < COUNT; partition++) {
-      mask |= Long.signum(spools[partition].getRowCount()) << partition;
+      mask |= Long.signum(buffers[partition].getRowCount()) << partition;
     }
     return mask;
   }
 
   public long getRowCount() {
-    return Arrays.stream(spools).mapToLong(RowSpool::getRowCount).sum();
+    return Arrays.stream(buffers).mapToLong(SpillableRowBuffer::getRowCount).sum();
   }
 
   @Override
   public void close() {
-    for (RowSpool spool : spools) {
-      spool.close();
+    for (SpillableRowBuffer buffer : buffers) {
+      buffer.close();
     }
   }
 }

@@ -2,10 +2,10 @@ package io.willow.exec.join;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.exec.hash.HashMemory;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.Page;
@@ -13,8 +13,8 @@ import io.willow.memory.Scratch;
 import java.util.function.ObjLongConsumer;
 
 /**
- * Block nested loops over two spools, for build rows that partitioning cannot divide. Each block of
- * build rows is as large as the granted memory, and meets all probe rows.
+ * Block nested loops over two buffers, for build rows that partitioning cannot divide. Each block
+ * of build rows is as large as the granted memory, and meets all probe rows.
  *
  * <p>A block that is revoked is spilled with its match flags, and joined in smaller blocks with the
  * probe rows that it has not met. Blocks shrink to the minimum, which is never revoked, so the
@@ -25,13 +25,13 @@ final class BlockNestedLoopJoin implements TableLease, AutoCloseable {
   private final JoinSchema schema;
   private final HashMemory memory;
   private final Scratch scratch;
-  private final RowSpool probe;
+  private final SpillableRowBuffer probe;
   private final JoinTable table;
   private final PagedFlags probeFlags;
 
   private boolean isRevoked;
 
-  private BlockNestedLoopJoin(JoinContext join, RowSpool probe) {
+  private BlockNestedLoopJoin(JoinContext join, SpillableRowBuffer probe) {
     this.join = join;
     this.schema = join.schema();
     this.memory = join.memory();
@@ -41,7 +41,7 @@ final class BlockNestedLoopJoin implements TableLease, AutoCloseable {
     this.probeFlags = new PagedFlags(memory.writer(), memory.context().getPageBytes());
   }
 
-  static void run(JoinContext join, RowSpool build, RowSpool probe) {
+  static void run(JoinContext join, SpillableRowBuffer build, SpillableRowBuffer probe) {
     try (BlockNestedLoopJoin loops = new BlockNestedLoopJoin(join, probe)) {
       join.memory().table().setRevocable(_ -> loops.isRevoked |= join.isAboveMinimum());
       loops.joinBlocks(build, 0, Long.MAX_VALUE);
@@ -52,8 +52,8 @@ final class BlockNestedLoopJoin implements TableLease, AutoCloseable {
   }
 
   /** Joins {@code build} with the probe rows from {@code probeStart} on, and frees it. */
-  private void joinBlocks(RowSpool build, long probeStart, long maxBlockBytes) {
-    try (RowSpoolReader reader = build.openConsumingReader(memory.reader())) {
+  private void joinBlocks(SpillableRowBuffer build, long probeStart, long maxBlockBytes) {
+    try (RowBufferReader reader = build.openConsumingReader(memory.reader())) {
       while (reader.getRemainingRowCount() > 0) {
 
         loadBlock(reader, Math.max(maxBlockBytes, memory.table().minimumBytes()));
@@ -64,7 +64,7 @@ final class BlockNestedLoopJoin implements TableLease, AutoCloseable {
     }
   }
 
-  private void loadBlock(RowSpoolReader reader, long maxBlockBytes) {
+  private void loadBlock(RowBufferReader reader, long maxBlockBytes) {
     while (!isRevoked && tryLoadRows(reader, maxBlockBytes)) {
       join.getTask().safePoint();
     }
@@ -72,7 +72,7 @@ final class BlockNestedLoopJoin implements TableLease, AutoCloseable {
   }
 
   /** Appends the next rows if the table can still be indexed afterwards. */
-  private boolean tryLoadRows(RowSpoolReader reader, long maxBlockBytes) {
+  private boolean tryLoadRows(RowBufferReader reader, long maxBlockBytes) {
     RowLayout layout = schema.getBuildLayout();
     long mark = scratch.mark();
     int pageBytes = memory.context().getPageBytes();
@@ -124,7 +124,7 @@ final class BlockNestedLoopJoin implements TableLease, AutoCloseable {
     }
     if (position < probe.getRowCount()) {
       long blockBytes = table.getArena().getAllocatedBytes();
-      try (RowSpool block = memory.createSpool(schema.getBuildLayout())) {
+      try (SpillableRowBuffer block = memory.createBuffer(schema.getBuildLayout())) {
         table.drain(memory, batch -> block.append(batch, scratch));
         block.unpinAll();
         isRevoked = false;
@@ -143,7 +143,7 @@ final class BlockNestedLoopJoin implements TableLease, AutoCloseable {
    */
   private long scanProbeRows(long start, ObjLongConsumer<Batch> consumer) {
     RowLayout layout = schema.getProbeLayout();
-    try (RowSpoolReader reader = probe.openReader(memory.reader())) {
+    try (RowBufferReader reader = probe.openReader(memory.reader())) {
       reader.setPosition(start);
       HashMemory.RowSink sink =
           (rows, count) -> {

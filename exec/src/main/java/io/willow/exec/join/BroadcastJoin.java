@@ -3,25 +3,25 @@ package io.willow.exec.join;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.Batch;
-import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.exec.Operator;
 import io.willow.exec.hash.HashMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Probes a {@link SharedJoinTable}. While that table is unavailable, probe rows are spooled, and
+ * Probes a {@link SharedJoinTable}. While that table is unavailable, probe rows are buffered, and
  * joined at the end: with the shared table if it is back by then, and otherwise by a {@link
  * HybridJoin} within the task's own minimum.
  */
 final class BroadcastJoin implements TableLease, AutoCloseable {
-  /** The number of batches to spool between two attempts to attach. */
+  /** The number of batches to buffer between two attempts to attach. */
   private static final int ATTACH_INTERVAL = 64;
 
   private final JoinContext join;
   private final SharedJoinTable shared;
   private @Nullable JoinTable table;
   private boolean isBusy;
-  private int spooledBatchCount;
+  private int bufferedBatchCount;
 
   private BroadcastJoin(JoinContext join, SharedJoinTable shared) {
     this.join = join;
@@ -32,15 +32,15 @@ final class BroadcastJoin implements TableLease, AutoCloseable {
   static void run(JoinContext join, SharedJoinTable shared, Operator build, Operator probe) {
     HashMemory memory = join.memory();
     try (BroadcastJoin broadcast = new BroadcastJoin(join, shared);
-        RowSpool spooledOnce = memory.createSpool(join.schema().getProbeLayout());
-        RowSpool spooledTwice = memory.createSpool(join.schema().getProbeLayout())) {
+        SpillableRowBuffer bufferedOnce = memory.createBuffer(join.schema().getProbeLayout());
+        SpillableRowBuffer bufferedTwice = memory.createBuffer(join.schema().getProbeLayout())) {
       memory.table().setRevocable(_ -> broadcast.detachIfRevoked());
       broadcast.tryAttach(build);
-      broadcast.joinOrSpool(probe, spooledOnce);
-      RowSpool remaining = spooledOnce;
-      if (spooledOnce.getRowCount() > 0 && broadcast.tryAttach(build)) {
-        broadcast.joinOrSpool(memory.drain(spooledOnce), spooledTwice);
-        remaining = spooledTwice;
+      broadcast.joinOrBuffer(probe, bufferedOnce);
+      SpillableRowBuffer remaining = bufferedOnce;
+      if (bufferedOnce.getRowCount() > 0 && broadcast.tryAttach(build)) {
+        broadcast.joinOrBuffer(memory.drain(bufferedOnce), bufferedTwice);
+        remaining = bufferedTwice;
       }
       if (remaining.getRowCount() > 0) {
         broadcast.unpinTable();
@@ -60,18 +60,18 @@ final class BroadcastJoin implements TableLease, AutoCloseable {
     return table != null;
   }
 
-  private void joinOrSpool(Operator probe, RowSpool spool) {
+  private void joinOrBuffer(Operator probe, SpillableRowBuffer buffer) {
     join.offerRuntimeFilter(probe, () -> table);
-    probe.produce(batch -> addProbeRows(batch, spool));
-    spool.unpinAll();
+    probe.produce(batch -> addProbeRows(batch, buffer));
+    buffer.unpinAll();
   }
 
-  private void addProbeRows(Batch batch, RowSpool spool) {
-    if (table == null && ++spooledBatchCount % ATTACH_INTERVAL == 0) {
+  private void addProbeRows(Batch batch, SpillableRowBuffer buffer) {
+    if (table == null && ++bufferedBatchCount % ATTACH_INTERVAL == 0) {
       table = shared.tryAttach(join, null);
     }
     if (table == null) {
-      spool.append(batch, join.getScratch());
+      buffer.append(batch, join.getScratch());
       return;
     }
     isBusy = true;

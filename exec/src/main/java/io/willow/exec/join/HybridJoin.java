@@ -7,7 +7,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
-import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.exec.Operator;
 import io.willow.exec.hash.HashMemory;
 import io.willow.exec.hash.KeyHashes;
@@ -84,7 +84,7 @@ final class HybridJoin implements TableLease, AutoCloseable {
 
     for (int index = 0; index < SpillPartitions.COUNT; index++) {
       if (table.getRowCount() > 0 && buildPartitions.get(index).getRowCount() == 0) {
-        try (RowSpool partition = probePartitions.remove(index)) {
+        try (SpillableRowBuffer partition = probePartitions.remove(index)) {
           memory.drain(partition).produce(this::addProbeRows);
         }
       }
@@ -138,9 +138,9 @@ final class HybridJoin implements TableLease, AutoCloseable {
     probePartitions.unpinAll();
     isTableOpen = true;
     for (int index = 0; index < SpillPartitions.COUNT && isTableOpen; index++) {
-      RowSpool candidate = buildPartitions.get(index);
+      SpillableRowBuffer candidate = buildPartitions.get(index);
       if (candidate.getRowCount() > 0 && tryReserveFor(candidate)) {
-        try (RowSpool partition = buildPartitions.remove(index)) {
+        try (SpillableRowBuffer partition = buildPartitions.remove(index)) {
           memory.drain(partition).produce(this::addBuildRows);
         }
       }
@@ -149,7 +149,7 @@ final class HybridJoin implements TableLease, AutoCloseable {
     buildIndex();
   }
 
-  private boolean tryReserveFor(RowSpool build) {
+  private boolean tryReserveFor(SpillableRowBuffer build) {
     long bytes = estimateTableBytes(build);
     return memory.table().pinnedBytes() + bytes <= getTableBudget()
         && memory.table().tryEnsureAvailable(bytes);
@@ -160,7 +160,7 @@ final class HybridJoin implements TableLease, AutoCloseable {
   }
 
   /** Estimates the memory for adding {@code build} to the table and indexing it. */
-  private long estimateTableBytes(RowSpool build) {
+  private long estimateTableBytes(SpillableRowBuffer build) {
     return build.getAllocatedBytes()
         + schema.getTableLayout().getHeaderBytes() * build.getRowCount()
         + memory.context().getPageBytes()
@@ -187,7 +187,7 @@ final class HybridJoin implements TableLease, AutoCloseable {
   }
 
   /**
-   * Reloading needs the reader's reservation, so it waits while the probe rows come from a spool.
+   * Reloading needs the reader's reservation, so it waits while the probe rows come from a buffer.
    */
   private boolean isReloadDue() {
     return rowsSpilledSinceReload > MIN_RELOAD_INTERVAL_ROWS
@@ -234,14 +234,14 @@ final class HybridJoin implements TableLease, AutoCloseable {
     buildPartitions.unpinAll();
     probePartitions.unpinAll();
     for (int index = 0; index < SpillPartitions.COUNT; index++) {
-      try (RowSpool build = buildPartitions.get(index);
-          RowSpool probe = probePartitions.get(index)) {
+      try (SpillableRowBuffer build = buildPartitions.get(index);
+          SpillableRowBuffer probe = probePartitions.get(index)) {
         joinPartition(build, probe);
       }
     }
   }
 
-  private void joinPartition(RowSpool build, RowSpool probe) {
+  private void joinPartition(SpillableRowBuffer build, SpillableRowBuffer probe) {
     if (probe.getRowCount() == 0) {
       if (schema.tracksBuildMatches()) {
         memory.drain(build).produce(join.output()::finishBuildRows);

@@ -8,6 +8,7 @@ import io.willow.exec.hash.HashMemory;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
 import io.willow.plan.node.PlanNode;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,27 @@ record JoinContext(JoinSchema schema, JoinOutput output, Prober prober, HashMemo
               schema.getProbeKeyColumns(),
               keys -> selectRowsWithChains(keys, completeTable.get()),
               initial.listKeyRanges()));
+      offerColumnFilters(probe, initial, completeTable);
+    }
+  }
+
+  /** One column of a composite key often rejects most rows, before a scan decodes the others. */
+  private void offerColumnFilters(
+      Operator probe, JoinTable initial, Supplier<@Nullable JoinTable> completeTable) {
+    List<Integer> columns = schema.getProbeKeyColumns();
+    for (int index = 0; columns.size() > 1 && index < columns.size(); index++) {
+      int key = index;
+      if (initial.findColumnBitmap(key) != null) {
+        probe.addRuntimeFilter(
+            new RuntimeFilter(
+                List.of(columns.get(key)),
+                values ->
+                    completeTable.get() instanceof JoinTable table
+                            && table.findColumnBitmap(key) instanceof KeyBitmap bitmap
+                        ? bitmap.selectRows(values, getScratch())
+                        : values,
+                List.of()));
+      }
     }
   }
 

@@ -54,6 +54,14 @@ final class JoinOutput {
             : pairs.gather(outputColumns, scratch));
   }
 
+  /** Emits the pairs that {@code matches} selects, all of which have the first build row. */
+  void emitWithOneBuildRow(Pairs pairs, Batch matches) {
+    sink.push(
+        pairs
+            .gatherWithOneBuildRow(outputColumns, scratch)
+            .withSelection(matches.selection(), matches.rowCount()));
+  }
+
   /**
    * Emits what remains for probe rows that have met every build row.
    *

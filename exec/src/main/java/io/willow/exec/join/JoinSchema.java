@@ -2,6 +2,7 @@ package io.willow.exec.join;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
+import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.RowLayout;
 import io.willow.exec.hash.KeyMatcher;
@@ -92,6 +93,16 @@ final class JoinSchema {
       }
     }
     return selected;
+  }
+
+  /** Returns the keys of a result of {@link #selectMatchable}, without their unused bitmaps. */
+  Batch getMatchableKeys(Batch matchable) {
+    Vector[] keys = new Vector[probeKeys.length];
+    for (int key = 0; key < keys.length; key++) {
+      Vector column = matchable.column(probeKeys[key]);
+      keys[key] = nullSafeKeys.get(key) ? column : column.withoutNulls();
+    }
+    return matchable.withColumns(keys);
   }
 
   boolean canResidualFail() {

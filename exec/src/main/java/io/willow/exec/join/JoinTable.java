@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
@@ -70,16 +71,16 @@ final class JoinTable implements AutoCloseable {
   private final BitSet nullableColumns = new BitSet();
   private final TableColumns columns;
   private final LongBounds[] keyBounds;
+  private final ColumnBitmaps bitmaps;
+  private boolean hasColumnBitmaps;
   private @Nullable Page index;
 
-  /** The words of {@link #bitmap} or else of a {@link SlotFilter}, while memory allows. */
+  /** The words of a {@link SlotFilter}, while memory allows. */
   private @Nullable Page filterPage;
-
-  private @Nullable KeyBitmap bitmap;
 
   private long rowCount;
 
-  /** The range of a direct index or a bitmap. */
+  /** The range of a direct index. */
   private long minKey;
 
   private long maxKey;
@@ -97,6 +98,12 @@ final class JoinTable implements AutoCloseable {
     this.arena = new RowArena(reservation, pageBytes);
     this.keyBounds = new LongBounds[schema.getBuildKeyColumns().length];
     Arrays.setAll(keyBounds, _ -> new LongBounds());
+    this.bitmaps = new ColumnBitmaps(keyBounds.length, reservation);
+  }
+
+  /** Gives the integer columns of a composite key bitmaps too, for {@link #findColumnBitmap}. */
+  void enableColumnBitmaps() {
+    hasColumnBitmaps = true;
   }
 
   /** Returns the size of the smallest index that is certain to serve {@code rowCount} rows. */
@@ -157,7 +164,7 @@ final class JoinTable implements AutoCloseable {
     }
     if (!isCompact) {
       columns.createDictionaries();
-      tryCreateBitmap(memory.context().task());
+      createBitmaps(memory.context().task());
     }
     Scratch scratch = memory.context().getScratch();
     ArenaCursor cursor = new ArenaCursor(arena, layout, null);
@@ -168,22 +175,20 @@ final class JoinTable implements AutoCloseable {
         return false;
       }
     }
-    if (!isCompact && !isDirect && bitmap == null) {
+    if (!isCompact && !isDirect && !hasBitmap()) {
       tryBuildFilter(memory.context().task());
     }
     return !isRevoked.getAsBoolean();
   }
 
-  private void tryCreateBitmap(TaskContext task) {
-    long maxKeyCount = Byte.SIZE * Math.max(CACHED_BITMAP_BYTES, getIndexBytes(rowCount) / 4);
-    if (hasKeyRange() && Long.compareUnsigned(maxKey - minKey, maxKeyCount) < 0) {
-      long keyCount = maxKey - minKey + 1;
-      Page page = reservation.tryAllocate(KeyBitmap.getBytes(keyCount));
-      filterPage = page;
-      if (page != null) {
-        page.setUsedBytes((int) KeyBitmap.getBytes(keyCount));
-        HashSlots.clearPage(page, task, () -> false);
-        bitmap = new KeyBitmap(page.address(), minKey, keyCount);
+  private void createBitmaps(TaskContext task) {
+    // The bitmap of a single key is tested beside the index, and the others instead of it.
+    boolean isComposite = keyBounds.length > 1;
+    long maxBytes = Math.max(CACHED_BITMAP_BYTES, getIndexBytes(rowCount) / (isComposite ? 1 : 4));
+    for (int key = 0; key < keyBounds.length && rowCount > 0; key++) {
+      if (schema.isIntegerKey(key) && (!isComposite || hasColumnBitmaps)) {
+        LongBounds bounds = keyBounds[key];
+        bitmaps.tryCreate(key, bounds.getMinimum(), bounds.getMaximum(), maxBytes, task);
       }
     }
   }
@@ -230,12 +235,14 @@ final class JoinTable implements AutoCloseable {
     int[] keyColumns = schema.getBuildKeyColumns();
     Vector[] keys = new Vector[keyColumns.length];
     Arrays.setAll(
-        keys, key -> RowGather.gatherColumn(layout, keyColumns[key], rows, count, scratch));
+        keys,
+        key ->
+            schema.isIntegerKey(key)
+                ? RowGather.gatherNonNullColumn(layout, keyColumns[key], rows, count, scratch)
+                : RowGather.gatherColumn(layout, keyColumns[key], rows, count, scratch));
     long idOffset = firstId - LongArrays.get(rows, 0);
     Batch batch = new Batch(keys, count);
-    if (bitmap != null) {
-      bitmap.addKeys(Arguments.toLongs(batch, 0, scratch), count);
-    }
+    bitmaps.addKeys(batch, scratch);
     if (isDirect) {
       hasChains |= linkByKey(rows, Arguments.toLongs(batch, 0, scratch), count, idOffset);
     } else {
@@ -299,12 +306,21 @@ final class JoinTable implements AutoCloseable {
 
   /** Returns whether {@link #selectCandidates} is exact for keys that are not NULL. */
   boolean hasBitmap() {
-    return bitmap != null;
+    return findBitmap() != null;
+  }
+
+  private @Nullable KeyBitmap findBitmap() {
+    return keyBounds.length == 1 ? bitmaps.find(0) : null;
+  }
+
+  /** Returns the values of one key column, if the table has their bitmap. */
+  @Nullable KeyBitmap findColumnBitmap(int key) {
+    return bitmaps.find(key);
   }
 
   /** Narrows {@code keys} to the rows that may lead to a chain. */
   Batch selectCandidates(Batch keys, Scratch scratch) {
-    if (bitmap != null) {
+    if (findBitmap() instanceof KeyBitmap bitmap) {
       return bitmap.selectRows(keys, scratch);
     }
     Chains chains = findChains(keys, scratch);
@@ -312,6 +328,7 @@ final class JoinTable implements AutoCloseable {
   }
 
   Chains findChains(Batch allKeys, Scratch scratch) {
+    KeyBitmap bitmap = findBitmap();
     Batch keys = bitmap == null || isDirect ? allKeys : bitmap.selectRows(allKeys, scratch);
     int count = rowCount == 0 ? 0 : keys.rowCount();
     long keyRows = scratch.allocate(4L * count);
@@ -321,14 +338,17 @@ final class JoinTable implements AutoCloseable {
     boolean isExact = true;
     if (isDirect) {
       Vector key = keys.column(0);
-      findHeadsByKey(key, Vectors.valueIndexes(key, keys, scratch), count, ids);
+      long indexes = Vectors.valueIndexes(key, keys, scratch);
+      if (key.physicalType() == PhysicalType.INT32) {
+        findHeadsByIntKey(key.values(), indexes, count, ids);
+      } else {
+        findHeadsByKey(key, indexes, count, ids);
+      }
     } else if (count > 0) {
       KeyHashes hashes = KeyHashes.compute(keys, scratch);
       HashSlots slots = getSlots();
       SlotFilter filter =
-          filterPage == null || bitmap != null
-              ? null
-              : new SlotFilter(filterPage.address(), slots.mask());
+          filterPage == null ? null : new SlotFilter(filterPage.address(), slots.mask());
       if (filter != null && filter.isSelective(hashes.values(), count, scratch)) {
         count = filter.removeAbsentHashes(hashes.values(), rows, count, keyRows, scratch);
         rows = keyRows;
@@ -364,6 +384,17 @@ final class JoinTable implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       long value = KeyMatcher.readInteger(values + (long) width * Selection.get(indexes, i), width);
       long distance = KeyBitmap.clampDistance(value - start, size);
+      Selection.set(ids, i, getInt(heads + Integer.BYTES * distance));
+    }
+  }
+
+  private void findHeadsByIntKey(long values, long indexes, int count, long ids) {
+    long heads = requireNonNull(index).address();
+    int start = Math.toIntExact(minKey);
+    long size = maxKey - minKey + 1;
+    for (int i = 0; i < count; i++) {
+      int key = Selection.get(values, Selection.get(indexes, i));
+      long distance = KeyBitmap.clampIntDistance(key, start, size);
       Selection.set(ids, i, getInt(heads + Integer.BYTES * distance));
     }
   }
@@ -457,7 +488,7 @@ final class JoinTable implements AutoCloseable {
 
   private void freeOptionalPages() {
     columns.close();
-    bitmap = null;
+    bitmaps.close();
     if (filterPage != null) {
       reservation.free(filterPage);
       filterPage = null;

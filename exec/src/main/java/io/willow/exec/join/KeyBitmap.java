@@ -52,25 +52,25 @@ record KeyBitmap(long words, long minKey, long keyCount) {
 
   private int selectDenseInts(long values, int count, long selected) {
     long bitmap = words;
-    long start = minKey;
+    int start = Math.toIntExact(minKey);
     long size = keyCount;
     int selectedCount = 0;
     for (int i = 0; i < count; i++) {
       Selection.set(selected, selectedCount, i);
-      selectedCount += getBit(bitmap, clampDistance(getInt(values + 4L * i) - start, size));
+      selectedCount += getBit(bitmap, clampIntDistance(getInt(values + 4L * i), start, size));
     }
     return selectedCount;
   }
 
   private int selectInts(long values, long indexes, long rows, int count, long selected) {
     long bitmap = words;
-    long start = minKey;
+    int start = Math.toIntExact(minKey);
     long size = keyCount;
     int selectedCount = 0;
     for (int i = 0; i < count; i++) {
-      long distance = getInt(values + 4L * Selection.get(indexes, i)) - start;
+      int key = getInt(values + 4L * Selection.get(indexes, i));
       Selection.set(selected, selectedCount, Selection.get(rows, i));
-      selectedCount += getBit(bitmap, clampDistance(distance, size));
+      selectedCount += getBit(bitmap, clampIntDistance(key, start, size));
     }
     return selectedCount;
   }
@@ -93,7 +93,11 @@ record KeyBitmap(long words, long minKey, long keyCount) {
 
   /** Returns {@code distance} if it is in {@code [0, size)}, and else {@code size}. No branch. */
   static long clampDistance(long distance, long size) {
-    long isOutside = (distance | (size - distance)) >> 63;
-    return distance ^ ((distance ^ size) & isOutside);
+    return Math.min(distance ^ Long.MIN_VALUE, size ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
+  }
+
+  /** Like {@link #clampDistance} of {@code key - start}, for a range of 32-bit integers. */
+  static long clampIntDistance(int key, int start, long size) {
+    return Math.min(Integer.toUnsignedLong(key - start), size);
   }
 }

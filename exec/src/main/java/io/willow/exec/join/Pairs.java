@@ -51,4 +51,17 @@ record Pairs(Batch probe, long probeRows, TableColumns build, long buildRows, in
         .gather(columns, scratch)
         .withSelection(count < rowLimit ? probeRows : Selection.ALL, count);
   }
+
+  /** Like {@link #gather}, if all pairs have the first build row. Its columns are constants. */
+  Batch gatherWithOneBuildRow(List<Integer> columns, Scratch scratch) {
+    Vector[] vectors = new Vector[columns.size()];
+    for (int index = 0; index < vectors.length; index++) {
+      int column = columns.get(index);
+      vectors[index] =
+          column < probe.columnCount()
+              ? Vectors.take(probe.column(column), probeRows, count, scratch)
+              : build.repeatValue(column - probe.columnCount(), buildRows, count, scratch);
+    }
+    return new Batch(vectors, count);
+  }
 }

@@ -6,7 +6,9 @@ import static io.willow.memory.NativeMemory.putByte;
 import static io.willow.memory.NativeMemory.putInt;
 
 import io.willow.columnar.Batch;
+import io.willow.columnar.CopyKernels;
 import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Joins probe batches with a {@link JoinTable}, in rounds. Each round takes the next rows of every
  * unfinished chain as candidate pairs, and keeps those that pass the keys and the residual.
+ *
+ * <p>Probe rows that share a {@link HotChain} are joined first, with one build row at a time.
  *
  * <p>A hot key can make one batch last for minutes, so there is a safe point after each round. If
  * the table is revoked there, it is unpinned and the batch continues with one page at a time. Ids
@@ -136,7 +140,7 @@ final class Prober {
 
     Traversal(Batch probe, JoinTable table, long matchFlags) {
       this.probe = probe;
-      this.keys = schema.getProbeKeys(probe);
+      this.keys = schema.getMatchableKeys(probe);
       this.table = table;
       this.arena = table.getArena();
       this.matchFlags = matchFlags;
@@ -162,6 +166,9 @@ final class Prober {
       if (!isExact && table.hasChains() && !table.hasMixedChains()) {
         verifyHeads();
       }
+      if (isExact && table.hasChains() && schema.emitsPairs() && !schema.tracksBuildMatches()) {
+        joinHotChains(lease);
+      }
       for (int round = 0; chainCount > 0; round++) {
         if (round >= MAX_POSTPONED_ROUNDS && lease.isRevoked()) {
           lease.unpinTable();
@@ -180,6 +187,54 @@ final class Prober {
         }
         finishRound(stepCount <= 1);
       }
+    }
+
+    private void joinHotChains(TableLease lease) {
+      while (!lease.isRevoked()) {
+        long mark = scratch.mark();
+        HotChain chain = HotChain.find(arena, chainIds, chainCount, maxPairCount, scratch);
+        if (chain != null) {
+          chain.setId(chainIds, followChain(chain, lease));
+          chainCount = JoinTable.removeEndedChains(chainRows, chainIds, chainCount, chainRows);
+        }
+        scratch.release(mark);
+        if (chain == null) {
+          return;
+        }
+      }
+    }
+
+    /** Returns the id at which a revocation has stopped it, or 0 at the end of the chain. */
+    private int followChain(HotChain chain, TableLease lease) {
+      int count = chain.count();
+      CopyKernels.gather(PhysicalType.INT32, chainRows, chain.positions(), count, pairProbeRows);
+      Batch rows = Vectors.compact(probe.withSelection(pairProbeRows, count), scratch);
+      Pairs pairs = new Pairs(rows, Selection.ALL, columns, pairBuildRows, count);
+      long rowFlags = scratch.allocateZeroed(count);
+      int id = chain.headId();
+      while (id != 0 && !lease.isRevoked()) {
+        long buildRow = arena.getAddress(id);
+        LongArrays.set(pairBuildRows, 0, buildRow);
+        long mark = scratch.mark();
+        Batch matches = residual == null ? rows : residual.filterWithOneBuildRow(pairs);
+        if (schema.tracksProbeMatches()) {
+          flagRows(Selection.toArray(matches.selection()), matches.rowCount(), rowFlags);
+        }
+        if (matches.rowCount() > 0) {
+          output.emitWithOneBuildRow(pairs, matches);
+        }
+        scratch.release(mark);
+        id = getInt(buildRow);
+        memory.context().task().safePoint();
+      }
+      if (schema.tracksProbeMatches()) {
+        Batch matched =
+            Vectors.selectBoolean(Vector.flat(DataType.BOOLEAN, rowFlags, 0), true, rows, scratch);
+        for (int i = 0; i < matched.rowCount(); i++) {
+          putByte(matchFlags + Selection.get(pairProbeRows, matched.rowAt(i)), (byte) 1);
+        }
+      }
+      return id;
     }
 
     private void takeOneStep() {
@@ -324,10 +379,11 @@ final class Prober {
 
     private void keepPairs(Batch selected) {
       pairCount = selected.rowCount();
-      for (int i = 0; selected.hasSelection() && i < selected.rowCount(); i++) {
-        int pair = selected.rowAt(i);
-        Selection.set(pairProbeRows, i, Selection.get(pairProbeRows, pair));
-        LongArrays.set(pairBuildRows, i, LongArrays.get(pairBuildRows, pair));
+      if (selected.hasSelection()) {
+        // A selection ascends, so no element is overwritten before it is read.
+        long pairs = selected.selection();
+        CopyKernels.gather(PhysicalType.INT32, pairProbeRows, pairs, pairCount, pairProbeRows);
+        CopyKernels.gather(PhysicalType.INT64, pairBuildRows, pairs, pairCount, pairBuildRows);
       }
     }
 

@@ -24,6 +24,11 @@ final class Residual {
     return evaluator.filter(pairs.gather(columns, scratch));
   }
 
+  /** Like {@link #filter}, if all pairs have the first build row. */
+  Batch filterWithOneBuildRow(Pairs pairs) {
+    return evaluator.filter(pairs.gatherWithOneBuildRow(columns, scratch));
+  }
+
   private Expression renumberColumns(Expression expression) {
     return switch (expression) {
       case Expression.Literal literal -> literal;

@@ -119,6 +119,9 @@ public final class SharedJoinTable implements StageResources.Resource {
 
   private boolean tryBuild(JoinContext join, Operator build) {
     JoinTable built = new JoinTable(join.schema(), reservation, join.getTask().pageBytes());
+    if (!join.schema().emitsUnmatchedProbeRows()) {
+      built.enableColumnBitmaps();
+    }
     try (Reservation builder = join.getTask().newReservation("broadcast join builder", 0)) {
       setBuildingTask(builder);
       join.getTask().runWithoutPausing(() -> fillTable(built, join, build, builder));

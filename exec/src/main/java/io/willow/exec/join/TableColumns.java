@@ -2,6 +2,7 @@ package io.willow.exec.join;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
@@ -71,6 +72,20 @@ final class TableColumns implements AutoCloseable {
     return nullableColumns.get(column)
         ? RowGather.gatherColumn(layout, column, rows, count, scratch)
         : RowGather.gatherNonNullColumn(layout, column, rows, count, scratch);
+  }
+
+  /**
+   * Returns the value of the first of {@code rows}, {@code count} times. A dictionary column keeps
+   * its encoding, because later operators cache their results by dictionary.
+   */
+  Vector repeatValue(int column, long rows, int count, Scratch scratch) {
+    Vector value = gatherColumn(column, rows, 1, scratch);
+    if (!value.isDictionary()) {
+      return value.repeatRow(0, scratch);
+    }
+    long indices = scratch.allocate(4L * count);
+    Selection.fill(indices, count, value.valueIndex(0));
+    return value.withIndices(indices);
   }
 
   /** Returns whether gathering {@code columns} reads string bytes. */

@@ -55,7 +55,7 @@ public record RangeJoinOperator(
     long rowPageBytes =
         new SortMinimums(context.getPageBytes(), context.maxRowBytes()).getRowPageBytes();
     try (Reservation reservation = context.task().newReservation("range join", 2 * rowPageBytes);
-        SpooledRows buildRows = new SpooledRows(context, reservation, node.build().types())) {
+        BufferedRows buildRows = new BufferedRows(context, reservation, node.build().types())) {
       Boolean hasLargeKeys = sharedChoice == null ? null : sharedChoice.hasLargeKeys;
       if (hasLargeKeys == null) {
         hasLargeKeys =

@@ -11,10 +11,10 @@ import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.PagedLongs;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
@@ -107,9 +107,9 @@ final class SortedRangeJoin {
 
   void run(Operator probe, Operator build) {
     int[] ownColumns = IntStream.range(0, indexed.getTypes().size()).toArray();
-    try (SpooledRows indexedRows = new SpooledRows(context, reservation, indexed.getTypes());
-        SpooledRows streamedRows =
-            new SpooledRows(context, reservation, streamed.getTypesWithCoordinates());
+    try (BufferedRows indexedRows = new BufferedRows(context, reservation, indexed.getTypes());
+        BufferedRows streamedRows =
+            new BufferedRows(context, reservation, streamed.getTypesWithCoordinates());
         DominanceIndex index = new DominanceIndex(context.task());
         PagedLongs matchedEntries = new PagedLongs(context.task(), "range join matches")) {
       indexed.sortRows(
@@ -124,11 +124,11 @@ final class SortedRangeJoin {
       // A row may have any number of matches, and the sort could not be revoked while it pushes.
       streamed.sortRows(context, streamed.isBuild() ? build : probe, streamedRows::appendBatch);
       streamedRows.finishWriting();
-      try (RowSpoolReader reader = indexedRows.getSpool().openReader()) {
+      try (RowBufferReader reader = indexedRows.getBuffer().openReader()) {
         reader.setPrefetchBytes(0);
         streamedRows.produce(
             rows ->
-                new BatchJoin(rows, indexedRows.getSpool(), reader, matchedEntries)
+                new BatchJoin(rows, indexedRows.getBuffer(), reader, matchedEntries)
                     .joinRows(index));
       }
       if (type == JoinType.FULL_OUTER) {
@@ -137,7 +137,7 @@ final class SortedRangeJoin {
     }
   }
 
-  private void emitUnmatchedEntries(SpooledRows indexedRows, PagedLongs matchedEntries) {
+  private void emitUnmatchedEntries(BufferedRows indexedRows, PagedLongs matchedEntries) {
     long[] nextEntry = {0};
     indexedRows.produce(
         rows -> {
@@ -175,8 +175,8 @@ final class SortedRangeJoin {
   /** Joins one streamed batch. The pending pairs all refer to one pinned page of indexed rows. */
   private final class BatchJoin {
     private final Batch rows;
-    private final RowSpool entries;
-    private final RowSpoolReader reader;
+    private final SpillableRowBuffer entries;
+    private final RowBufferReader reader;
     private final PagedLongs matchedEntries;
     private final int firstIndexedColumn = indexed.getFirstColumn();
     private final int firstStreamedColumn = streamed.getFirstColumn();
@@ -188,7 +188,8 @@ final class SortedRangeJoin {
     private int pairCount;
     private int pageIndex;
 
-    BatchJoin(Batch rows, RowSpool entries, RowSpoolReader reader, PagedLongs matchedEntries) {
+    BatchJoin(
+        Batch rows, SpillableRowBuffer entries, RowBufferReader reader, PagedLongs matchedEntries) {
       this.rows = rows;
       this.entries = entries;
       this.reader = reader;

@@ -28,6 +28,11 @@ final class ScanRuntimeFilters implements ScanFilter {
   /** The number of rows of each row group after which a filter is judged. */
   private static final int TRIAL_ROW_COUNT = 2048;
 
+  /** A filter of several columns decodes and hashes them all, so it goes last. */
+  private static final Comparator<MeasuredFilter> FILTER_ORDER =
+      Comparator.<MeasuredFilter, Boolean>comparing(filter -> filter.keyColumns.length > 1)
+          .thenComparingDouble(filter -> filter.passingShare);
+
   private final ScanFilter inner;
   private final boolean mayPrune;
   private final List<MeasuredFilter> filters = new ArrayList<>();
@@ -81,7 +86,7 @@ final class ScanRuntimeFilters implements ScanFilter {
     public List<Step> get() {
       if (orderedTrialCount != finishedTrialCount) {
         orderedTrialCount = finishedTrialCount;
-        filters.sort(Comparator.comparingDouble(filter -> filter.passingShare));
+        filters.sort(FILTER_ORDER);
         List<Step> ordered = new ArrayList<>(innerSteps);
         for (MeasuredFilter filter : filters) {
           if (filter.testedRowCount < TRIAL_ROW_COUNT || filter.passingShare <= MAX_PASSING_SHARE) {

@@ -22,7 +22,7 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /**
- * Runs a task's operators one after another, each from spools into a spool. A pipeline needs room
+ * Runs a task's operators one after another, each from buffers into a buffer. A pipeline needs room
  * for a few rows in every operator at once; here each operator has the task's whole minimum. For
  * rows that are too wide for the pipeline. See journal/wide-rows.md.
  */
@@ -35,23 +35,25 @@ public final class SequentialExecution implements AutoCloseable {
   private final TaskContext task;
   private final TaskSources sources;
   private final long maxExchangeRowBytes;
-  private final Reservation spoolReservation;
-  private final List<BatchSpool> spools = new ArrayList<>();
-  private final IdentityHashMap<PlanNode, BatchSpool> scanSpools = new IdentityHashMap<>();
+  private final Reservation bufferReservation;
+  private final List<SpillableBatchBuffer> buffers = new ArrayList<>();
+  private final IdentityHashMap<PlanNode, SpillableBatchBuffer> scanBuffers =
+      new IdentityHashMap<>();
 
   /** {@code maxExchangeRowBytes} is the size of the widest row in the task's shuffled inputs. */
   public SequentialExecution(TaskContext task, TaskSources sources, long maxExchangeRowBytes) {
     this.task = task;
     this.sources = sources;
     this.maxExchangeRowBytes = maxExchangeRowBytes;
-    this.spoolReservation = task.newReservation("operator spools", task.pageBytes());
+    this.bufferReservation = task.newReservation("operator buffers", task.pageBytes());
   }
 
   /** Passes the stage's rows to {@code writer}, which is called again if its memory is short. */
   public <T> T runStage(
       Stage stage, ScanInput input, BiFunction<OperatorContext, Operator, T> writer) {
     PlanNode root = materializeScans(stage.root(), input);
-    BatchSpool rows = materializeNode(NodeSplitter.splitNodes(root), (_, operator) -> operator);
+    SpillableBatchBuffer rows =
+        materializeNode(NodeSplitter.splitNodes(root), (_, operator) -> operator);
     RowSizeError error = new RowSizeError();
     error.addCandidate(rows.maxRowBytes(), rows.describeWidestRow(stage.root()));
     return runStep(
@@ -60,38 +62,39 @@ public final class SequentialExecution implements AutoCloseable {
         rows.maxRowBytes(),
         rows.maxValueBytes(),
         minimums -> minimums.getOutputBytes(stage.output(), stage.root().types()),
-        context -> writer.apply(context, new SpoolOperator(rows, context.task())));
+        context -> writer.apply(context, new BatchBufferOperator(rows, context.task())));
   }
 
-  /** Replaces each scan with a leaf that stands for the spool of its rows in the task's range. */
+  /** Replaces each scan with a leaf that stands for the buffer of its rows in the task's range. */
   private PlanNode materializeScans(PlanNode node, ScanInput input) {
     if (!(node instanceof PlanNode.Scan scan)) {
       return node.mapInputs(child -> materializeScans(child, input));
     }
     PlanNode leaf = new PlanNode.Values(node.types(), List.of());
-    scanSpools.put(leaf, materializeNode(scan, (_, source) -> input.attachCursor(scan, source)));
+    scanBuffers.put(leaf, materializeNode(scan, (_, source) -> input.attachCursor(scan, source)));
     return leaf;
   }
 
-  private BatchSpool materializeNode(
+  private SpillableBatchBuffer materializeNode(
       PlanNode node, BiFunction<OperatorContext, Operator, Operator> selectRows) {
-    if (scanSpools.get(node) instanceof BatchSpool spool) {
-      return spool;
+    if (scanBuffers.get(node) instanceof SpillableBatchBuffer buffer) {
+      return buffer;
     }
-    IdentityHashMap<PlanNode, BatchSpool> inputs = new IdentityHashMap<>();
+    IdentityHashMap<PlanNode, SpillableBatchBuffer> inputs = new IdentityHashMap<>();
     long rowBytes = node instanceof PlanNode.Exchange ? maxExchangeRowBytes : 0;
     long valueBytes = 0;
     RowSizeError error = new RowSizeError();
     error.addCandidate(rowBytes, "");
     for (PlanNode input : node.inputs()) {
-      BatchSpool spool = materializeNode(input, (_, operator) -> operator);
-      inputs.put(input, spool);
-      error.addCandidate(spool.maxRowBytes(), spool.describeWidestRow(input));
-      rowBytes = Math.max(rowBytes, spool.maxRowBytes());
-      valueBytes = Math.max(valueBytes, spool.maxValueBytes());
+      SpillableBatchBuffer buffer = materializeNode(input, (_, operator) -> operator);
+      inputs.put(input, buffer);
+      error.addCandidate(buffer.maxRowBytes(), buffer.describeWidestRow(input));
+      rowBytes = Math.max(rowBytes, buffer.maxRowBytes());
+      valueBytes = Math.max(valueBytes, buffer.maxValueBytes());
     }
-    BatchSpool output = new BatchSpool(node.types(), spoolReservation, task.pageBytes());
-    spools.add(output);
+    SpillableBatchBuffer output =
+        new SpillableBatchBuffer(node.types(), bufferReservation, task.pageBytes());
+    buffers.add(output);
     runStep(
         node.getClass().getSimpleName(),
         error,
@@ -102,14 +105,14 @@ public final class SequentialExecution implements AutoCloseable {
           output.close();
           OperatorFactory factory = new OperatorFactory(context, sources);
           inputs.forEach(
-              (input, spool) ->
-                  factory.replaceNode(input, new SpoolOperator(spool, context.task())));
+              (input, buffer) ->
+                  factory.replaceNode(input, new BatchBufferOperator(buffer, context.task())));
           selectRows
               .apply(context, factory.createOperator(node))
               .produce(batch -> output.appendBatch(batch, context.getScratch()));
           return output;
         });
-    inputs.values().forEach(BatchSpool::close);
+    inputs.values().forEach(SpillableBatchBuffer::close);
     return output;
   }
 
@@ -185,7 +188,7 @@ public final class SequentialExecution implements AutoCloseable {
 
   @Override
   public void close() {
-    spools.forEach(BatchSpool::close);
-    spoolReservation.close();
+    buffers.forEach(SpillableBatchBuffer::close);
+    bufferReservation.close();
   }
 }

@@ -82,7 +82,7 @@ final class EntryArray implements AutoCloseable {
   /** Frees the pages. The array may grow again. */
   @Override
   public void close() {
-    pages.subList(freedPageCount, pages.size()).forEach(reservation::free);
+    reservation.freeAll(pages.subList(freedPageCount, pages.size()));
     pages.clear();
     freedPageCount = 0;
   }

@@ -2,11 +2,12 @@ package io.willow.exec.sort;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowCursor;
 import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.row.RowScatter;
-import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.columnar.sort.KeyPosition;
 import io.willow.columnar.sort.KeyPrefixEncoder;
 import io.willow.columnar.sort.RowOrder;
@@ -30,9 +31,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Rows collect in a buffer that grows as far as it is granted memory. A refusal turns the
  * buffer's unread rows into a sorted run. So does a revocation, except before the first row is
  * read: then it unpins pages unsorted, which takes microseconds, and they return to the buffer when
- * the input ends. Runs are merged in as many passes as the memory requires. A revoked merge stops
- * where it is, and its output and the rest of its inputs remain as runs, so no work is repeated and
- * the next merge takes whatever width is then available.
+ * the input ends. A large buffer of wide rows that is being read likewise gives up its last pages,
+ * whose unread rows it copies. Runs are merged in as many passes as the memory requires. A revoked
+ * merge stops where it is, and its output and the rest of its inputs remain as runs, so no work is
+ * repeated and the next merge takes whatever width is then available.
  */
 public final class ExternalSorter implements AutoCloseable {
   private static final int MAX_MERGE_WIDTH = 512;
@@ -42,6 +44,15 @@ public final class ExternalSorter implements AutoCloseable {
 
   /** The passes over a smaller buffer end within a few milliseconds. */
   private static final int MIN_ABANDONED_ROWS = 1 << 16;
+
+  /** Writing a smaller buffer as a run frees it within about 20 ms. */
+  private static final long MIN_LARGE_BUFFER_BYTES = 32 << 20;
+
+  /** A run of narrower rows frees its entries, which are then a notable share, from the start. */
+  private static final int MIN_EVICTED_ROW_BYTES = 256;
+
+  /** Bounds how often revocations of a large buffer make a row unsorted again, on average. */
+  private static final int MAX_ABANDONMENTS_PER_ROW = 4;
 
   private final TaskContext task;
   private final Scratch scratch;
@@ -57,8 +68,8 @@ public final class ExternalSorter implements AutoCloseable {
 
   private final SortBuffer buffer;
 
-  /** Pages that a revocation took from the buffer during input. */
-  private final RowSpool unsortedRows;
+  /** Rows that a revocation took from the buffer. */
+  private final SpillableRowBuffer unsortedRows;
 
   private final @Nullable RankFilter rankFilter;
   private final List<SortedRun> runs = new ArrayList<>();
@@ -67,13 +78,16 @@ public final class ExternalSorter implements AutoCloseable {
   /** The reservation that the current merge needs once every run is at its largest page. */
   private long mergeBytes;
 
-  private boolean revocationDeferred;
+  /** The run that the buffer is being copied to. */
+  private @Nullable SpillableRowBuffer bufferRun;
+
+  private boolean isTransferringBatch;
   private boolean isPreparingBuffer;
   private boolean inputEnded;
   private boolean outputStarted;
   private long inputRowCount;
 
-  /** The total rows of the buffers whose first passes a revocation has ended. */
+  /** The total rows whose sorting a revocation has ended or postponed after the input. */
   private long abandonedRowCount;
 
   private int revokedMergeCount;
@@ -102,7 +116,8 @@ public final class ExternalSorter implements AutoCloseable {
         task.newReservation("sort", minimums.getSortBytes() - minimums.getRowPageBytes());
     this.writeReservation = task.newReservation("sort run writer", minimums.getRowPageBytes());
     this.buffer = new SortBuffer(task, reservation, order, encoder);
-    this.unsortedRows = RowSpool.createUnpinned(layout, reservation, task.pageBytes());
+    this.unsortedRows =
+        SpillableRowBuffer.createUnpinned(layout, writeReservation, task.pageBytes());
     this.rankFilter = rankFilter;
     reservation.setRevocable(this::revoke);
   }
@@ -142,19 +157,16 @@ public final class ExternalSorter implements AutoCloseable {
   void emitRows(RowSink sink) {
     int maxRows = RowGather.getMaxBatchRows(layout, scratch);
     inputEnded = true;
-    do {
-      restoreUnsortedRows();
-      if (runs.isEmpty()) {
-        prepareBuffer();
-      } else {
-        spillBuffer();
-      }
-    } while (unsortedRows.getRowCount() > 0);
+    sortRemainingRows();
     RowCursor cursor = openOutputCursor();
     RankFilter filter = restartRankFilter();
     outputStarted = true;
     while (transferBatch(cursor, maxRows, filter, sink)) {
       passSafePoint();
+      if (unsortedRows.getRowCount() > 0) {
+        spillBuffer();
+        sortRemainingRows();
+      }
       cursor = openOutputCursor();
     }
     freeRows();
@@ -191,14 +203,14 @@ public final class ExternalSorter implements AutoCloseable {
    * Sorts and filters the buffer. Returns its new, sorted content, which stays pinned until the
    * next run is written, or null if that content became a run for lack of memory.
    */
-  @Nullable RowSpool compactBuffer() {
+  @Nullable SpillableRowBuffer compactBuffer() {
     spillBuffer();
-    RowSpool spool = runs.getLast().spool();
-    if (!buffer.tryAdopt(spool)) {
+    SpillableRowBuffer spillableBuffer = runs.getLast().buffer();
+    if (!buffer.tryAdopt(spillableBuffer)) {
       return null;
     }
     runs.removeLast();
-    return spool;
+    return spillableBuffer;
   }
 
   private void spillIfNeeded(boolean isBufferFull) {
@@ -214,9 +226,23 @@ public final class ExternalSorter implements AutoCloseable {
     }
   }
 
+  /** Leaves all unread rows either in the prepared buffer or in runs. */
+  private void sortRemainingRows() {
+    do {
+      restoreUnsortedRows();
+      if (runs.isEmpty()) {
+        prepareBuffer();
+      } else {
+        spillBuffer();
+      }
+    } while (unsortedRows.getRowCount() > 0);
+  }
+
   private void restoreUnsortedRows() {
+    int prefetchBytes =
+        unsortedRows.getRowCount() > 0 ? RowBufferReader.choosePrefetchBytes(task, 1) : 0;
     while (unsortedRows.getRowCount() > 0) {
-      task.await(unsortedRows.prefetchLastPages());
+      task.await(unsortedRows.prefetchLastPages(prefetchBytes));
       boolean isBufferFull = !buffer.tryTakeLastPage(unsortedRows);
       if (isBufferFull && buffer.getRowCount() == 0) {
         throw new MinimumTooSmallException(unsortedRows.getMaxPageBytes());
@@ -226,12 +252,27 @@ public final class ExternalSorter implements AutoCloseable {
   }
 
   /**
-   * Unsorted pages may be written twice, so their share of the input is limited. Cutoffs of a rank
-   * filter point into the buffer, and the entries of a page of tiny rows could exceed the minimum.
+   * Cutoffs of a rank filter point into the buffer, and the entries of a page of tiny rows could
+   * exceed the minimum.
    */
+  private boolean supportsUnsortedRows() {
+    return rankFilter == null && layout.getFixedBytes() >= Long.BYTES;
+  }
+
+  /** Returns whether a run of the whole buffer would delay a revocation for too long. */
+  private boolean isBufferLarge() {
+    return supportsUnsortedRows()
+        && buffer.getRowBytes() >= MIN_LARGE_BUFFER_BYTES
+        && abandonedRowCount <= MAX_ABANDONMENTS_PER_ROW * inputRowCount;
+  }
+
+  /** Unsorted pages may be written twice, so a small buffer limits their share of the input. */
   private boolean canUnpinUnsortedRows() {
-    return rankFilter == null
-        && layout.getFixedBytes() >= Long.BYTES
+    if (isBufferLarge()) {
+      return isPreparingBuffer || !buffer.isSorting();
+    }
+    return supportsUnsortedRows()
+        && bufferRun == null
         && unsortedRows.getRowCount() <= inputRowCount / 2
         && (isPreparingBuffer
             ? buffer.getRowCount() >= MIN_ABANDONED_ROWS && abandonedRowCount <= inputRowCount
@@ -249,21 +290,51 @@ public final class ExternalSorter implements AutoCloseable {
   }
 
   private void revoke(long targetBytes) {
-    if (revocationDeferred || reservation.pinnedBytes() <= reservation.minimumBytes()) {
+    if (isTransferringBatch || reservation.pinnedBytes() <= reservation.minimumBytes()) {
       return;
     }
-    if (merger == null && canUnpinUnsortedRows()) {
-      abandonedRowCount += isPreparingBuffer ? buffer.getRowCount() : 0;
-      long limitBytes =
-          Math.max(reservation.minimumBytes(), reservation.pinnedBytes() - targetBytes);
-      while (reservation.pinnedBytes() > limitBytes && buffer.getRowCount() > 0) {
-        buffer.moveLastPageTo(unsortedRows);
-      }
-    } else if (merger != null) {
+    long limitBytes = Math.max(reservation.minimumBytes(), reservation.pinnedBytes() - targetBytes);
+    if (merger != null) {
       interruptMerge();
-    } else if (!isPreparingBuffer) {
+    } else if (canUnpinUnsortedRows()) {
+      unpinUnsortedRows(limitBytes);
+    } else if (isBufferLarge()
+        && buffer.getRowBytes() >= MIN_EVICTED_ROW_BYTES * buffer.getRowCount()) {
+      evictUnreadRows(limitBytes);
+    } else if (!isPreparingBuffer && bufferRun == null) {
       spillBuffer();
     }
+  }
+
+  private void unpinUnsortedRows(long limitBytes) {
+    long rowCount = buffer.getRowCount();
+    while (reservation.pinnedBytes() > limitBytes && buffer.getRowCount() > 0) {
+      buffer.moveLastPageTo(unsortedRows);
+      if (reservation.availableBytes() >= MIN_LARGE_BUFFER_BYTES) {
+        reservation.releaseUnused();
+      }
+    }
+    if (isPreparingBuffer) {
+      abandonedRowCount += rowCount;
+    } else if (inputEnded) {
+      abandonedRowCount += rowCount - buffer.getRowCount();
+    }
+  }
+
+  /** Each step passes over all entries, so the steps grow until they outweigh those. */
+  private void evictUnreadRows(long limitBytes) {
+    if (bufferRun != null) {
+      bufferRun.unpinAll(); // The unsorted rows need its reservation.
+    }
+    long previousRowCount = unsortedRows.getRowCount();
+    long maxStepBytes = Math.max(MIN_LARGE_BUFFER_BYTES, 2L * Long.BYTES * buffer.getRowCount());
+    long stepBytes = MIN_LARGE_BUFFER_BYTES / 4;
+    while (reservation.pinnedBytes() > limitBytes && buffer.getRowCount() > 0) {
+      buffer.evictLastPages(stepBytes, unsortedRows);
+      reservation.releaseUnused();
+      stepBytes = Math.min(2 * stepBytes, maxStepBytes);
+    }
+    abandonedRowCount += unsortedRows.getRowCount() - previousRowCount;
   }
 
   /** A safe point may take back the unpinned part of a merge's grant without a callback. */
@@ -288,9 +359,7 @@ public final class ExternalSorter implements AutoCloseable {
       isPrepared = prepareBuffer();
     } while (!isPrepared);
     if (buffer.getRowCount() > 0) {
-      revocationDeferred = true;
       writeRun(buffer);
-      revocationDeferred = false;
     }
     buffer.close();
   }
@@ -300,7 +369,7 @@ public final class ExternalSorter implements AutoCloseable {
     while (merger == null && !runs.isEmpty()) {
       int width = reserveMergeWidth();
       if (width == runs.size()) {
-        merger = new SortedRunMerger(runs, order, encoder, reservation, scratch);
+        merger = new SortedRunMerger(runs, order, encoder, reservation, task);
       } else {
         // As in a Huffman tree, only the first and cheapest merge is narrower than the width.
         mergeSmallestRuns((runs.size() - 2) % (width - 1) + 2);
@@ -318,7 +387,7 @@ public final class ExternalSorter implements AutoCloseable {
     long inputBytes = 0;
     int width = 0;
     for (; width < Math.min(runs.size(), MAX_MERGE_WIDTH); width++) {
-      inputBytes += runs.get(width).spool().getMaxPageBytes();
+      inputBytes += runs.get(width).buffer().getMaxPageBytes();
       long bytes = inputBytes + SortedRunMerger.getBatchPageBytes(width + 1);
       if (bytes > reservation.availableBytes()
           && !(mayGrow && reservation.tryEnsureAvailable(bytes))) {
@@ -330,7 +399,7 @@ public final class ExternalSorter implements AutoCloseable {
   }
 
   private void mergeSmallestRuns(int width) {
-    merger = new SortedRunMerger(runs.subList(0, width), order, encoder, reservation, scratch);
+    merger = new SortedRunMerger(runs.subList(0, width), order, encoder, reservation, task);
     writeRun(merger);
     closeMerger();
   }
@@ -338,15 +407,18 @@ public final class ExternalSorter implements AutoCloseable {
   /** Copies {@code cursor} to a new run, until its end or until its merge is revoked. */
   private void writeRun(RowCursor cursor) {
     RankFilter filter = outputStarted ? null : restartRankFilter();
-    RowSpool spool = RowSpool.createUnpinned(layout, writeReservation, task.pageBytes());
+    SpillableRowBuffer spillableBuffer =
+        SpillableRowBuffer.createUnpinned(layout, writeReservation, task.pageBytes());
+    bufferRun = cursor == buffer ? spillableBuffer : null;
     try {
       while ((cursor == buffer || cursor == merger)
-          && transferBatch(cursor, Batch.MAX_ROWS, filter, spool::appendRows)) {
+          && transferBatch(cursor, Batch.MAX_ROWS, filter, spillableBuffer::appendRows)) {
         passSafePoint();
       }
     } finally {
-      spool.transferTo(reservation);
-      runs.add(new SortedRun(spool));
+      bufferRun = null;
+      spillableBuffer.transferTo(reservation);
+      runs.add(new SortedRun(spillableBuffer));
       writtenRunCount++;
     }
   }
@@ -354,8 +426,7 @@ public final class ExternalSorter implements AutoCloseable {
   /** Passes one batch of rows from {@code cursor} to {@code sink}. Returns false at the end. */
   private boolean transferBatch(
       RowCursor cursor, int maxRows, @Nullable RankFilter filter, RowSink sink) {
-    boolean wasDeferred = revocationDeferred;
-    revocationDeferred = true;
+    isTransferringBatch = true;
     buffer.prepareRead();
     long mark = scratch.mark();
     long rows = LongArrays.allocate(maxRows, scratch);
@@ -365,7 +436,7 @@ public final class ExternalSorter implements AutoCloseable {
       sink.push(rows, selectedCount);
     }
     scratch.release(mark);
-    revocationDeferred = wasDeferred;
+    isTransferringBatch = false;
     if (filter != null && filter.isFinished()) {
       if (merger != null) {
         merger.skipRemainingRows();

@@ -2,9 +2,9 @@ package io.willow.exec.sort;
 
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.LongBounds;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowPrefetcher;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.columnar.sort.InCacheSorter;
 import io.willow.columnar.sort.KeyPosition;
 import io.willow.columnar.sort.KeyPrefixEncoder;
@@ -19,7 +19,7 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a pinned spool in sorted order, sorting on demand.
+ * Reads a pinned buffer in sorted order, sorting on demand.
  *
  * <p>Each row has one 64-bit entry: a key prefix above a row reference (page index and offset).
  * Most-significant-digit passes partition the entries, without touching the rows, until a range
@@ -40,7 +40,7 @@ final class RadixSortCursor {
 
   private final TaskContext task;
   private final Scratch scratch;
-  private final RowSpool spool;
+  private final SpillableRowBuffer buffer;
   private final RowOrder order;
   private final InCacheSorter inCacheSorter;
   private final RowPrefetcher prefetcher = new RowPrefetcher();
@@ -90,16 +90,16 @@ final class RadixSortCursor {
     }
   }
 
-  /** {@code encoder} has observed every row of {@code spool}. */
+  /** {@code encoder} has observed every row of {@code buffer}. */
   RadixSortCursor(
       TaskContext task,
-      RowSpool spool,
+      SpillableRowBuffer buffer,
       RowOrder order,
       KeyPrefixEncoder encoder,
       EntryArray primaryEntries,
       EntryArray secondaryEntries) {
     this.task = task;
-    this.spool = spool;
+    this.buffer = buffer;
     this.initialEncoder = encoder;
     this.scratch = task.scratch();
     this.order = order;
@@ -108,13 +108,13 @@ final class RadixSortCursor {
     this.primaryEntries = primaryEntries;
     this.secondaryEntries = secondaryEntries;
     this.sortedEntries = primaryEntries;
-    this.pageAddresses = spool.getPageAddresses();
-    this.offsetBits = getBitLength(spool.getMaxPageBytes() - 1L);
+    this.pageAddresses = buffer.getPageAddresses();
+    this.offsetBits = getBitLength(buffer.getMaxPageBytes() - 1L);
     this.referenceBits = offsetBits + getBitLength(pageAddresses.length - 1L);
     this.prefixBits = Long.SIZE - 1 - referenceBits;
     this.maxRangeRows =
         Math.clamp(
-            TARGET_RANGE_BYTES * spool.getRowCount() / spool.getAllocatedBytes(),
+            TARGET_RANGE_BYTES * buffer.getRowCount() / buffer.getAllocatedBytes(),
             MIN_RANGE_ROWS,
             InCacheSorter.MAX_ROWS);
   }
@@ -125,15 +125,15 @@ final class RadixSortCursor {
   }
 
   private void buildEntries(KeyPrefixEncoder encoder) {
-    int rowCount = Math.toIntExact(spool.getRowCount());
+    int rowCount = Math.toIntExact(buffer.getRowCount());
     Range all =
         new Range(
             primaryEntries, 0, rowCount, KeyPosition.START, encoder.getEndPosition(prefixBits));
-    try (RowSpoolReader reader = spool.openReader()) {
+    try (RowBufferReader reader = buffer.openReader()) {
       forEachChunk(
           all,
           (entries, count) -> {
-            loadReferences(spool, reader, entries, count);
+            loadReferences(buffer, reader, entries, count);
             encodePrefixes(encoder, entries, count);
           });
     }
@@ -148,7 +148,7 @@ final class RadixSortCursor {
     int count = Math.min(maxRows, sortedEnd - sortedStart);
     sortedEntries.copyTo(sortedStart, sortedStart + count, rows);
     sortedStart += count;
-    // Rows are read in random order and stay pinned, so a revocation can take only these pages.
+    // Rows are read in random order, so only these pages become free during the output.
     primaryEntries.freeBefore(sortedStart);
     secondaryEntries.freeBefore(sortedStart);
     return count;
@@ -167,6 +167,53 @@ final class RadixSortCursor {
     } catch (AbandonedException _) {
       pendingRanges.clear();
     }
+  }
+
+  /**
+   * Moves to {@code target} the unread rows of all pages from {@code firstPageIndex} on, and those
+   * of the range that is being read. Only between reads. Contains safe points.
+   */
+  void removeUnreadRows(int firstPageIndex, SpillableRowBuffer target) {
+    forEachChunk(
+        new Range(sortedEntries, sortedStart, sortedEnd, KeyPosition.START, KeyPosition.START),
+        target::appendRows);
+    sortedStart = sortedEnd;
+    for (int remainingCount = pendingRanges.size(); remainingCount > 0; remainingCount--) {
+      Range range = removeRows(pendingRanges.removeFirst(), firstPageIndex, target);
+      if (range.size() > 0) {
+        pendingRanges.addLast(range);
+      }
+    }
+  }
+
+  /** Returns {@code range} without the removed rows' entries. */
+  private Range removeRows(Range range, int firstPageIndex, SpillableRowBuffer target) {
+    int[] end = {range.start()};
+    forEachChunk(
+        range,
+        (entries, count) -> {
+          long removedEntries = LongArrays.allocate(count, scratch);
+          int keptCount = separateEntries(entries, count, firstPageIndex, removedEntries);
+          range.entries().copyFrom(entries, end[0], end[0] + keptCount);
+          end[0] += keptCount;
+          target.appendRows(resolveRows(removedEntries, count - keptCount), count - keptCount);
+        });
+    return new Range(
+        range.entries(), range.start(), end[0], range.keyPosition(), range.prefixEndPosition());
+  }
+
+  /** Compacts the entries of pages before {@code firstPageIndex}, and returns their count. */
+  private int separateEntries(long entries, int count, int firstPageIndex, long removedEntries) {
+    long referenceMask = ~(-1L << referenceBits);
+    long firstRemovedReference = (long) firstPageIndex << offsetBits;
+    int keptCount = 0;
+    for (int index = 0; index < count; index++) {
+      long entry = LongArrays.get(entries, index);
+      LongArrays.set(removedEntries, index - keptCount, entry);
+      LongArrays.set(entries, keptCount, entry);
+      keptCount += (int) (((entry & referenceMask) - firstRemovedReference) >>> 63);
+    }
+    return keptCount;
   }
 
   private boolean sortNextRange() {
@@ -273,10 +320,11 @@ final class RadixSortCursor {
     }
   }
 
-  private void loadReferences(RowSpool spool, RowSpoolReader reader, long entries, int count) {
+  private void loadReferences(
+      SpillableRowBuffer buffer, RowBufferReader reader, long entries, int count) {
     int start = 0;
     while (start < count) {
-      int pageIndex = spool.findPageIndex(reader.getPosition());
+      int pageIndex = buffer.findPageIndex(reader.getPosition());
       long rows = LongArrays.slice(entries, start);
       int rowCount = reader.read(rows, count - start);
       addToEach(rows, rowCount, ((long) pageIndex << offsetBits) - pageAddresses[pageIndex]);

@@ -3,7 +3,7 @@ package io.willow.exec.sort;
 import io.willow.columnar.Batch;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowCursor;
-import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.columnar.sort.KeyPrefixEncoder;
 import io.willow.columnar.sort.RowOrder;
 import io.willow.memory.Reservation;
@@ -25,7 +25,7 @@ final class SortBuffer implements RowCursor {
   private final EntryArray primaryEntries;
   private final EntryArray secondaryEntries;
   private final BitSet nullableColumns = new BitSet();
-  private RowSpool spool;
+  private SpillableRowBuffer buffer;
   private @Nullable RadixSortCursor cursor;
 
   /** Creates a buffer that shows every appended row to {@code encoder}. */
@@ -35,19 +35,19 @@ final class SortBuffer implements RowCursor {
     this.encoder = encoder;
     this.primaryEntries = new EntryArray(reservation, task.pageBytes());
     this.secondaryEntries = new EntryArray(reservation, task.pageBytes());
-    this.spool = RowSpool.createPinned(order.getLayout(), reservation, task.pageBytes());
+    this.buffer = SpillableRowBuffer.createPinned(order.getLayout(), reservation, task.pageBytes());
   }
 
   long getRowCount() {
-    return spool.getRowCount();
+    return buffer.getRowCount();
   }
 
   long getRowBytes() {
-    return spool.getAllocatedBytes();
+    return buffer.getAllocatedBytes();
   }
 
   int getMaxRowBytes() {
-    return spool.getMaxRowBytes();
+    return buffer.getMaxRowBytes();
   }
 
   /** Appends leading rows of {@code batch} until memory is refused, and returns their count. */
@@ -60,7 +60,7 @@ final class SortBuffer implements RowCursor {
     Scratch scratch = task.scratch();
     long mark = scratch.mark();
     long rows = LongArrays.allocate(count, scratch);
-    int appendedCount = spool.tryAppend(batch.slice(0, count), rows, scratch);
+    int appendedCount = buffer.tryAppend(batch.slice(0, count), rows, scratch);
     if (appendedCount > 0) {
       encoder.observe(rows, appendedCount, scratch);
       batch.markNullableColumns(nullableColumns);
@@ -70,12 +70,12 @@ final class SortBuffer implements RowCursor {
   }
 
   /** Makes {@code run} the content of this empty buffer, or returns false if memory is refused. */
-  boolean tryAdopt(RowSpool run) {
+  boolean tryAdopt(SpillableRowBuffer run) {
     if (growEntries(run.getRowCount()) < run.getRowCount() || !run.tryPinAll()) {
       close();
       return false;
     }
-    spool = run;
+    buffer = run;
     return true;
   }
 
@@ -87,20 +87,36 @@ final class SortBuffer implements RowCursor {
    * Moves the last page of rows to the unpinned {@code target}. Only before the first read; it ends
    * a {@link #prepareRead} that is at a safe point, whose work is lost.
    */
-  void moveLastPageTo(RowSpool target) {
+  void moveLastPageTo(SpillableRowBuffer target) {
     if (cursor != null) {
       cursor.abandon();
       cursor = null;
     }
-    spool.tryMoveLastPage(target);
+    buffer.tryMoveLastPage(target);
     primaryEntries.shrink(getRowCount());
     secondaryEntries.shrink(getRowCount());
   }
 
   /** Reverses {@link #moveLastPageTo}, unless memory is refused. No append may follow. */
-  boolean tryTakeLastPage(RowSpool source) {
+  boolean tryTakeLastPage(SpillableRowBuffer source) {
     long rowCount = getRowCount() + source.getLastPageRowCount();
-    return growEntries(rowCount) >= rowCount && source.tryMoveLastPage(spool);
+    return growEntries(rowCount) >= rowCount && source.tryMoveLastPage(buffer);
+  }
+
+  /**
+   * Frees the last pages of rows, about {@code bytes} of them, after copying their unread rows to
+   * the unpinned {@code target}. Only between reads, after the first {@link #prepareRead}. Later
+   * reads omit those rows and a few others that {@code target} also receives.
+   */
+  void evictLastPages(long bytes, SpillableRowBuffer target) {
+    int pageCount = buffer.getPageCount();
+    int keptPageCount =
+        (int) Math.max(0, pageCount - Math.ceilDiv(bytes * pageCount, getRowBytes()));
+    getOrCreateCursor().removeUnreadRows(keptPageCount, target);
+    target.unpinAll();
+    while (buffer.getPageCount() > keptPageCount) {
+      buffer.freeLastPage();
+    }
   }
 
   /** Does the long part of the next {@link #read}, which the task can then yield in. */
@@ -119,7 +135,7 @@ final class SortBuffer implements RowCursor {
   @Override
   public void close() {
     cursor = null;
-    spool.close();
+    buffer.close();
     primaryEntries.close();
     secondaryEntries.close();
   }
@@ -129,7 +145,7 @@ final class SortBuffer implements RowCursor {
       cursor =
           new RadixSortCursor(
               task,
-              spool,
+              buffer,
               order.withNullableColumns(nullableColumns),
               encoder,
               primaryEntries,

@@ -1,12 +1,12 @@
 package io.willow.exec.sort;
 
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.RowBufferReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 
 /** Sorted rows in unpinned pages, and the reader that records how many of them are merged. */
-record SortedRun(RowSpool spool, RowSpoolReader reader) implements AutoCloseable {
-  SortedRun(RowSpool spool) {
-    this(spool, spool.openConsumingReader());
+record SortedRun(SpillableRowBuffer buffer, RowBufferReader reader) implements AutoCloseable {
+  SortedRun(SpillableRowBuffer buffer) {
+    this(buffer, buffer.openConsumingReader());
   }
 
   long getRemainingRowCount() {
@@ -16,6 +16,6 @@ record SortedRun(RowSpool spool, RowSpoolReader reader) implements AutoCloseable
   @Override
   public void close() {
     reader.close();
-    spool.close();
+    buffer.close();
   }
 }

@@ -1,14 +1,15 @@
 package io.willow.exec.sort;
 
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowCursor;
-import io.willow.columnar.row.RowSpoolReader;
 import io.willow.columnar.sort.KeyPrefixEncoder;
 import io.willow.columnar.sort.RowOrder;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
 import java.util.List;
 
 /**
@@ -25,15 +26,15 @@ final class SortedRunMerger implements RowCursor {
   private static final int PREFIXES_OFFSET = BATCH_ROWS * Long.BYTES;
   private static final int BATCH_BYTES = 2 * PREFIXES_OFFSET;
 
-  /** The read-ahead that the runs share; each gets at least one page. */
-  private static final int TOTAL_PREFETCH_BYTES = 2 << 20;
+  /** Each run reads at least one page ahead, unless its pages exceed this size. */
+  private static final int MAX_PREFETCHED_PAGE_BYTES = 2 << 20;
 
   private final RowOrder order;
   private final KeyPrefixEncoder encoder;
   private final long prefixEndPosition;
   private final Reservation reservation;
   private final Scratch scratch;
-  private final RowSpoolReader[] readers;
+  private final RowBufferReader[] readers;
   private final Page batches;
 
   /** For each run, the addresses of its batch's next unread element and of its end. */
@@ -53,21 +54,22 @@ final class SortedRunMerger implements RowCursor {
       RowOrder order,
       KeyPrefixEncoder encoder,
       Reservation reservation,
-      Scratch scratch) {
+      TaskContext task) {
     this.order = order;
     this.encoder = encoder;
     this.prefixEndPosition = encoder.getEndPosition(PREFIX_BITS);
     this.reservation = reservation;
-    this.scratch = scratch;
-    this.readers = runs.stream().map(SortedRun::reader).toArray(RowSpoolReader[]::new);
+    this.scratch = task.scratch();
+    this.readers = runs.stream().map(SortedRun::reader).toArray(RowBufferReader[]::new);
     this.batches = reservation.allocate(getBatchPageBytes(runs.size()));
     this.heads = new long[runs.size()];
     this.limits = new long[runs.size()];
     this.nodeRuns = new int[runs.size()];
     this.nodePrefixes = new long[runs.size()];
+    int prefetchBytes = RowBufferReader.choosePrefetchBytes(task, runs.size());
     for (SortedRun run : runs) {
-      int pageBytes = Math.min(run.spool().getMaxPageBytes(), TOTAL_PREFETCH_BYTES);
-      run.reader().setPrefetchBytes(Math.max(pageBytes, TOTAL_PREFETCH_BYTES / runs.size()));
+      int pageBytes = Math.min(run.buffer().getMaxPageBytes(), MAX_PREFETCHED_PAGE_BYTES);
+      run.reader().setPrefetchBytes(Math.max(pageBytes, prefetchBytes));
     }
   }
 

@@ -2,10 +2,10 @@ package io.willow.exec.sort;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.columnar.sort.RowOrder;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.exec.BatchSink;
@@ -103,7 +103,7 @@ final class TopNSorter implements AutoCloseable {
 
   private void compactBuffer() {
     long inputRowCount = sorter.getBufferedRowCount();
-    RowSpool retained = sorter.compactBuffer();
+    SpillableRowBuffer retained = sorter.compactBuffer();
     clearCutoffs();
     if (retained == null) {
       return;
@@ -116,10 +116,10 @@ final class TopNSorter implements AutoCloseable {
     }
   }
 
-  private void loadCutoffs(RowSpool sortedRows) {
+  private void loadCutoffs(SpillableRowBuffer sortedRows) {
     rankFilter.reset();
     int maxRows = RowGather.getMaxBatchRows(layout, scratch);
-    try (RowSpoolReader reader = sortedRows.openReader()) {
+    try (RowBufferReader reader = sortedRows.openReader()) {
       while (reader.getRemainingRowCount() > 0) {
         long mark = scratch.mark();
         long rows = LongArrays.allocate(maxRows, scratch);

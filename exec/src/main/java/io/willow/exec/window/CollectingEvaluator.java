@@ -35,7 +35,7 @@ final class CollectingEvaluator implements WindowEvaluator {
   private final AggregateInput input;
   private final Accumulator accumulator;
   private final FrameLocator frames;
-  private final ArgumentSpool arguments;
+  private final ArgumentBuffer arguments;
   private final RowLayout resultLayout;
   private final RowBuffer resultBuffer;
   private final boolean copiesFrame;
@@ -60,7 +60,7 @@ final class CollectingEvaluator implements WindowEvaluator {
     this.input = new AggregateInput(orderedCall, scratch);
     this.accumulator = Accumulators.create(orderedCall, StateHeap.NONE, scratch);
     this.frames = frames;
-    this.arguments = new ArgumentSpool(storage, input.getTypes());
+    this.arguments = new ArgumentBuffer(storage, input.getTypes());
     this.resultLayout = new RowLayout(List.of(call.type()));
     this.resultBuffer = storage.createBuffer();
   }
@@ -76,7 +76,7 @@ final class CollectingEvaluator implements WindowEvaluator {
   public void collect(Batch rows) {
     arguments.append(
         input.project(
-            rows.appendColumns(ArgumentSpool.numberRows(rows, arguments.getRowCount(), scratch))));
+            rows.appendColumns(ArgumentBuffer.numberRows(rows, arguments.getRowCount(), scratch))));
   }
 
   @Override

@@ -9,9 +9,9 @@ import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.plan.expression.AggregateCall;
@@ -28,8 +28,8 @@ final class CollectionAggregator implements GroupAggregator {
   private final Scratch scratch;
   private final AggregateInput input;
   private final DataType type;
-  private final RowSpool chunks;
-  private final RowSpoolReader chunkReader;
+  private final SpillableRowBuffer chunks;
+  private final RowBufferReader chunkReader;
   private long openBytes;
   private boolean isOpenGroupEmpty = true;
 
@@ -38,7 +38,7 @@ final class CollectionAggregator implements GroupAggregator {
     this.scratch = storage.getScratch();
     this.input = new AggregateInput(call, scratch);
     this.type = call.type();
-    this.chunks = storage.createSpool(CHUNK_LAYOUT);
+    this.chunks = storage.createBuffer(CHUNK_LAYOUT);
     this.chunkReader = storage.openReader(chunks);
   }
 

@@ -9,9 +9,9 @@ import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.exec.sort.ExternalSorter;
 import io.willow.memory.Scratch;
 import io.willow.plan.expression.AggregateCall;
@@ -37,12 +37,12 @@ final class DistinctCountEvaluator extends MovingFrame implements WindowEvaluato
   private final FrameLocator frames;
 
   /** The value and the row index of each row that counts. */
-  private final ArgumentSpool values;
+  private final ArgumentBuffer values;
 
   private final GroupDetector valueDetector;
-  private final RowSpool links;
-  private final RowSpoolReader startReader;
-  private final RowSpoolReader endReader;
+  private final SpillableRowBuffer links;
+  private final RowBufferReader startReader;
+  private final RowBufferReader endReader;
   private long rowCount;
 
   private long distinctCount;
@@ -59,9 +59,9 @@ final class DistinctCountEvaluator extends MovingFrame implements WindowEvaluato
     this.scratch = storage.getScratch();
     this.input = new AggregateInput(call, scratch);
     this.frames = frames;
-    this.values = new ArgumentSpool(storage, types);
+    this.values = new ArgumentBuffer(storage, types);
     this.valueDetector = new GroupDetector(storage, types, new int[] {0});
-    this.links = storage.createSpool(new RowLayout(List.of(), 2 * Long.BYTES));
+    this.links = storage.createBuffer(new RowLayout(List.of(), 2 * Long.BYTES));
     this.startReader = storage.openReader(links);
     this.endReader = storage.openReader(links);
   }
@@ -71,7 +71,7 @@ final class DistinctCountEvaluator extends MovingFrame implements WindowEvaluato
     Batch arguments = input.applyFilter(input.project(rows));
     Batch counted = Vectors.selectNonNull(arguments.column(0), arguments, scratch);
     values.append(
-        counted.withColumns(counted.column(0), ArgumentSpool.numberRows(rows, rowCount, scratch)));
+        counted.withColumns(counted.column(0), ArgumentBuffer.numberRows(rows, rowCount, scratch)));
     rowCount += rows.rowCount();
   }
 

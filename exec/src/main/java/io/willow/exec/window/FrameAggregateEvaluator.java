@@ -8,8 +8,8 @@ import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.RowBufferReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.exec.accumulator.Accumulator;
 import io.willow.exec.accumulator.Accumulators;
 import io.willow.exec.accumulator.StateAccumulator;
@@ -32,11 +32,11 @@ import java.util.List;
  *
  * <p>Within a batch, each row updates only the shortest back and the shortest front that contain
  * it, and the longer ones then absorb their neighbors. A long front outlasts the batch, so the
- * state of each of its suffixes is spooled.
+ * state of each of its suffixes is buffered.
  */
 final class FrameAggregateEvaluator implements WindowEvaluator {
   /** A shorter front is computed again by each batch that needs it. */
-  private static final int MIN_SPOOLED_FRONT_ROWS = 256;
+  private static final int MIN_BUFFERED_FRONT_ROWS = 256;
 
   private static final long NO_RUN = -1;
 
@@ -45,7 +45,7 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
   private final AggregateInput input;
   private final Accumulator accumulator;
   private final FrameLocator frames;
-  private final ArgumentSpool arguments;
+  private final ArgumentBuffer arguments;
 
   /** The states of the rows that other tasks have of a partition. */
   private final List<Integer> carryColumns;
@@ -54,10 +54,10 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
   private final FrameState lastBack;
 
   /** Element {@code n} is the state of the {@code n + 1} rows before the middle. */
-  private final RowSpool suffixes;
+  private final SpillableRowBuffer suffixes;
 
-  private final RowSpoolReader suffixReader;
-  private boolean isFrontSpooled;
+  private final RowBufferReader suffixReader;
+  private boolean isFrontBuffered;
   private long start;
   private long middle;
   private long end;
@@ -70,9 +70,9 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
     this.input = new AggregateInput(call, scratch);
     this.accumulator = Accumulators.create(call, StateHeap.NONE, scratch);
     this.frames = frames;
-    this.arguments = new ArgumentSpool(storage, input.getTypes());
+    this.arguments = new ArgumentBuffer(storage, input.getTypes());
     this.lastBack = FrameState.create(storage, accumulator);
-    this.suffixes = storage.createSpool(lastBack.getLayout());
+    this.suffixes = storage.createBuffer(lastBack.getLayout());
     this.suffixReader = storage.openReader(suffixes);
     suffixReader.setPrefetchBytes(0);
   }
@@ -193,8 +193,8 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
     }
   }
 
-  /** Spools the suffixes of {@code [frontStart, middle)}. Overwrites {@link #lastBack}. */
-  private void spoolFront(long frontStart) {
+  /** Buffers the suffixes of {@code [frontStart, middle)}. Overwrites {@link #lastBack}. */
+  private void bufferFront(long frontStart) {
     suffixReader.close();
     suffixes.close();
     long mark = scratch.mark();
@@ -243,11 +243,11 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
     /** By frame, 1 if it is in the run of the previous frame. */
     private final long continuesRun;
 
-    /** The frames that have a spooled front, and a copy of the row of each. */
-    private final long spooledFrames;
+    /** The frames that have a buffered front, and a copy of the row of each. */
+    private final long bufferedFrames;
 
-    private final long spooledRows;
-    private int spooledCount;
+    private final long bufferedRows;
+    private int bufferedCount;
 
     BatchFrames(long starts, long ends, int count) {
       this.starts = starts;
@@ -256,13 +256,13 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
       this.backStarts = LongArrays.allocate(count, scratch);
       this.frontEnds = LongArrays.allocate(count, scratch);
       this.continuesRun = scratch.allocateZeroed(count + 1L);
-      this.spooledFrames = scratch.allocate(4L * count);
-      this.spooledRows = LongArrays.allocate(count, scratch);
+      this.bufferedFrames = scratch.allocate(4L * count);
+      this.bufferedRows = LongArrays.allocate(count, scratch);
     }
 
     States aggregateFrames() {
       boolean isSliding = frames.hasMovingStart();
-      if (isSliding && !isFrontSpooled) {
+      if (isSliding && !isFrontBuffered) {
         middle = NO_RUN;
       }
       long previousBack = middle == NO_RUN ? 0 : lastBack.loadCopy(scratch);
@@ -279,13 +279,13 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
       if (hasOwnFronts) {
         addOwnFronts(backs);
       }
-      if (spooledCount > 0) {
-        addSpooledFronts(backs);
+      if (bufferedCount > 0) {
+        addBufferedFronts(backs);
       }
       return backs;
     }
 
-    /** Returns whether any frame has a front that is not spooled. */
+    /** Returns whether any frame has a front that is not buffered. */
     private boolean assignRuns(boolean isSliding) {
       boolean hasOwnFronts = false;
       int runStart = 0;
@@ -293,39 +293,39 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
         long frameStart = LongArrays.get(starts, frame);
         long frameEnd = LongArrays.get(ends, frame);
         if (frameStart > middle || frameStart < start || frameEnd < end) {
-          copySpooledFronts(runStart, frame);
+          copyBufferedFronts(runStart, frame);
           runStart = frame;
           middle = isSliding ? frameEnd : frameStart;
           end = middle;
-          isFrontSpooled = middle - frameStart > Math.min(MIN_SPOOLED_FRONT_ROWS, count);
-          if (isFrontSpooled) {
-            spoolFront(frameStart);
+          isFrontBuffered = middle - frameStart > Math.min(MIN_BUFFERED_FRONT_ROWS, count);
+          if (isFrontBuffered) {
+            bufferFront(frameStart);
           }
         } else {
           putByte(continuesRun + frame, (byte) 1);
-          if (frame > 0 && !isFrontSpooled) {
+          if (frame > 0 && !isFrontBuffered) {
             LongArrays.set(frontEnds, frame - 1, frameStart);
           }
         }
         LongArrays.set(backStarts, frame, end);
-        LongArrays.set(frontEnds, frame, isFrontSpooled ? frameStart : middle);
-        hasOwnFronts |= !isFrontSpooled && frameStart < middle;
+        LongArrays.set(frontEnds, frame, isFrontBuffered ? frameStart : middle);
+        hasOwnFronts |= !isFrontBuffered && frameStart < middle;
         start = frameStart;
         end = frameEnd;
       }
-      copySpooledFronts(runStart, count);
+      copyBufferedFronts(runStart, count);
       return hasOwnFronts;
     }
 
-    /** Takes the frames backward, because a spool of variable-width rows is fast only forward. */
-    private void copySpooledFronts(int firstFrame, int endFrame) {
-      for (int frame = endFrame - 1; isFrontSpooled && frame >= firstFrame; frame--) {
+    /** Takes the frames backward, because a buffer of variable-width rows is fast only forward. */
+    private void copyBufferedFronts(int firstFrame, int endFrame) {
+      for (int frame = endFrame - 1; isFrontBuffered && frame >= firstFrame; frame--) {
         long frontRows = middle - LongArrays.get(starts, frame);
         if (frontRows > 0) {
-          Selection.set(spooledFrames, spooledCount, frame);
+          Selection.set(bufferedFrames, bufferedCount, frame);
           LongArrays.set(
-              spooledRows,
-              spooledCount++,
+              bufferedRows,
+              bufferedCount++,
               lastBack.getLayout().copyToScratch(suffixReader.getRow(frontRows - 1), scratch));
         }
       }
@@ -342,11 +342,11 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
       }
     }
 
-    private void addSpooledFronts(States backs) {
-      States fronts = lastBack.loadStates(spooledRows, spooledCount);
-      for (int index = 0; index < spooledCount; index++) {
+    private void addBufferedFronts(States backs) {
+      States fronts = lastBack.loadStates(bufferedRows, bufferedCount);
+      for (int index = 0; index < bufferedCount; index++) {
         accumulator.combine(
-            backs.getAddress(Selection.get(spooledFrames, index)), fronts.getAddress(index));
+            backs.getAddress(Selection.get(bufferedFrames, index)), fronts.getAddress(index));
       }
     }
   }

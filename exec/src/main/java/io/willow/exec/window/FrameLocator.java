@@ -4,7 +4,7 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.Selection;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
@@ -25,7 +25,7 @@ final class FrameLocator {
   private final Scratch scratch;
   private final BoundFinder startFinder;
   private final BoundFinder endFinder;
-  private @Nullable RowSpool keySpool;
+  private @Nullable SpillableRowBuffer keyBuffer;
   private long batchStarts;
   private long batchEnds;
   private int batchRowCount;
@@ -72,8 +72,8 @@ final class FrameLocator {
 
   /** See {@link WindowEvaluator#collect}. */
   void collect(Batch rows) {
-    if (keySpool != null) {
-      keySpool.append(rows.project(orderKeys.getFirst().column()), scratch);
+    if (keyBuffer != null) {
+      keyBuffer.append(rows.project(orderKeys.getFirst().column()), scratch);
     }
   }
 
@@ -139,12 +139,12 @@ final class FrameLocator {
     }
     if (!frame.rows() && bound.hasOffset()) {
       SortColumn orderKey = orderKeys.getFirst();
-      if (keySpool == null) {
-        keySpool =
-            storage.createSpool(
+      if (keyBuffer == null) {
+        keyBuffer =
+            storage.createBuffer(
                 new RowLayout(List.of(node.input().types().get(orderKey.column()))));
       }
-      return new RangeBoundFinder(storage, keySpool, orderKey, bound.column(), isEnd)::findBounds;
+      return new RangeBoundFinder(storage, keyBuffer, orderKey, bound.column(), isEnd)::findBounds;
     }
     long offset =
         switch (bound.kind()) {

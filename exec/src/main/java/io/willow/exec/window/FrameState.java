@@ -5,7 +5,7 @@ import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowBuffer;
 import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.exec.accumulator.Accumulator;
 import io.willow.exec.accumulator.States;
 import io.willow.memory.NativeMemory;
@@ -14,7 +14,7 @@ import java.util.List;
 
 /**
  * One aggregate state in the form of a relocatable row, so that snapshots of it can be copied and
- * spooled. Methods may leave scratch allocated.
+ * buffered. Methods may leave scratch allocated.
  */
 sealed interface FrameState {
   static FrameState create(WindowStorage storage, Accumulator accumulator) {
@@ -39,7 +39,7 @@ sealed interface FrameState {
   void store(long state);
 
   /** Appends a snapshot of each of {@code count} accumulator states. */
-  void appendStates(States states, int count, RowSpool spool);
+  void appendStates(States states, int count, SpillableRowBuffer spillableBuffer);
 
   /**
    * Returns the address of an accumulator state that equals this one and stays valid if it changes.
@@ -98,11 +98,13 @@ sealed interface FrameState {
     }
 
     @Override
-    public void appendStates(States states, int count, RowSpool spool) {
+    public void appendStates(States states, int count, SpillableRowBuffer spillableBuffer) {
       int stateBytes = accumulator.getStateBytes();
       for (int index = 0; index < count; index++) {
         NativeMemory.copy(
-            states.getAddress(index), spool.allocateRow(layout.getFixedBytes()), stateBytes);
+            states.getAddress(index),
+            spillableBuffer.allocateRow(layout.getFixedBytes()),
+            stateBytes);
       }
     }
   }
@@ -153,8 +155,9 @@ sealed interface FrameState {
     }
 
     @Override
-    public void appendStates(States states, int count, RowSpool spool) {
-      spool.append(new Batch(accumulator.emitIntermediate(states, count), count), scratch);
+    public void appendStates(States states, int count, SpillableRowBuffer spillableBuffer) {
+      spillableBuffer.append(
+          new Batch(accumulator.emitIntermediate(states, count), count), scratch);
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.util.function.LongUnaryOperator;
  */
 final class GroupExtents {
   private final Scratch scratch;
-  private final IndexSpool recordedEnds;
+  private final IndexBuffer recordedEnds;
   private final LongUnaryOperator endReader;
   private long rowCount;
   private long recordedEndCount;
@@ -22,7 +22,7 @@ final class GroupExtents {
 
   GroupExtents(WindowStorage storage) {
     this.scratch = storage.getScratch();
-    this.recordedEnds = new IndexSpool(storage);
+    this.recordedEnds = new IndexBuffer(storage);
     this.endReader = recordedEnds.openReader();
   }
 
@@ -79,7 +79,7 @@ final class GroupExtents {
     groupStart = start;
   }
 
-  /** Restarts at row 0. The storage empties the spool. */
+  /** Restarts at row 0. The storage empties the buffer. */
   void reset() {
     rowCount = 0;
     recordedEndCount = 0;

@@ -7,9 +7,9 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.PagedLongs;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.exec.BatchSink;
 import io.willow.exec.sort.ExternalSorter;
 import io.willow.memory.Scratch;
@@ -26,8 +26,8 @@ final class LargeRankedFrame extends RankedFrame {
   private static final int WORD_SHIFT = 6;
 
   private final WindowStorage storage;
-  private final RowSpool keys;
-  private final RowSpoolReader reader;
+  private final SpillableRowBuffer keys;
+  private final RowBufferReader reader;
   private final PagedLongs keysByPosition;
 
   /** By row, its position plus 1; 0 if it has no key. */
@@ -43,7 +43,7 @@ final class LargeRankedFrame extends RankedFrame {
   private long keysBeforeCursor;
 
   /** A row of {@code keys} is a key, and then a word that is negative if the row has no key. */
-  LargeRankedFrame(WindowStorage storage, RowSpool keys) {
+  LargeRankedFrame(WindowStorage storage, SpillableRowBuffer keys) {
     super(storage);
     this.storage = storage;
     this.keys = keys;
@@ -111,7 +111,7 @@ final class LargeRankedFrame extends RankedFrame {
               byRow.add(
                   sorted.withColumns(
                       sorted.column(1),
-                      ArgumentSpool.numberRows(sorted, positionCount + 1, storage.getScratch()))));
+                      ArgumentBuffer.numberRows(sorted, positionCount + 1, storage.getScratch()))));
       byRow.emit(
           sorted -> {
             for (int index = 0; index < sorted.rowCount(); index++) {

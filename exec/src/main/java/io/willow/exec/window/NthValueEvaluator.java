@@ -17,15 +17,15 @@ final class NthValueEvaluator implements WindowEvaluator {
   private final List<Integer> columns;
   private final FrameLocator frames;
   private final long position;
-  private final ArgumentSpool values;
+  private final ArgumentBuffer values;
   private final @Nullable NonNullCounts nonNullCounts;
   private final Scratch scratch;
 
   /** For each row, the number of non-null values up to and including it. */
   private record NonNullCounts(
-      IndexSpool spool, LongUnaryOperator startReader, LongUnaryOperator endReader) {
-    NonNullCounts(IndexSpool spool) {
-      this(spool, spool.openReader(), spool.openReader());
+      IndexBuffer buffer, LongUnaryOperator startReader, LongUnaryOperator endReader) {
+    NonNullCounts(IndexBuffer buffer) {
+      this(buffer, buffer.openReader(), buffer.openReader());
     }
   }
 
@@ -45,8 +45,8 @@ final class NthValueEvaluator implements WindowEvaluator {
     this.columns = columns;
     this.frames = frames;
     this.position = position;
-    this.values = new ArgumentSpool(storage, List.of(type));
-    this.nonNullCounts = ignoreNulls ? new NonNullCounts(new IndexSpool(storage)) : null;
+    this.values = new ArgumentBuffer(storage, List.of(type));
+    this.nonNullCounts = ignoreNulls ? new NonNullCounts(new IndexBuffer(storage)) : null;
     this.scratch = storage.getScratch();
   }
 
@@ -64,7 +64,7 @@ final class NthValueEvaluator implements WindowEvaluator {
       long nonNullCount = values.getRowCount();
       for (int index = 0; index < rows.rowCount(); index++) {
         nonNullCount += argument.column(0).isNull(rows.rowAt(index)) ? 0 : 1;
-        nonNullCounts.spool().append(nonNullCount);
+        nonNullCounts.buffer().append(nonNullCount);
       }
       argument = Vectors.selectNonNull(argument.column(0), argument, scratch);
     }

@@ -10,7 +10,7 @@ import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.exec.accumulator.Arguments;
 import io.willow.exec.accumulator.Percentiles;
 import io.willow.memory.Scratch;
@@ -26,7 +26,7 @@ final class PercentileEvaluator implements WindowEvaluator {
   private final AggregateCall call;
   private final AggregateInput input;
   private final FrameLocator frames;
-  private final RowSpool keys;
+  private final SpillableRowBuffer keys;
   private final SmallRankedFrame smallFrame;
   private final LargeRankedFrame largeFrame;
 
@@ -41,7 +41,7 @@ final class PercentileEvaluator implements WindowEvaluator {
     this.call = call;
     this.input = new AggregateInput(call, scratch);
     this.frames = frames;
-    this.keys = storage.createSpool(LAYOUT);
+    this.keys = storage.createBuffer(LAYOUT);
     this.smallFrame = new SmallRankedFrame(storage, keys);
     this.largeFrame = new LargeRankedFrame(storage, keys);
     this.frame = smallFrame;

@@ -14,9 +14,9 @@ import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.WillowException;
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.memory.Scratch;
 import io.willow.plan.expression.AggregateCall;
 import io.willow.plan.expression.WindowCall;
@@ -28,7 +28,7 @@ import java.util.List;
  * bits, so the result is exact and overflows only if the frame's own sum does.
  */
 final class PrefixSumEvaluator implements WindowEvaluator {
-  /** A spooled prefix has the count of its non-null values, and then the words of their sum. */
+  /** A buffered prefix has the count of its non-null values, and then the words of their sum. */
   private static final int LOW_OFFSET = 8;
 
   private static final int HIGH_OFFSET = 16;
@@ -42,10 +42,10 @@ final class PrefixSumEvaluator implements WindowEvaluator {
   private final DataType resultType;
 
   /** Row {@code i} describes the rows before row {@code i}. */
-  private final RowSpool prefixes;
+  private final SpillableRowBuffer prefixes;
 
-  private final RowSpoolReader startReader;
-  private final RowSpoolReader endReader;
+  private final RowBufferReader startReader;
+  private final RowBufferReader endReader;
   private final Int128 sum = new Int128();
   private long valueCount;
   private long low;
@@ -58,7 +58,7 @@ final class PrefixSumEvaluator implements WindowEvaluator {
     this.column = call.arguments().isEmpty() ? -1 : call.arguments().getFirst().index();
     this.isSum = call.function() == AggregateFunction.SUM;
     this.resultType = call.type();
-    this.prefixes = storage.createSpool(new RowLayout(List.of(), PREFIX_BYTES));
+    this.prefixes = storage.createBuffer(new RowLayout(List.of(), PREFIX_BYTES));
     this.startReader = storage.openReader(prefixes);
     this.endReader = storage.openReader(prefixes);
   }

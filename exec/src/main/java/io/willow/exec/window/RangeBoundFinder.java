@@ -4,8 +4,8 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.RowBufferReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.columnar.sort.RowOrder;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.memory.NativeMemory;
@@ -15,7 +15,7 @@ import java.util.List;
  * Finds one bound of a RANGE frame with an offset, by scanning on from the previous row's bound.
  */
 final class RangeBoundFinder {
-  private final RowSpoolReader keys;
+  private final RowBufferReader keys;
   private final RowOrder order;
   private final int boundaryColumn;
   private final boolean isDescending;
@@ -28,17 +28,17 @@ final class RangeBoundFinder {
   /**
    * Creates a finder.
    *
-   * @param keySpool the order key of each row
+   * @param keyBuffer the order key of each row
    * @param boundaryColumn holds each row's order key plus or minus the offset
    */
   RangeBoundFinder(
       WindowStorage storage,
-      RowSpool keySpool,
+      SpillableRowBuffer keyBuffer,
       SortColumn orderKey,
       int boundaryColumn,
       boolean isEnd) {
-    this.keys = storage.openReader(keySpool);
-    this.order = RowOrder.createKeyOrder(keySpool.getLayout(), List.of(orderKey.withColumn(0)));
+    this.keys = storage.openReader(keyBuffer);
+    this.order = RowOrder.createKeyOrder(keyBuffer.getLayout(), List.of(orderKey.withColumn(0)));
     this.boundaryColumn = boundaryColumn;
     this.isDescending = orderKey.descending();
     this.minPrecedingComparison = isEnd ? 0 : 1;

@@ -3,8 +3,8 @@ package io.willow.exec.window;
 import static io.willow.memory.NativeMemory.getLong;
 
 import io.willow.columnar.row.LongArrays;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.RowBufferReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.memory.NativeMemory;
 
 /** Keeps the keys of a frame of at most {@link #MAX_ROWS} in a sorted array. */
@@ -12,11 +12,11 @@ final class SmallRankedFrame extends RankedFrame {
   static final int MAX_ROWS = 1024;
 
   private final long sortedKeys;
-  private final RowSpoolReader startReader;
-  private final RowSpoolReader endReader;
+  private final RowBufferReader startReader;
+  private final RowBufferReader endReader;
 
   /** A row of {@code keys} is a key, and then a word that is negative if the row has no key. */
-  SmallRankedFrame(WindowStorage storage, RowSpool keys) {
+  SmallRankedFrame(WindowStorage storage, SpillableRowBuffer keys) {
     super(storage);
     this.sortedKeys = storage.createBuffer().allocate(MAX_ROWS * Long.BYTES);
     this.startReader = storage.openReader(keys);

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
-/** Runs a {@link PlanNode.SortedLookup} with one forward cursor over the spooled table. */
+/** Runs a {@link PlanNode.SortedLookup} with one forward cursor over the buffered table. */
 public record SortedLookupOperator(
     OperatorContext context, Operator input, Operator table, PlanNode.SortedLookup node)
     implements Operator {
@@ -27,10 +27,10 @@ public record SortedLookupOperator(
             .getLookupBytes(node);
     Scratch scratch = context.getScratch();
     try (WindowStorage storage = new WindowStorage(context, minimumBytes)) {
-      SpooledTable spooled = new SpooledTable(storage, node.table().types());
-      table.produce(spooled::appendRows);
+      BufferedTable buffered = new BufferedTable(storage, node.table().types());
+      table.produce(buffered::appendRows);
       storage.finishWriting();
-      int maxRows = spooled.getMaxBatchRows();
+      int maxRows = buffered.getMaxBatchRows();
       input.produce(
           batch -> {
             for (int start = 0; start < batch.rowCount(); start += maxRows) {
@@ -39,27 +39,28 @@ public record SortedLookupOperator(
                   Vectors.compact(
                       batch.slice(start, Math.min(maxRows, batch.rowCount() - start)), scratch);
               sink.push(
-                  rows.appendColumns(spooled.findValues(rows.column(node.key()), rows.rowCount())));
+                  rows.appendColumns(
+                      buffered.findValues(rows.column(node.key()), rows.rowCount())));
               scratch.release(mark);
             }
           });
     }
   }
 
-  private static final class SpooledTable {
+  private static final class BufferedTable {
     private final Scratch scratch;
-    private final IndexSpool keys;
+    private final IndexBuffer keys;
     private final LongUnaryOperator keyReader;
-    private final ArgumentSpool values;
+    private final ArgumentBuffer values;
     private final int[] valueColumns;
     private long position = -1;
     private long currentKey = Long.MIN_VALUE;
 
-    SpooledTable(WindowStorage storage, List<DataType> types) {
+    BufferedTable(WindowStorage storage, List<DataType> types) {
       scratch = storage.getScratch();
-      keys = new IndexSpool(storage);
+      keys = new IndexBuffer(storage);
       keyReader = keys.openReader();
-      values = new ArgumentSpool(storage, types.subList(1, types.size()));
+      values = new ArgumentBuffer(storage, types.subList(1, types.size()));
       valueColumns = IntStream.range(1, types.size()).toArray();
     }
 

@@ -9,7 +9,7 @@ import io.willow.columnar.Vector;
  *
  * <p>An operator that buffers works in <em>rounds</em> of whole partitions. It collects each row of
  * a round, and evaluates it once its {@link #getLookahead lookahead} is collected. After a round it
- * empties all spools and restarts at row index 0.
+ * empties all buffers and restarts at row index 0.
  */
 interface WindowEvaluator {
   /** Returns the function's values. Batches arrive in order. */

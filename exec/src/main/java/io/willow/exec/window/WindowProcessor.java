@@ -6,10 +6,10 @@ import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.columnar.sort.KeyChanges;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.exec.BatchSink;
@@ -27,17 +27,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If every function {@linkplain WindowCall#isStreaming streams}, input batches pass through with
  * the results appended. Otherwise the evaluators collect their arguments, and a row is emitted once
- * its {@link Lookahead} has arrived. Only the rows that a batch leaves incomplete are spooled. A
+ * its {@link Lookahead} has arrived. Only the rows that a batch leaves incomplete are buffered. A
  * batch may span many partitions, and a partition any number of pages.
  */
 final class WindowProcessor {
   /** A round ends at the next partition boundary once its arguments have this many rows. */
   private static final long MIN_ROUND_ROWS = 8192;
 
-  /** Spooling fewer rows costs less than evaluating them as a batch of their own. */
+  /** Buffering fewer rows costs less than evaluating them as a batch of their own. */
   private static final int MIN_EVALUATED_ROWS = 256;
 
-  /** Bounds the rows that are spooled only because they are few. */
+  /** Bounds the rows that are buffered only because they are few. */
   private static final long MAX_DEFERRED_BYTES = 256 << 10;
 
   private final WindowStorage storage;
@@ -54,10 +54,10 @@ final class WindowProcessor {
   private final GroupDetector peerDetector;
   private final GroupExtents partitions;
   private final GroupExtents peers;
-  private final RowSpool spool;
-  private final RowSpoolReader reader;
+  private final SpillableRowBuffer buffer;
+  private final RowBufferReader reader;
 
-  /** The collected rows of the round. Those after {@code emittedRowCount} are in the spool. */
+  /** The collected rows of the round. Those after {@code emittedRowCount} are in the buffer. */
   private long rowCount;
 
   private long emittedRowCount;
@@ -92,8 +92,8 @@ final class WindowProcessor {
             storage, types, node.orderKeys().stream().mapToInt(SortColumn::column).toArray());
     this.partitions = new GroupExtents(storage);
     this.peers = new GroupExtents(storage);
-    this.spool = storage.createSpool(new RowLayout(types));
-    this.reader = storage.openReader(spool);
+    this.buffer = storage.createBuffer(new RowLayout(types));
+    this.reader = storage.openReader(buffer);
   }
 
   void add(Batch batch) {
@@ -108,7 +108,7 @@ final class WindowProcessor {
   /** Emits the remaining rows, after the last batch. */
   void finish() {
     if (!streaming) {
-      emitSpooledRows(rowCount);
+      emitBufferedRows(rowCount);
     }
   }
 
@@ -152,7 +152,7 @@ final class WindowProcessor {
   }
 
   private boolean isDeferred(int newRowCount) {
-    return newRowCount < MIN_EVALUATED_ROWS && spool.getAllocatedBytes() <= MAX_DEFERRED_BYTES;
+    return newRowCount < MIN_EVALUATED_ROWS && buffer.getAllocatedBytes() <= MAX_DEFERRED_BYTES;
   }
 
   private void collectRows(Batch block, int start, int end, long partitionFlags, long peerFlags) {
@@ -173,12 +173,12 @@ final class WindowProcessor {
     rowCount += end - start;
   }
 
-  /** Emits the rows before {@code endIndex}, and spools the rest of the last collected rows. */
+  /** Emits the rows before {@code endIndex}, and buffers the rest of the last collected rows. */
   private void emitRows(Batch lastRows, long endIndex) {
     int count = lastRows.rowCount();
     long firstIndex = rowCount - count;
     if (endIndex > emittedRowCount) {
-      emitSpooledRows(Math.min(endIndex, firstIndex));
+      emitBufferedRows(Math.min(endIndex, firstIndex));
       while (emittedRowCount < endIndex) {
         long mark = scratch.mark();
         Batch rows = lastRows.slice((int) (emittedRowCount - firstIndex), getStepRows(endIndex));
@@ -190,11 +190,11 @@ final class WindowProcessor {
     }
     int start = Math.clamp(emittedRowCount - firstIndex, 0, count);
     if (start < count) {
-      spool.append(lastRows.slice(start, count - start), scratch);
+      buffer.append(lastRows.slice(start, count - start), scratch);
     }
   }
 
-  private void emitSpooledRows(long endIndex) {
+  private void emitBufferedRows(long endIndex) {
     storage.finishWriting();
     if (emittedRowCount == 0 && rowCount > 0) {
       evaluators.forEach(WindowEvaluator::startEvaluating);
@@ -202,22 +202,22 @@ final class WindowProcessor {
     while (emittedRowCount < endIndex) {
       long mark = scratch.mark();
       int maxRows =
-          Math.min(getStepRows(endIndex), RowGather.getMaxBatchRows(spool.getLayout(), scratch));
+          Math.min(getStepRows(endIndex), RowGather.getMaxBatchRows(buffer.getLayout(), scratch));
       long rows = LongArrays.allocate(maxRows, scratch);
       replayRows(
-          RowGather.gatherBatch(spool.getLayout(), rows, reader.read(rows, maxRows), scratch));
+          RowGather.gatherBatch(buffer.getLayout(), rows, reader.read(rows, maxRows), scratch));
       scratch.release(mark);
       storage.getTask().safePoint();
     }
     if (reader.getRemainingRowCount() == 0) {
       reader.close();
       reader.setPosition(0);
-      spool.close();
+      buffer.close();
     }
   }
 
   private void startRound() {
-    storage.clearSpools();
+    storage.clearBuffers();
     partitions.reset();
     peers.reset();
     rowCount = 0;

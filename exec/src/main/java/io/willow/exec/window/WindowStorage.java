@@ -2,9 +2,9 @@ package io.willow.exec.window;
 
 import io.willow.columnar.row.PagedLongs;
 import io.willow.columnar.row.RowBuffer;
+import io.willow.columnar.row.RowBufferReader;
 import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
-import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.row.SpillableRowBuffer;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.sort.ExternalSorter;
@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Owns the pages of a window operator. Spools are unpinned, and every reader and writer pins one
+ * Owns the pages of a window operator. Buffers are unpinned, and every reader and writer pins one
  * page within the minimum reservation, so there is never anything to revoke.
  */
 final class WindowStorage implements AutoCloseable {
@@ -24,8 +24,8 @@ final class WindowStorage implements AutoCloseable {
   private final OperatorContext context;
   private final TaskContext task;
   private final Reservation reservation;
-  private final List<RowSpool> spools = new ArrayList<>();
-  private final List<RowSpoolReader> readers = new ArrayList<>();
+  private final List<SpillableRowBuffer> spillableBuffers = new ArrayList<>();
+  private final List<RowBufferReader> readers = new ArrayList<>();
   private final List<PagedLongs> arrays = new ArrayList<>();
   private final List<RowBuffer> buffers = new ArrayList<>();
 
@@ -43,13 +43,13 @@ final class WindowStorage implements AutoCloseable {
     return task.scratch();
   }
 
-  RowSpool createSpool(RowLayout layout) {
-    spools.add(RowSpool.createUnpinned(layout, reservation, task.pageBytes()));
-    return spools.getLast();
+  SpillableRowBuffer createBuffer(RowLayout layout) {
+    spillableBuffers.add(SpillableRowBuffer.createUnpinned(layout, reservation, task.pageBytes()));
+    return spillableBuffers.getLast();
   }
 
-  RowSpoolReader openReader(RowSpool spool) {
-    readers.add(spool.openReader());
+  RowBufferReader openReader(SpillableRowBuffer buffer) {
+    readers.add(buffer.openReader());
     return readers.getLast();
   }
 
@@ -84,27 +84,27 @@ final class WindowStorage implements AutoCloseable {
 
   /** Unpins the pages being written, so that readers can use their reservation. */
   void finishWriting() {
-    spools.forEach(RowSpool::unpinAll);
+    spillableBuffers.forEach(SpillableRowBuffer::unpinAll);
   }
 
   /** Unpins the pages being read, so that writers can use their reservation. */
   void finishReading() {
-    readers.forEach(RowSpoolReader::close);
+    readers.forEach(RowBufferReader::close);
   }
 
-  /** Empties every spool and array, and rewinds every reader. */
-  void clearSpools() {
-    for (RowSpoolReader reader : readers) {
+  /** Empties every buffer and array, and rewinds every reader. */
+  void clearBuffers() {
+    for (RowBufferReader reader : readers) {
       reader.close();
       reader.setPosition(0);
     }
-    spools.forEach(RowSpool::close);
+    spillableBuffers.forEach(SpillableRowBuffer::close);
     arrays.forEach(PagedLongs::clear);
   }
 
   @Override
   public void close() {
-    clearSpools();
+    clearBuffers();
     buffers.forEach(RowBuffer::close);
     arrays.forEach(PagedLongs::close);
     reservation.close();

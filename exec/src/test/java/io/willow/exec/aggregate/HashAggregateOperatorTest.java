@@ -31,7 +31,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.willow.columnar.DataType;
 import io.willow.columnar.testing.TestBatches;
 import io.willow.exec.BatchSink;
+import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
+import io.willow.exec.RuntimeFilter;
 import io.willow.exec.hash.HashTestRunner;
 import io.willow.exec.hash.RevokingTask;
 import io.willow.exec.sort.SortTestData;
@@ -56,6 +58,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares hash aggregation with a model, under every kind of memory pressure. */
 class HashAggregateOperatorTest {
@@ -313,6 +316,31 @@ class HashAggregateOperatorTest {
         2 * MINIMUM_BYTES,
         context -> new HashAggregateOperator(context, distinct.createSingleStep(context), lists),
         generateRows(1000, key -> List.of((long) key, List.of(2L, 1L, 0L))));
+  }
+
+  /** A sum of BIGINT values can overflow, so all of its groups must be computed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finalStepSkipsRejectedGroupsUnlessTheyCanFail(boolean canFail) {
+    List<DataType> types = List.of(BIGINT, canFail ? BIGINT : INTEGER);
+    IntFunction<List<?>> createRow =
+        row -> List.of(row % 3000L, canFail ? (Object) (long) row : (Object) row);
+    AggregateCase input =
+        new AggregateCase(
+            types,
+            generateRows(9000, createRow),
+            1,
+            List.of(createCall(AggregateFunction.SUM, types, NO_FILTER, 1)));
+    HashTestRunner.assertSameRowsUnderPressure(
+        TWO_STEP_MINIMUM_BYTES,
+        new Random(1),
+        context -> {
+          Operator operator = input.createTwoSteps(context);
+          operator.addRuntimeFilter(
+              new RuntimeFilter(List.of(0), keys -> keys.slice(0, 0), List.of()));
+          return operator;
+        },
+        canFail ? input.computeExpectedRows() : List.of());
   }
 
   @Test

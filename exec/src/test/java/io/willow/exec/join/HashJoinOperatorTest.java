@@ -16,12 +16,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
+import io.willow.columnar.testing.TestBatches;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.RuntimeFilter;
 import io.willow.exec.hash.HashTestRunner;
 import io.willow.exec.hash.RevokingTask;
+import io.willow.memory.Scratch;
 import io.willow.memory.testing.TaskHarness;
 import io.willow.plan.node.ExchangeSize;
 import io.willow.plan.node.JoinType;
@@ -29,6 +31,7 @@ import io.willow.plan.node.PlanNode;
 import io.willow.plan.node.Stage;
 import io.willow.plan.node.StageOutput;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -95,6 +98,88 @@ class HashJoinOperatorTest {
     assertCorrectUnderPressure(JoinCase.create(type, true, 400, uniform, 4000, hot), random);
     assertCorrectUnderPressure(JoinCase.create(type, false, 4000, hot, 400, uniform), random);
     assertCorrectUnderPressure(JoinCase.create(type, true, 160, hot, 1000, hot), random);
+  }
+
+  /** Two keys each have enough probe rows of one batch for a {@link HotChain}. */
+  @ParameterizedTest
+  @EnumSource
+  void joinsKeysThatAreFrequentInOneBatch(JoinType type) {
+    Random random = createRandom(type.ordinal());
+    for (boolean hasResidual : List.of(true, false)) {
+      JoinCase join = createHotChainCase(type, hasResidual, 2500);
+      HashTestRunner.assertSameRowsUnderPressure(
+          MINIMUM_BYTES,
+          random,
+          context -> createWithLargeBatches(join, context),
+          join.computeExpectedRows());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INNER", "PROBE_OUTER"})
+  void givesSameRowsAfterRevocationInsideHotChain(JoinType type) {
+    JoinCase join = createHotChainCase(type, true, 900);
+    HashTestRunner.assertRevocableAtEverySafePoint(
+        MINIMUM_BYTES,
+        context -> createWithLargeBatches(join, context),
+        join.computeExpectedRows());
+  }
+
+  @Test
+  void emitsBuildColumnsOfHotChainAsConstants() {
+    JoinCase join = createHotChainCase(JoinType.INNER, false, 900);
+    AtomicLong constantRowCount = new AtomicLong();
+    TaskHarness.withBudget(MINIMUM_BYTES, 64 << 20)
+        .pageBytes(PAGE_BYTES)
+        .run(
+            task ->
+                createWithLargeBatches(join, new OperatorContext(task, PAGE_BYTES))
+                    .produce(
+                        batch ->
+                            constantRowCount.addAndGet(
+                                batch.column(4).isConstant() ? batch.rowCount() : 0)));
+    assertThat(constantRowCount.get()).isGreaterThanOrEqualTo(2 * 256 * 8);
+  }
+
+  /** The probe rows come in batches of 900. */
+  private static Operator createWithLargeBatches(JoinCase join, OperatorContext context) {
+    Operator probe =
+        sink -> {
+          Scratch scratch = context.getScratch();
+          List<List<?>> rows = join.probeRows();
+          for (int start = 0; start < rows.size(); start += 900) {
+            long mark = scratch.mark();
+            List<List<?>> slice = rows.subList(start, Math.min(rows.size(), start + 900));
+            sink.push(TestBatches.fromRows(join.types(), slice, scratch, new Random(start)));
+            scratch.release(mark);
+            context.task().safePoint();
+          }
+        };
+    Operator build = createSource(context, join.types(), join.buildRows());
+    return new HashJoinOperator(context, probe, build, join.createNode(), null);
+  }
+
+  /** Keys 0 and 1 have 40% of the probe rows each, and 8 build rows, one with NULL values. */
+  private static JoinCase createHotChainCase(JoinType type, boolean hasResidual, int probeCount) {
+    IntFunction<List<?>> probeRow =
+        row ->
+            Arrays.asList(
+                row % 97 == 0 ? null : row % 5 < 4 ? row % 5 / 2L : row % 300L,
+                row % 11 == 0 ? null : row % 700,
+                "probe payload " + row);
+    IntFunction<List<?>> buildRow =
+        row ->
+            Arrays.asList(
+                row % 50 < 2 ? row % 50L : row,
+                row / 2 == 25 ? null : row + 100,
+                row / 2 == 25 ? null : "build payload ".repeat(4) + row % (hasResidual ? 400 : 9));
+    return new JoinCase(
+        type,
+        List.of(DataType.BIGINT, INTEGER, VARCHAR),
+        List.of(false),
+        hasResidual,
+        IntStream.range(0, probeCount).mapToObj(probeRow).toList(),
+        IntStream.range(0, 400).mapToObj(buildRow).toList());
   }
 
   @Test

@@ -10,6 +10,7 @@ import static io.willow.exec.sort.SortTestData.createSource;
 import static io.willow.exec.sort.SortTestData.generateRows;
 import static io.willow.exec.sort.SortTestData.runOperator;
 import static io.willow.exec.sort.SortTestData.sortRows;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,14 +30,18 @@ import io.willow.plan.sizing.SortMinimums;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SortOperatorTest {
   private static final long MINIMUM_BYTES = new SortMinimums(PAGE_BYTES, PAGE_BYTES).getSortBytes();
   private static final List<SortColumn> FIRST_COLUMN = List.of(SortColumn.ascending(0));
+  private static final long LARGE_BUDGET_BYTES = 128 << 20;
   private static final List<DataType> KEY_AND_TEXT = List.of(DataType.INTEGER, DataType.VARCHAR);
 
   static IntStream listSeeds() {
@@ -214,6 +219,48 @@ class SortOperatorTest {
         });
   }
 
+  @Test
+  void revocationDuringOutputFreesOnlyPartOfALargeBuffer() {
+    TaskHarness harness = TaskHarness.withBudget(MINIMUM_BYTES, LARGE_BUDGET_BYTES);
+    List<Long> pinnedBytes = new ArrayList<>();
+
+    assertSortsAfterInput(
+        harness,
+        generateWideRows(new Random(8)),
+        (task, sorter, sink) -> {
+          long budgetBytes = task.getReservedBytes() - (4 << 20);
+          sorter.emit(
+              batch -> {
+                pinnedBytes.add(harness.getManager().getStatistics().pages().pinnedBytes());
+                harness.getManager().setBudgetBytes(budgetBytes);
+                sink.push(batch);
+              });
+          // One run has the rest of the buffer, and the other has the evicted rows.
+          assertThat(sorter.getWrittenRunCount()).isEqualTo(2);
+        });
+    assertThat(pinnedBytes.get(1)).isLessThan(pinnedBytes.getFirst() / 2);
+  }
+
+  /** Revocations then arrive during input, the first passes, output, runs and merges. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void sortsALargeBufferWhileAnotherThreadChangesTheBudget(int seed) {
+    Random random = new Random(seed);
+    TaskHarness harness = TaskHarness.withBudget(MINIMUM_BYTES, LARGE_BUDGET_BYTES);
+
+    assertSortsAfterInput(
+        harness,
+        generateWideRows(random),
+        (task, sorter, sink) -> {
+          Runnable changeBudget =
+              () -> harness.getManager().setBudgetBytes(random.nextLong(24 << 20, 96 << 20));
+          try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = executor.scheduleWithFixedDelay(changeBudget, 10L * seed, 5, MILLISECONDS);
+            sorter.emit(sink);
+          }
+        });
+  }
+
   /** A merge reserves each run's largest page, and pins less until it reaches the wide rows. */
   @Test
   void mergeSurvivesTheRevocationOfOnlyItsUnpinnedGrant() {
@@ -333,6 +380,18 @@ class SortOperatorTest {
                             types,
                             FIRST_COLUMN)));
     assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
+  }
+
+  /** Returns 72 MB of rows, half of which share three keys. */
+  private static List<List<?>> generateWideRows(Random random) {
+    List<String> texts =
+        IntStream.range(0, 50).mapToObj(i -> i + "w".repeat(300 + 60 * i)).toList();
+    return generateRows(
+        40_000,
+        index ->
+            List.of(
+                index % 2 == 0 ? random.nextInt(3) : random.nextInt(),
+                texts.get(random.nextInt(texts.size()))));
   }
 
   private static List<List<?>> generateNumberedRows(Random random) {

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public interface FileStore extends FileOpener {
   String PENDING_SUFFIX = ".willow-upload";
 
-  /** The file that marks a directory of cluster backups, in which jobs delete nothing. */
-  String BACKUP_MARKER = "willow-backups";
-
   /**
    * Returns {@code location} as it is spelled at the start of its files' locations. Throws {@code
    * INVALID_ARGUMENT} if it is ambiguous.

@@ -36,6 +36,10 @@ public final class RetryPolicy {
             Long.parseLong(context.getConfiguration().getProperty(timeoutSetting, "600")));
   }
 
+  public Duration getTimeout() {
+    return timeout;
+  }
+
   /** Repeats {@code attempt} after each other I/O error than {@link FinalFailureException}. */
   public <T extends @Nullable Object> T callWithRetries(
       String location, ConcurrentIo.Call<T> attempt) throws IOException {

@@ -43,6 +43,14 @@ public final class AttemptMonitor {
         : 0;
   }
 
+  /** Returns the ratio of {@link #getActiveNanos} to its part that did not wait for files. */
+  double getFileWaitFactor() {
+    return statisticsSource.get() instanceof TaskStatistics statistics
+        ? (double) statistics.getActiveNanos()
+            / Math.max(1, statistics.getActiveNanos() - statistics.diskWaitNanos())
+        : 1;
+  }
+
   /**
    * Ends the run after one of its next steps if the rest takes {@code newMinRemainingNanos} more
    * than its continuation repeats. With 0 it ends in any case, unless that discards its output.

@@ -20,6 +20,14 @@ public final class InputCursor {
   private static final int ROW_BITS = 40;
   private static final long MIN_PART_NANOS = 150_000_000;
   private static final int MAX_PART_COUNT = 512;
+
+  /**
+   * A part's least work apart from waiting for files. Parts read pages again, so dividing a scan of
+   * an overloaded replica without bound would overload it further. See
+   * journal/where-the-time-goes.md.
+   */
+  private static final long MIN_PART_COMPUTING_NANOS = MIN_PART_NANOS / 2;
+
   private static final int ESTIMATE_GROWTH_DIVISOR = 8;
 
   /** For a segment that is read from its start, such as that of a hot key. */
@@ -83,6 +91,9 @@ public final class InputCursor {
 
   /** The least work that justifies a part of the continuation. */
   private long minPartNanos = MIN_PART_NANOS;
+
+  /** The time in which the run does {@link #MIN_PART_COMPUTING_NANOS} of work. */
+  private long minWaitingPartNanos;
 
   public InputCursor(
       InputRange range, long[] segmentRowCounts, Policy policy, AttemptMonitor monitor) {
@@ -205,7 +216,10 @@ public final class InputCursor {
       setupNanos += skipNanosPerRow * countRows(segmentPosition, getSegmentEnd());
     }
     long remainingNanos = predictRemainder(position).nanos;
-    if (isRequested && remainingNanos > monitor.getMinRemainingNanos() + 4 * setupNanos) {
+    minWaitingPartNanos = (long) (MIN_PART_COMPUTING_NANOS * monitor.getFileWaitFactor());
+    if (isRequested
+        && remainingNanos > monitor.getMinRemainingNanos() + 4 * setupNanos
+        && remainingNanos / 2 > minWaitingPartNanos) {
       minPartNanos =
           Math.max(
               Math.max(MIN_PART_NANOS, monitor.getMinRemainingNanos() / 2),
@@ -257,7 +271,10 @@ public final class InputCursor {
             remainder.rowCount,
             policy.endsAtRandom()
                 ? 2
-                : Math.clamp(remainder.nanos / minPartNanos, 1, MAX_PART_COUNT));
+                : Math.clamp(
+                    remainder.nanos / Math.max(minPartNanos, minWaitingPartNanos),
+                    1,
+                    MAX_PART_COUNT));
     return new InputCoverage(
         new InputRange(range.start(), end),
         range.start() == 0 && end == Long.MAX_VALUE

@@ -6,7 +6,9 @@ A row function needs neither pandas nor pyarrow, which would double the memory o
 from __future__ import annotations
 
 import array
+import builtins
 import calendar
+import contextlib
 import datetime
 import decimal
 import errno
@@ -21,7 +23,7 @@ import struct
 import sys
 import time
 import traceback
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 PREPARE, DEFINE, DESCRIBE, CALL, CLOSE = range(1, 6)
@@ -55,6 +57,8 @@ DECIMALS = decimal.Context(prec=100, rounding=decimal.ROUND_HALF_UP)
 ESCAPED_BYTE = re.compile(rb"\x01(.)", re.DOTALL)
 
 Converter = Callable[[Any], Any]
+# Pickled values by their module or class and their name.
+Variables = dict[tuple[Any, str], bytes]
 
 
 class Refusal(Exception):
@@ -85,6 +89,14 @@ class Column(NamedTuple):
     nulls: bytes
     values: memoryview
     data: memoryview
+
+
+class Batch(NamedTuple):
+    """The arguments of a call. `max_bytes` bounds the reply, which may have only the first rows."""
+
+    columns: list[Column]
+    row_count: int
+    max_bytes: int
 
 
 class Reader:
@@ -389,36 +401,139 @@ def encode_column(type: SqlType, results: list[Any], encode: Converter, max_byte
     return join_parts(count, nulls[:count], array.array("i", offsets[: count + 1]), b"".join(strings[:count]))
 
 
-class StateCheck:
-    """Detects that calls change the variables of a function, which are in its pickle."""
+def pickle_variables(module: Any) -> Variables:
+    """Covers the variables of a module and of its classes, except for those that cannot be pickled."""
+    variables: Variables = {}
+    classes = [value for value in vars(module).values() if isinstance(value, type)]
+    for owner in [module, *(value for value in classes if value.__module__ == module.__name__)]:
+        for name, value in list(vars(owner).items()):
+            if not name.startswith("__"):
+                with contextlib.suppress(pickle.PicklingError, TypeError, AttributeError, ValueError, RuntimeError):
+                    variables[owner, name] = pickle.dumps(value)
+    return variables
 
-    def __init__(self, function: Any) -> None:
+
+@contextlib.contextmanager
+def restore_variables(variables: Variables) -> Iterator[None]:
+    """Gives `variables` their pickled values until the end of the block."""
+    with contextlib.ExitStack() as stack:
+        for (owner, name), value in variables.items():
+            # An enumeration refuses the assignment of a member.
+            with contextlib.suppress(AttributeError, KeyError):
+                current = vars(owner)[name]
+                setattr(owner, name, pickle.loads(value))
+                stack.callback(setattr, owner, name, current)
+        yield
+
+
+class StateCheck:
+    """Detects that calls change the variables of a function, which are in its pickle or in the user's modules.
+
+    It accepts a change that behaves like a cache or a lazy initialization; see journal/bugs/python-cache-refused.md.
+    """
+
+    def __init__(self, function: Any, pickled_function: bytes) -> None:
         self.function = function
+        self.pickled_function = pickled_function
         self.initial_digest = self.compute_digest()
         self.batch_count = 0
+        self.repeated_row_count = 0
+        # The variables of modules that calls have changed, as they were before the first change.
+        self.initial_values: Variables = {}
 
-    def compute_digest(self) -> bytes:
+    def compute_digest(self) -> bytes | None:
+        """Returns None once the function has a variable that cannot be pickled."""
         from pyspark import cloudpickle
 
-        return hashlib.sha256(cloudpickle.dumps(self.function)).digest()
+        try:
+            return hashlib.sha256(cloudpickle.dumps(self.function)).digest()
+        except (pickle.PicklingError, TypeError):
+            return None
 
-    def count_batch(self) -> None:
-        """A pickle can be large, so only batches 1, 2, 4, ... are followed by a check."""
+    def is_user_module(self, name: str, module: Any) -> bool:
+        """The caches of libraries change no result, so an installed module counts only if it defines the function."""
+        path = getattr(module, "__dict__", {}).get("__file__")
+        if not isinstance(path, str) or name == "__main__" or name.partition(".")[0] in sys.stdlib_module_names:
+            return False
+        return name == getattr(self.function, "__module__", None) or not re.search(r"/(site|dist)-packages/", path)
+
+    def evaluate_batch(self, defined: RowFunction, batch: Batch) -> bytes:
+        """A pickle can be large, so only batches 1 to 4, 8, 16, ... are checked."""
         self.batch_count += 1
-        if self.batch_count.bit_count() == 1:
-            self.check_state()
+        if self.batch_count > 4 and self.batch_count.bit_count() != 1:
+            return defined.evaluate(batch)
+        # Other functions in this process may change a module between two batches.
+        former_variables: dict[str, Variables] = {}
+        module_count = 0
+        import_depth = 0
+        original_import = builtins.__import__
+
+        def add_new_modules() -> None:
+            nonlocal module_count
+            if len(sys.modules) != module_count:
+                module_count = len(sys.modules)
+                for name, module in list(sys.modules.items()):
+                    if name not in former_variables and self.is_user_module(name, module):
+                        former_variables[name] = pickle_variables(module)
+
+        def import_module(*arguments: Any, **keywords: Any) -> Any:
+            nonlocal import_depth
+            import_depth += 1
+            try:
+                module = original_import(*arguments, **keywords)
+                if import_depth == 1:
+                    add_new_modules()
+                return module
+            finally:
+                import_depth -= 1
+
+        add_new_modules()
+        builtins.__import__ = import_module
+        try:
+            reply = defined.evaluate(batch)
+        finally:
+            builtins.__import__ = original_import
+        changed_modules = {
+            name: current
+            for name, variables in former_variables.items()
+            if name in sys.modules and (current := pickle_variables(sys.modules[name])) != variables
+        }
+        for name, current in changed_modules.items():
+            for variable, value in former_variables[name].items():
+                if current.get(variable) != value:
+                    self.initial_values.setdefault(variable, value)
+        digest = self.compute_digest()
+        if not changed_modules and not self.initial_values and digest == self.initial_digest:
+            return reply
+        result_count = int.from_bytes(reply[:8], "little")
+
+        def repeats_results(function: Any) -> bool:
+            return defined.evaluate_reversed(function, batch, result_count) == reply
+
+        is_idempotent = (
+            repeats_results(self.function)
+            and self.compute_digest() == digest
+            and all(pickle_variables(sys.modules[name]) == current for name, current in changed_modules.items())
+        )
+        with restore_variables(self.initial_values):
+            if not (is_idempotent and repeats_results(pickle.loads(self.pickled_function)[0])):
+                raise self.create_error()
+        self.repeated_row_count += result_count
+        return reply
 
     def check_state(self) -> None:
-        try:
-            is_unchanged = self.compute_digest() == self.initial_digest
-        except (pickle.PicklingError, TypeError):
-            is_unchanged = False
-        if not is_unchanged:
-            raise Refusal(
-                "The function changes its variables, but it does not get its rows in the order of an earlier sort."
-                " Use a window function such as row_number(). If no result depends on an earlier row,"
-                " SET willow.function.stateless=true"
-            )
+        """Refuses a change that no repetition has tested. A single row has no other order."""
+        if self.repeated_row_count < 2 and (self.initial_values or self.compute_digest() != self.initial_digest):
+            raise self.create_error()
+
+    def create_error(self) -> Refusal:
+        modules = [getattr(owner, "__module__", owner.__name__) for owner, _ in self.initial_values]
+        variables = f"the variables of module {modules[0]}" if modules else "its variables"
+        return Refusal(
+            f"The function changes {variables}, but it does not get its rows in the order or partitions of an earlier"
+            " sort or repartitioning. Use a window function such as row_number(). If no result depends on an earlier"
+            " row, SET willow.function.stateless=true"
+        )
 
 
 class RowFunction:
@@ -431,7 +546,8 @@ class RowFunction:
         self.decoders = [create_decoder(type) for type in types]
         self.encode = create_encoder(result_type, is_lenient)
 
-    def evaluate(self, columns: list[Column], row_count: int, max_bytes: int) -> bytes:
+    def decode_rows(self, batch: Batch) -> Iterator[tuple[Any, ...]]:
+        columns, row_count, _ = batch
         arguments: list[Iterable[Any]] = []
         for column, decode in zip(columns, self.decoders):
             if column.row_count == row_count:
@@ -441,7 +557,11 @@ class RowFunction:
                 arguments.append(map(lambda c: decode_column(*c)[0], itertools.repeat((column, decode), row_count)))
             else:
                 arguments.append(itertools.repeat(decode_column(column, decode)[0], row_count))
-        rows = zip(*arguments) if arguments else itertools.repeat((), row_count)
+        return zip(*arguments) if arguments else itertools.repeat((), row_count)
+
+    def evaluate(self, batch: Batch) -> bytes:
+        _, row_count, max_bytes = batch
+        rows = self.decode_rows(batch)
         function = self.function
         results: list[Any] = []
         deadline = time.monotonic() + MAX_BATCH_SECONDS
@@ -450,14 +570,32 @@ class RowFunction:
             results += [function(*row) for row in itertools.islice(rows, min(len(results) + 1, 64))]
         return encode_column(self.result_type, results, self.encode, max_bytes)
 
+    def evaluate_reversed(self, function: Any, batch: Batch, result_count: int) -> bytes:
+        """Returns the reply with `result_count` rows that `function` gives if it gets the last row first."""
+        rows = list(itertools.islice(self.decode_rows(batch), result_count))
+        results = [function(*row) for row in reversed(rows)]
+        return encode_column(self.result_type, results[::-1], self.encode, batch.max_bytes)
+
 
 class PandasFunction(RowFunction):
     """Converts simple types through Arrow, as Spark does, and the others through Python objects."""
 
-    def evaluate(self, columns: list[Column], row_count: int, max_bytes: int) -> bytes:
+    def decode_arguments(self, batch: Batch) -> Iterator[Any]:
+        return (self.to_pandas(*pair, batch.row_count) for pair in zip(batch.columns, self.decoders))
+
+    def evaluate(self, batch: Batch) -> bytes:
+        return self.encode_result(self.function(*self.decode_arguments(batch)), batch)
+
+    def evaluate_reversed(self, function: Any, batch: Batch, result_count: int) -> bytes:
+        def reverse_rows(rows: Any) -> Any:
+            return rows.iloc[::-1].reset_index(drop=True)
+
+        return self.encode_result(reverse_rows(function(*map(reverse_rows, self.decode_arguments(batch)))), batch)
+
+    def encode_result(self, result: Any, batch: Batch) -> bytes:
         import pandas
 
-        result = self.function(*(self.to_pandas(*pair, row_count) for pair in zip(columns, self.decoders)))
+        _, row_count, max_bytes = batch
         expected_class = pandas.DataFrame if self.result_type.kind == "STRUCT" else pandas.Series
         if not isinstance(result, expected_class):
             raise TypeError(f"expected a pandas.{expected_class.__name__}, got {result.__class__.__name__}")
@@ -597,7 +735,7 @@ def define_function(request: Reader) -> RowFunction:
     function_class = PandasFunction if eval_type == SCALAR_PANDAS else RowFunction
     defined = function_class(function, types, result_type, eval_type == ROW)
     if must_be_stateless:
-        defined.state_check = StateCheck(function)
+        defined.state_check = StateCheck(function, bytes(request.view[request.position :]))
     return defined
 
 
@@ -639,10 +777,10 @@ def handle_request(kind: int, request: Reader, functions: dict[int, RowFunction]
     function_id, row_count, max_bytes = request.read_integer(), request.read_integer(), request.read_integer(8)
     if kind == CALL:
         function = functions[function_id]
-        reply = function.evaluate([request.read_column(type) for type in function.types], row_count, max_bytes)
-        if function.state_check:
-            function.state_check.count_batch()
-        return reply
+        batch = Batch([request.read_column(type) for type in function.types], row_count, max_bytes)
+        return (
+            function.state_check.evaluate_batch(function, batch) if function.state_check else function.evaluate(batch)
+        )
     if kind == PREPARE:
         prepare_process(row_count == 1)
     elif kind == DEFINE:

@@ -65,7 +65,7 @@ final class DefinedFunction {
       Evaluator created = functionClass.createEvaluator(arguments, declaredType);
       resultType = created.getResultType();
       if (declaredType != null && !declaredType.hasSameEncoding(resultType)) {
-        throw new RefusalException(
+        throw new UnusableFunctionException(
             "The class returns %s instead of the expected %s".formatted(resultType, declaredType));
       }
       evaluator = created;

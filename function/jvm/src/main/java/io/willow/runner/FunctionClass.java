@@ -1,7 +1,6 @@
 package io.willow.runner;
 
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -30,16 +29,16 @@ record FunctionClass(Class<?> type, Api api) {
     try {
       type = Class.forName(name, false, ClassLoader.getSystemClassLoader());
     } catch (ClassNotFoundException e) {
-      throw new RefusalException(
+      throw new UnusableFunctionException(
           "The class " + name + " is in none of the jars. Add ADD JAR or USING JAR");
     }
     Set<String> supertypes = streamSupertypes(type).map(Class::getName).collect(Collectors.toSet());
     if (!Collections.disjoint(supertypes, AGGREGATE_SUPERTYPES)) {
-      throw new RefusalException(
+      throw new UnusableFunctionException(
           "The class " + name + " is a user-defined aggregate function, which is not supported");
     }
     if (type.getAnnotation(UDFType.class) instanceof UDFType traits && traits.stateful()) {
-      throw new RefusalException(
+      throw new UnusableFunctionException(
           "The class %s is declared stateful, which is not supported, because its process can be replaced between two rows. Use a window function"
               .formatted(name));
     }
@@ -51,7 +50,7 @@ record FunctionClass(Class<?> type, Api api) {
       return new FunctionClass(type, Api.HIVE);
     }
     if (SparkEvaluator.listInterfaces(type).isEmpty()) {
-      throw new RefusalException(
+      throw new UnusableFunctionException(
           "The class %s is none of Hive's UDF, GenericUDF and GenericUDTF, or Spark's UDF0 to UDF22"
               .formatted(name));
     }
@@ -71,10 +70,10 @@ record FunctionClass(Class<?> type, Api api) {
   }
 
   void checkStateless() {
-    if (MutableFields.findField(type).orElse(null) instanceof Field field) {
-      throw new RefusalException(
-          "The class %s may keep state across rows in its field %s, but a function does not get its rows in the order of a subquery's ORDER BY, SORT BY, DISTRIBUTE BY or CLUSTER BY. Use a window function such as row_number(). If no result depends on an earlier row, SET willow.function.stateless=true"
-              .formatted(type.getName(), field.getName()));
+    if (MutableFields.findField(type).orElse(null) instanceof String field) {
+      throw new UnusableFunctionException(
+          "The class %s may keep state across rows in its field %s, but a function does not get its rows in the order or partitions of an earlier ORDER BY, SORT BY, DISTRIBUTE BY, CLUSTER BY or repartitioning. Use a window function such as row_number(). If no result depends on an earlier row, SET willow.function.stateless=true"
+              .formatted(type.getName(), field));
     }
   }
 

@@ -171,7 +171,8 @@ abstract class HiveEvaluator implements Evaluator {
     public void close() throws HiveException {
       function.close();
       if (!rows.isEmpty()) {
-        throw new RefusalException("A GenericUDTF that forwards rows in close() is not supported");
+        throw new UnusableFunctionException(
+            "A GenericUDTF that forwards rows in close() is not supported");
       }
     }
   }

@@ -40,7 +40,8 @@ final class HiveValues {
       case MAP -> TypeInfoFactory.getMapTypeInfo(children.getFirst(), children.getLast());
       case STRUCT -> TypeInfoFactory.getStructTypeInfo(type.names(), children);
       case TIMESTAMP_NTZ ->
-          throw new RefusalException("Hive has no TIMESTAMP_NTZ; cast the argument to TIMESTAMP");
+          throw new UnusableFunctionException(
+              "Hive has no TIMESTAMP_NTZ; cast the argument to TIMESTAMP");
       default -> TypeInfoFactory.getPrimitiveTypeInfo(type.kind().name().toLowerCase(Locale.ROOT));
     };
   }
@@ -105,8 +106,9 @@ final class HiveValues {
     };
   }
 
-  private static RefusalException createTypeRefusal(ObjectInspector inspector) {
-    return new RefusalException("The result type " + inspector.getTypeName() + " is not supported");
+  private static UnusableFunctionException createTypeRefusal(ObjectInspector inspector) {
+    return new UnusableFunctionException(
+        "The result type " + inspector.getTypeName() + " is not supported");
   }
 
   /** Returns a copy of {@code value}, which the function may reuse. */

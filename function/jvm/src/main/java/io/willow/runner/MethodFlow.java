@@ -51,6 +51,12 @@ final class MethodFlow {
       Pattern.compile(
           "java/util/\\w*(Map|Set|List)\\.(get|getOrDefault|contains|containsKey|size|isEmpty)\\(.*");
 
+  private static final Pattern MUTATING_METHOD =
+      Pattern.compile(
+          "(java/util/(concurrent/(atomic/)?)?\\w*(Map|Set|List|Queue|Deque|Collection|Atomic\\w+|Adder)"
+              + "|java/lang/ThreadLocal|scala/collection/mutable/\\w+)"
+              + "\\.(add|put|remove|set|merge|compute|offer|poll|push|pop|update|increment|decrement|getAnd|\\$plus\\$eq).*");
+
   private record Edge(int source, int target, boolean isException) {}
 
   private final InsnList instructions;
@@ -109,6 +115,14 @@ final class MethodFlow {
     }
   }
 
+  static MethodFlow analyzeMethod(MethodNode method) {
+    try {
+      return new MethodFlow(method);
+    } catch (AnalyzerException e) {
+      throw new IllegalStateException("Cannot analyze the method " + method.name, e);
+    }
+  }
+
   private static List<MethodNode> readMethods(Class<?> type) throws IOException {
     try (InputStream bytes =
         type.getResourceAsStream("/" + Type.getInternalName(type) + ".class")) {
@@ -150,6 +164,27 @@ final class MethodFlow {
       }
     }
     return names;
+  }
+
+  List<AbstractInsnNode> listInstructions() {
+    return List.of(instructions.toArray());
+  }
+
+  /** Returns the assignments of fields, and the reads of fields whose content is then changed. */
+  List<FieldInsnNode> listChangedFields() {
+    List<FieldInsnNode> fields = new ArrayList<>();
+    for (int index : selectIndexes(_ -> true)) {
+      AbstractInsnNode instruction = instructions.get(index);
+      int opcode = instruction.getOpcode();
+      if (opcode == Opcodes.PUTFIELD || opcode == Opcodes.PUTSTATIC) {
+        fields.add((FieldInsnNode) instruction);
+      } else if (instruction instanceof MethodInsnNode call
+          && MUTATING_METHOD.matcher(formatCall(call)).matches()
+          && findReceiver(index) instanceof FieldInsnNode receiver) {
+        fields.add(receiver);
+      }
+    }
+    return fields;
   }
 
   boolean assignsField(Field field) {

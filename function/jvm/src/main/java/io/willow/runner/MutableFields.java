@@ -43,11 +43,16 @@ final class MutableFields {
 
   private MutableFields() {}
 
-  static Optional<Field> findField(Class<?> functionClass) {
+  /** Returns the name of such a field, which is qualified if it is in another class. */
+  static Optional<String> findField(Class<?> functionClass) {
     List<Class<?>> classes =
         Stream.<Class<?>>iterate(functionClass, Objects::nonNull, Class::getSuperclass)
             .takeWhile(type -> type != Object.class && !BASE_CLASSES.contains(type))
             .toList();
+    return findOwnField(classes).map(Field::getName).or(() -> StaticState.findField(classes));
+  }
+
+  private static Optional<Field> findOwnField(List<Class<?>> classes) {
     List<Field> candidates =
         classes.stream()
             .flatMap(type -> Stream.of(type.getDeclaredFields()))

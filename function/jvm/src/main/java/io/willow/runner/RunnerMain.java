@@ -67,7 +67,7 @@ public final class RunnerMain {
             thrown instanceof InvocationTargetException call && call.getCause() != null
                 ? call.getCause()
                 : thrown;
-        status = failure instanceof RefusalException ? REFUSAL : FAILURE;
+        status = failure instanceof UnusableFunctionException ? REFUSAL : FAILURE;
         parts = List.of(describeFailure(failure));
       }
       header.putInt(0, status).putInt(4, parts.stream().mapToInt(OutputBuffer::getSize).sum());
@@ -115,7 +115,7 @@ public final class RunnerMain {
 
   private static OutputBuffer describeFailure(Throwable failure) {
     StringWriter text = new StringWriter();
-    if (failure instanceof RefusalException) {
+    if (failure instanceof UnusableFunctionException) {
       text.write(String.valueOf(failure.getMessage()));
     } else {
       failure.printStackTrace(new PrintWriter(text));

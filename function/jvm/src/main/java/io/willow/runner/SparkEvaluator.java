@@ -66,7 +66,7 @@ final class SparkEvaluator implements Evaluator {
             .findFirst()
             .orElseThrow(
                 () ->
-                    new RefusalException(
+                    new UnusableFunctionException(
                         "A %s cannot take %d arguments"
                             .formatted(interfaces.getFirst().getSimpleName(), types.length)));
     resultType = declaredType != null ? declaredType : inferType(findReturnType());
@@ -109,7 +109,7 @@ final class SparkEvaluator implements Evaluator {
         return SqlType.createArray(inferType(parts[0]));
       }
     }
-    throw new RefusalException(
+    throw new UnusableFunctionException(
         "The result class %s has no SQL type. Declare one with registerJavaFunction"
             .formatted(type.getTypeName()));
   }

@@ -9,7 +9,7 @@ import static io.willow.memory.TaskState.WAITING_FOR_DISK;
 import static io.willow.memory.TaskState.WAITING_FOR_GRANT;
 import static io.willow.memory.TaskState.WAITING_FOR_INPUT;
 
-import io.willow.memory.AdmissionRefusedException;
+import io.willow.memory.AdmissionRejectedException;
 import io.willow.memory.Forecast;
 import io.willow.memory.MemoryPolicy;
 import io.willow.memory.MemoryStatistics;
@@ -75,12 +75,12 @@ public final class TaskScheduler {
   /**
    * Creates a task, to be passed to {@link #submit}.
    *
-   * @throws AdmissionRefusedException if its minimum can never fit
+   * @throws AdmissionRejectedException if its minimum can never fit
    */
   public ScheduledTask createTask(TaskSpec spec, TaskDriver driver) {
     long maxBytes = getMaxMinimumBytes();
     if (spec.getTotalMinimumBytes() > maxBytes) {
-      throw new AdmissionRefusedException(
+      throw new AdmissionRejectedException(
           "Task " + spec.name(), spec.getTotalMinimumBytes(), maxBytes);
     }
     long budgetBytes = arbiter.getBudgetBytes() - arbiter.getSharedMinimumBytes();
@@ -118,7 +118,7 @@ public final class TaskScheduler {
    * Opens an account that belongs to no task. It serves all cores' tasks, and is weighted so.
    *
    * @param listener called under the lock when a revocation is requested or a request is decided
-   * @throws AdmissionRefusedException if {@code minimumBytes} is not free, or a queued task needs
+   * @throws AdmissionRejectedException if {@code minimumBytes} is not free, or a queued task needs
    *     it
    */
   public Account openSharedAccount(String name, long minimumBytes, Runnable listener) {
@@ -127,7 +127,7 @@ public final class TaskScheduler {
       availableBytes = Math.min(availableBytes, getMaxMinimumBytes() - task.minimumBytes);
     }
     if (minimumBytes > availableBytes) {
-      throw new AdmissionRefusedException("Reservation " + name, minimumBytes, availableBytes);
+      throw new AdmissionRejectedException("Reservation " + name, minimumBytes, availableBytes);
     }
     // Shared accounts sort before every task, so they are never candidates for a pause.
     Account account =

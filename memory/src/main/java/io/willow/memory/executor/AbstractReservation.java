@@ -7,6 +7,7 @@ import io.willow.memory.pool.PagePool;
 import io.willow.memory.pool.PagePool.Retention;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * scheduler, and is uncontended for a task's reservation.
  */
 abstract class AbstractReservation implements Reservation {
+  /** Bounds the time for which {@link #freeAll} holds the pool's lock. */
+  private static final int MAX_FREED_BATCH_COUNT = 32;
+
   private final String name;
   private final long minimumBytes;
   private final PagePool pool;
@@ -50,6 +54,11 @@ abstract class AbstractReservation implements Reservation {
   abstract void releaseMinimum();
 
   void onPagePinned() {}
+
+  /** Returns a new pinned page whose size was just charged. */
+  Page allocatePage(int sizeBytes) {
+    return pool.allocate(sizeBytes, spilledBytesCounter);
+  }
 
   @Override
   public final long minimumBytes() {
@@ -182,6 +191,25 @@ abstract class AbstractReservation implements Reservation {
   }
 
   @Override
+  public final void freeAll(List<Page> pages) {
+    for (int start = 0; start < pages.size(); start += MAX_FREED_BATCH_COUNT) {
+      List<Page> batch =
+          pages.subList(start, Math.min(pages.size(), start + MAX_FREED_BATCH_COUNT));
+      int[] droppedPinCounts = new int[batch.size()];
+      long bytes = 0;
+      synchronized (this) {
+        for (int index = 0; index < batch.size(); index++) {
+          droppedPinCounts[index] =
+              Objects.requireNonNullElse(pinCounts.remove(batch.get(index)), 0);
+          bytes += (long) droppedPinCounts[index] * batch.get(index).sizeBytes();
+        }
+      }
+      pool.freeAll(batch, index -> droppedPinCounts[index]);
+      refund(bytes);
+    }
+  }
+
+  @Override
   public final void setRevocable(@Nullable Revocable revocable) {
     this.revocable = revocable;
   }
@@ -226,7 +254,7 @@ abstract class AbstractReservation implements Reservation {
   private Page allocateCharged(int sizeBytes) {
     Page page;
     try {
-      page = pool.allocate(sizeBytes, spilledBytesCounter);
+      page = allocatePage(sizeBytes);
     } catch (RuntimeException e) {
       refund(sizeBytes);
       throw e;

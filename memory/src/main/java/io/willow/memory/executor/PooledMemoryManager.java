@@ -1,6 +1,6 @@
 package io.willow.memory.executor;
 
-import io.willow.memory.AdmissionRefusedException;
+import io.willow.memory.AdmissionRejectedException;
 import io.willow.memory.Forecast;
 import io.willow.memory.GatherPage;
 import io.willow.memory.MemoryConfig;
@@ -58,7 +58,7 @@ public final class PooledMemoryManager implements MemoryManager {
     schedulerLock = new SchedulerLock(layout.createArbiterSettings(config));
     setBudgetBytes(layout.grantableBytes());
     long[] scratchAddresses = new long[layout.scratchRegionCount()];
-    Arrays.setAll(scratchAddresses, _ -> pool.allocatePermanentSpan(config.scratchBytes()));
+    Arrays.setAll(scratchAddresses, _ -> pool.allocatePermanentMemory(config.scratchBytes()));
     services =
         new ExecutorServices(
             config,
@@ -97,7 +97,7 @@ public final class PooledMemoryManager implements MemoryManager {
               }
               long maxMinimumBytes = getMaxMinimumBytes(scheduler);
               if (spec.getTotalMinimumBytes() > maxMinimumBytes) {
-                throw new AdmissionRefusedException(
+                throw new AdmissionRejectedException(
                     "Task " + spec.name(), spec.getTotalMinimumBytes(), maxMinimumBytes);
               }
               Task<T> task = new Task<>(services, scheduler, spec, body);
@@ -201,6 +201,16 @@ public final class PooledMemoryManager implements MemoryManager {
                 pages,
                 spill,
                 latencies));
+  }
+
+  @Override
+  public MemoryStatistics.Pages getPageStatistics() {
+    return pool.getPageStatistics();
+  }
+
+  @Override
+  public MemoryStatistics.Spill getSpillStatistics() {
+    return pool.getSpillStatistics();
   }
 
   @Override

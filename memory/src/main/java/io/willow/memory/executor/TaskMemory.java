@@ -1,10 +1,12 @@
 package io.willow.memory.executor;
 
 import io.willow.memory.MemoryCurve;
+import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.TaskState;
 import io.willow.memory.arbiter.GrantResult;
 import io.willow.memory.arbiter.ScheduledTask;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +19,16 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class TaskMemory {
   private static final int MIN_SURPLUS_PAGES = 4;
+
+  /** A large pool serves many cores, whose requests contend for the scheduler's lock. */
+  private static final int POOL_BYTES_PER_SURPLUS_BYTE = 16 << 10;
+
   private static final long MAX_SURPLUS_BYTES = 32 << 20;
+
+  private static final int MAX_SPARE_PAGE_COUNT = 31;
+
+  /** A reservation takes at most one spare page for this many that it has pinned. */
+  private static final int PINNED_PAGES_PER_SPARE_PAGE = 8;
 
   private final ExecutorServices services;
   private final SchedulerLock schedulerLock;
@@ -29,6 +40,13 @@ final class TaskMemory {
   private final AtomicLong spilledBytes = new AtomicLong();
 
   private final MemoryCurveRecorder curveRecorder = new MemoryCurveRecorder();
+
+  /**
+   * Standard pages that were allocated ahead, with one acquisition of the pool's lock. They are
+   * pinned, and charged to the surplus. See journal/density-experiment.md.
+   */
+  private final ArrayDeque<Page> sparePages = new ArrayDeque<>();
+
   private long unassignedMinimumBytes;
 
   /** The sum of the reservations' bytes above their minimums. */
@@ -121,6 +139,9 @@ final class TaskMemory {
       return false;
     }
     if (bytes > getSurplusBytes()) {
+      freeSparePages();
+    }
+    if (bytes > getSurplusBytes()) {
       requestFromArbiter(bytes - getSurplusBytes());
       if (bytes > getSurplusBytes()) {
         countShrink();
@@ -162,7 +183,28 @@ final class TaskMemory {
     }
   }
 
+  /** Allocates spare pages for a reservation that has {@code pinnedBytes}, if they are worth it. */
+  private void allocateSparePages(long pinnedBytes) {
+    int pageBytes = services.config().pageBytes();
+    // One page of surplus remains, since each page is granted before a spare one replaces it.
+    long count =
+        Math.min(pinnedBytes / PINNED_PAGES_PER_SPARE_PAGE, getSurplusBytes() - pageBytes)
+            / pageBytes;
+    if (count > 1 && !account.isVictim()) {
+      int batchCount = (int) Math.min(count, MAX_SPARE_PAGE_COUNT) + 1;
+      sparePages.addAll(services.pool().allocateFreePages(pageBytes, batchCount, spilledBytes));
+    }
+  }
+
+  private void freeSparePages() {
+    if (!sparePages.isEmpty()) {
+      services.pool().freeAll(List.copyOf(sparePages), _ -> 1);
+      sparePages.clear();
+    }
+  }
+
   void releaseSurplus(long retainedBytes) {
+    freeSparePages();
     long bytes = Math.min(getSurplusBytes() - retainedBytes, account.getRevocableBytes());
     if (bytes <= 0) {
       return;
@@ -175,11 +217,19 @@ final class TaskMemory {
 
   /** Includes what a baseline policy guarantees above the task's own minimum. */
   private long getSurplusBytes() {
-    return account.getMinimumBytes() - minimumBytes + account.getRevocableBytes() - assignedBytes;
+    long spareBytes = (long) sparePages.size() * services.config().pageBytes();
+    return account.getMinimumBytes()
+        + account.getRevocableBytes()
+        - minimumBytes
+        - assignedBytes
+        - spareBytes;
   }
 
   private long getTargetSurplusBytes() {
-    long floorBytes = (long) MIN_SURPLUS_PAGES * services.config().pageBytes();
+    long floorBytes =
+        Math.max(
+            (long) MIN_SURPLUS_PAGES * services.config().pageBytes(),
+            services.config().poolBytes() / POOL_BYTES_PER_SURPLUS_BYTE);
     return Math.max(floorBytes, Math.min(Long.highestOneBit(assignedBytes / 8), MAX_SURPLUS_BYTES));
   }
 
@@ -189,6 +239,7 @@ final class TaskMemory {
   }
 
   void closeReservations() {
+    freeSparePages();
     List.copyOf(reservations).forEach(Reservation::close);
     memoryCurve = curveRecorder.createCurve(getCpuNanos());
   }
@@ -245,6 +296,17 @@ final class TaskMemory {
     @Override
     void releaseGrant(long bytes) {
       release(bytes);
+    }
+
+    @Override
+    Page allocatePage(int sizeBytes) {
+      if (sizeBytes != services.config().pageBytes()) {
+        return super.allocatePage(sizeBytes);
+      }
+      if (sparePages.isEmpty()) {
+        allocateSparePages(pinnedBytes());
+      }
+      return sparePages.isEmpty() ? super.allocatePage(sizeBytes) : sparePages.removeFirst();
     }
 
     @Override

@@ -58,6 +58,10 @@ final class EvictionQueues {
     return dirtyFrames;
   }
 
+  FrameQueue getDiscardableFrames() {
+    return discardableFrames;
+  }
+
   /** Returns the size of the frames that are neither dirty nor protected. */
   long getEvictableBytes() {
     return discardableFrames.getTotalBytes() + cleanFrames.getTotalBytes();

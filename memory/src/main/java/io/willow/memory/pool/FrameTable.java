@@ -31,8 +31,9 @@ final class FrameTable {
   private static final long READ_AHEAD_RESERVE_NANOS = 5_000_000_000L;
 
   private final PoolLock lock;
-  private final SpanAllocator allocator;
+  private final PoolAllocator allocator;
   private final EvictionQueues queues;
+  private final LockFreePins lockFreePins;
   private final WriteBack writeBack;
   private final SpillStore<Frame> spillStore;
   private final long maxPoolBytes;
@@ -59,7 +60,7 @@ final class FrameTable {
       SpillBuffers spillBuffers,
       long writeBackBytes,
       PoolLock lock,
-      SpanAllocator allocator) {
+      PoolAllocator allocator) {
     this.lock = lock;
     this.allocator = allocator;
     this.writeBackBytes = writeBackBytes;
@@ -67,12 +68,17 @@ final class FrameTable {
     targetBytes = maxPoolBytes;
     stress = config.stress();
     queues = new EvictionQueues(maxPoolBytes / 8);
+    lockFreePins =
+        new LockFreePins(
+            maxPoolBytes,
+            List.of(queues.getDirtyFrames(), queues.getDiscardableFrames()),
+            frame -> pinnedBytes += frame.sizeBytes());
     writeBack = new WriteBack(lock, this, queues.getDirtyFrames());
     spillStore =
         new SpillStore<>(
             config.spill(),
             spillBuffers,
-            this::allocatePermanentSpan,
+            this::allocatePermanentMemory,
             writeBack,
             lock::deferWakeup);
   }
@@ -93,7 +99,7 @@ final class FrameTable {
         allocator.getPeakResidentBytes());
   }
 
-  long allocatePermanentSpan(long bytes) {
+  long allocatePermanentMemory(long bytes) {
     permanentBytes += bytes;
     return allocator.allocate(bytes);
   }
@@ -105,22 +111,32 @@ final class FrameTable {
 
   /** Counts the new page of {@code frame} and pins it like {@link #addPin}. */
   @Nullable CompletableFuture<?> addPage(Frame frame) {
+    if (tryAddPage(frame)) {
+      return null;
+    }
     livePageCount++;
+    return addPin(frame.page);
+  }
+
+  /** Does {@link #addPage} if memory is plentiful, and otherwise nothing. */
+  boolean tryAddPage(Frame frame) {
     int bytes = frame.sizeBytes();
     if (closed
         || stress
         || !waitingFrames.isEmpty()
         || allocator.getFreeBytes() < bytes + writeBackBytes
         || allocator.lacksSmallRange(bytes)) {
-      return addPin(frame.page);
+      return false;
     }
+    livePageCount++;
     // The usual case needs no queue, future or wakeup, each of which lengthens the lock's hold.
     frame.address = allocator.allocateUnpopulated(bytes);
+    frame.originalAddress = frame.address;
     frame.pinCount = 1;
     frame.page.frame = frame;
     pinnedBytes += bytes;
     startWriteBack();
-    return null;
+    return true;
   }
 
   /** Returns the future to wait for, or null if the page is usable now. */
@@ -130,6 +146,7 @@ final class FrameTable {
     }
     Frame frame = page.frame;
     if (frame != null) {
+      lockFreePins.disableFrame(frame);
       if (frame.pinCount++ == 0) {
         pinnedBytes += frame.sizeBytes();
         frame.leaveQueue();
@@ -150,6 +167,7 @@ final class FrameTable {
 
   void convertToExternal(PoolPage page, Runnable releaser) {
     Frame frame = Objects.requireNonNull(page.frame);
+    frame.originalAddress = 0;
     allocator.convertToExternal(frame.address, frame.sizeBytes());
     frame.address = 0;
     frame.externalReleaser = releaser;
@@ -158,6 +176,7 @@ final class FrameTable {
 
   void dropPin(PoolPage page, Retention retention) {
     Frame frame = Objects.requireNonNull(page.frame);
+    lockFreePins.disableFrame(frame);
     page.discardable |= retention == Retention.DISCARDABLE;
     if (retention == Retention.FREE) {
       markFreed(page);
@@ -168,9 +187,10 @@ final class FrameTable {
     pinnedBytes -= frame.sizeBytes();
     if (stress && !page.freed && !frame.writeInProgress && frame.externalReleaser == null) {
       StressChecks.verifyReadOnlyContent(frame);
-      StressChecks.relocateSpan(frame, allocator);
+      StressChecks.relocateMemory(frame, allocator);
     }
     enqueueIfIdle(frame, LastUse.PIN);
+    lockFreePins.enableIfPossible(frame);
     serveWaitingFrames();
   }
 
@@ -218,7 +238,7 @@ final class FrameTable {
     frame.prefetchNanos = nowNanos;
     frame.isReadAhead = isReadAhead;
     frame.loaded = new CompletableFuture<>();
-    assignSpan(frame);
+    assignMemory(frame);
   }
 
   /** Leaves a third of the unpinned memory to write-back, prefetches and the growth of tasks. */
@@ -278,9 +298,12 @@ final class FrameTable {
     Frame frame = page.frame;
     if (frame == null) {
       dropDiskCopy(page);
-    } else if (frame.pinCount == 0) {
-      frame.leaveQueue();
-      enqueueIfIdle(frame, LastUse.PIN);
+    } else {
+      lockFreePins.disableFrame(frame);
+      if (frame.pinCount == 0) {
+        frame.leaveQueue();
+        enqueueIfIdle(frame, LastUse.PIN);
+      }
     }
     serveWaitingFrames();
   }
@@ -323,9 +346,10 @@ final class FrameTable {
     PoolPage page = frame.page;
     frame.leaveQueue();
     page.frame = null;
+    frame.originalAddress = 0;
     if (frame.address != 0) {
       if (stress && !closed) {
-        StressChecks.poisonSpan(frame);
+        StressChecks.poisonMemory(frame);
       }
       allocator.free(frame.address, frame.sizeBytes());
     } else if (frame.externalReleaser != null) {
@@ -346,6 +370,9 @@ final class FrameTable {
 
   /** Evicts until {@code bytes} are free, if that is possible without a write. */
   private boolean tryEvict(long bytes) {
+    if (allocator.getFreeBytes() < bytes || allocator.lacksSmallRange(bytes)) {
+      lockFreePins.disableAll();
+    }
     if (getObtainableBytes() < bytes) {
       return false;
     }
@@ -367,6 +394,7 @@ final class FrameTable {
 
   /** Each iteration serves, evicts or fails one frame. The loop exits early only if I/O is due. */
   void serveWaitingFrames() {
+    updatePinMode();
     shrinkToTarget();
     while (!waitingFrames.isEmpty()) {
       Frame frame = waitingFrames.getFirst();
@@ -376,7 +404,7 @@ final class FrameTable {
           getObtainableBytes() < frame.sizeBytes() + writeBackBytes / RESERVE_DIVISOR;
       if (!(needsReserve && isWriting) && tryEvict(frame.sizeBytes())) {
         frame.leaveQueue();
-        assignSpan(frame);
+        assignMemory(frame);
       } else if (isWriting || writeBack.canWrite()) {
         writeBack.recordCallerWait();
         break;
@@ -402,14 +430,14 @@ final class FrameTable {
             .formatted(frame.sizeBytes(), writeFailure.getMessage()));
   }
 
-  private void assignSpan(Frame frame) {
+  private void assignMemory(Frame frame) {
     PoolPage page = frame.page;
     frame.address =
         page.isOnDisk()
             ? allocator.allocate(frame.sizeBytes())
             : allocator.allocateUnpopulated(frame.sizeBytes());
     if (stress) {
-      StressChecks.poisonSpan(frame);
+      StressChecks.poisonMemory(frame);
     }
     if (page.isOnDisk()) {
       readingBytes += frame.sizeBytes();
@@ -451,7 +479,7 @@ final class FrameTable {
           () -> {
             if (!hasOutcome) {
               hasOutcome = true;
-              // The span stays allocated until the read finishes.
+              // The memory stays allocated until the read finishes.
               frame.address = 0;
               permanentBytes += frame.sizeBytes();
               applyReadOutcome(frame, failure);
@@ -497,7 +525,7 @@ final class FrameTable {
     }
     if (frame != null && tryEvict(frame.sizeBytes())) {
       frame.leaveQueue();
-      assignSpan(frame);
+      assignMemory(frame);
       serveWaitingFrames();
     }
   }
@@ -516,16 +544,33 @@ final class FrameTable {
     return watermarkBytes - getObtainableBytes() - writeBack.getWritingBytes();
   }
 
-  /** Unless a caller waits, dirty pages accumulate until they fill a batch. */
+  /** Unless a caller waits, dirty pages accumulate; see {@link #getMinDirtyBytes}. */
   boolean isWriteDue() {
     return !closed
         && writeBack.canWrite()
         && getShortfallBytes() > 0
         && (!waitingFrames.isEmpty()
-            || queues.getDirtyFrames().getTotalBytes() >= writeBackBytes / 4);
+            || queues.getDirtyFrames().getTotalBytes() >= getMinDirtyBytes());
+  }
+
+  /**
+   * Returns the size of a few batches, or more if only a read-ahead lacks room. Its budget leaves
+   * space for its readers' small outputs, each of which would cost a seek.
+   */
+  private long getMinDirtyBytes() {
+    return readAheadReserveBytes > 0 && getObtainableBytes() >= writeBackBytes
+        ? Math.max(writeBackBytes / 4, getReadAheadBudgetBytes() / 8)
+        : writeBackBytes / 4;
+  }
+
+  private void updatePinMode() {
+    long claimedBytes =
+        allocator.getAllocatedBytes() + readAheadReserveBytes + waitingFrames.getTotalBytes();
+    lockFreePins.updateMode(closed || stress ? 0 : targetBytes - claimedBytes);
   }
 
   void startWriteBack() {
+    updatePinMode();
     queues.ageRecentFrames(getShortfallBytes());
     if (isWriteDue()) {
       spillStore.requestWrites();
@@ -535,6 +580,7 @@ final class FrameTable {
   /** Fails the waiting pins and all later ones. */
   void rejectPins() {
     closed = true;
+    updatePinMode();
     while (!waitingFrames.isEmpty()) {
       failLoad(waitingFrames.getFirst(), new IllegalStateException("The page pool is closed"));
     }

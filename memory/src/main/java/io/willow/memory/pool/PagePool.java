@@ -7,10 +7,13 @@ import io.willow.memory.Page;
 import io.willow.memory.SpillDiskFullException;
 import io.willow.memory.spill.SpillBuffers;
 import io.willow.memory.spill.SpillStore;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +33,7 @@ public final class PagePool implements AutoCloseable {
   private static final int MAX_OVERHEAD_READINGS = 3;
 
   private final PoolLock lock = new PoolLock();
-  private final SpanAllocator allocator;
+  private final PoolAllocator allocator;
   private final FrameTable frames;
   private final long maxPageCount;
   private final SpillStore<Frame> spillStore;
@@ -45,7 +48,7 @@ public final class PagePool implements AutoCloseable {
     long maxPoolBytes = config.poolBytes();
     this.maxPageCount = config.spill().maxPageCount();
     this.allocator =
-        new SpanAllocator(
+        new PoolAllocator(
             maxPoolBytes,
             config.pageBytes(),
             config.processLimit() != null && maxPoolBytes < MIN_LAZY_POOL_BYTES);
@@ -59,9 +62,12 @@ public final class PagePool implements AutoCloseable {
     }
   }
 
-  /** Returns the address of a span that lives as long as the pool. Only before any page exists. */
-  public long allocatePermanentSpan(long bytes) {
-    return lock.call(() -> frames.allocatePermanentSpan(bytes));
+  /**
+   * Returns the address of an allocation that lives as long as the pool. Only before any page
+   * exists.
+   */
+  public long allocatePermanentMemory(long bytes) {
+    return lock.call(() -> frames.allocatePermanentMemory(bytes));
   }
 
   /** Resizes the pool. It stays larger than {@code targetBytes} only while more is pinned. */
@@ -84,9 +90,9 @@ public final class PagePool implements AutoCloseable {
    */
   public long measureOverheadBytes(LongSupplier processResidentBytes) {
     for (int readingCount = 1; ; readingCount++) {
-      SpanAllocator.CommitTotals before = lock.call(allocator::getCommitTotals);
+      PoolAllocator.CommitTotals before = lock.call(allocator::getCommitTotals);
       long processBytes = processResidentBytes.getAsLong();
-      SpanAllocator.CommitTotals after = lock.call(allocator::getCommitTotals);
+      PoolAllocator.CommitTotals after = lock.call(allocator::getCommitTotals);
       if (before.equals(after) || readingCount == MAX_OVERHEAD_READINGS) {
         return processBytes - Math.max(0, before.committedBytes() - after.decommittedBytes());
       }
@@ -121,11 +127,54 @@ public final class PagePool implements AutoCloseable {
         throw e;
       }
     }
-    allocator.populateSpan(page.address(), sizeBytes);
+    allocator.populateMemory(page.address(), sizeBytes);
     return page;
   }
 
-  /** Returns the span of a new page to the kernel, and keeps its size allocated. */
+  /**
+   * Like {@link #allocate}, for up to {@code maxCount} pages of the standard size. It returns only
+   * those that need no eviction and no wait, and so possibly none.
+   */
+  public List<Page> allocateFreePages(int sizeBytes, int maxCount, AtomicLong spilledBytesCounter) {
+    Frame[] newFrames = new Frame[maxCount];
+    Arrays.setAll(newFrames, _ -> new Frame(new PoolPage(this, sizeBytes, spilledBytesCounter)));
+    int count =
+        lock.call(
+            () -> {
+              int addedCount = 0;
+              while (addedCount < maxCount
+                  && frames.getLivePageCount() < maxPageCount / 2
+                  && frames.tryAddPage(newFrames[addedCount])) {
+                addedCount++;
+              }
+              return addedCount;
+            });
+    List<Page> pages = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      allocator.populateMemory(newFrames[index].address, sizeBytes);
+      pages.add(newFrames[index].page);
+    }
+    return pages;
+  }
+
+  /** Frees {@code pages}. {@code pinCounts} maps the index of each to the caller's pins of it. */
+  public void freeAll(List<Page> pages, IntUnaryOperator pinCounts) {
+    lock.run(
+        () -> {
+          for (int index = 0; index < pages.size(); index++) {
+            PoolPage page = (PoolPage) pages.get(index);
+            int pinCount = pinCounts.applyAsInt(index);
+            if (pinCount == 0) {
+              frames.freePage(page);
+            }
+            for (; pinCount > 0; pinCount--) {
+              frames.dropPin(page, Retention.FREE);
+            }
+          }
+        });
+  }
+
+  /** Returns the memory of a new page to the kernel, and keeps its size allocated. */
   public void convertToExternal(Page page, Runnable releaser) {
     lock.run(() -> frames.convertToExternal((PoolPage) page, releaser));
   }
@@ -133,6 +182,9 @@ public final class PagePool implements AutoCloseable {
   /** Adds a pin, waiting for memory and for the page's content if it was evicted. */
   public void pin(Page handle, boolean writable) {
     PoolPage page = (PoolPage) handle;
+    if (page.tryChangePinCount(1)) {
+      return;
+    }
     CompletableFuture<?> loaded =
         lock.<@Nullable CompletableFuture<?>>call(
             () -> {
@@ -164,7 +216,8 @@ public final class PagePool implements AutoCloseable {
   /** Adds a read-only pin if that needs no I/O. */
   public boolean pinIfResident(Page handle) {
     PoolPage page = (PoolPage) handle;
-    return lock.call(() -> !page.freed && page.isResident() && frames.addPin(page) == null);
+    return page.tryChangePinCount(1)
+        || lock.call(() -> !page.freed && page.isResident() && frames.addPin(page) == null);
   }
 
   /** What happens to a page when its last pin is dropped. */
@@ -175,8 +228,13 @@ public final class PagePool implements AutoCloseable {
   }
 
   /** Drops one pin. */
-  public void unpin(Page page, Retention retention) {
-    lock.run(() -> frames.dropPin((PoolPage) page, retention));
+  public void unpin(Page handle, Retention retention) {
+    PoolPage page = (PoolPage) handle;
+    boolean keepsQueue =
+        retention == Retention.KEEP || (retention == Retention.DISCARDABLE && page.discardable);
+    if (!keepsQueue || !page.tryChangePinCount(-1)) {
+      lock.run(() -> frames.dropPin(page, retention));
+    }
   }
 
   /** Prefetches {@code pages}, which belong to one pool. Takes no lock if none is on disk. */
@@ -208,7 +266,7 @@ public final class PagePool implements AutoCloseable {
     lock.run(() -> pages.reversed().forEach(page -> frames.evictFirst((PoolPage) page)));
   }
 
-  /** See {@link SpanAllocator#setRetainsLargeRanges}. */
+  /** See {@link PoolAllocator#setRetainsLargeRanges}. */
   public void setSlowDisks(boolean hasSlowDisks) {
     lock.run(() -> allocator.setRetainsLargeRanges(!hasSlowDisks));
   }

@@ -1,9 +1,12 @@
 package io.willow.memory.pool;
 
+import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.spill.DiskCopy;
 import io.willow.memory.spill.DiskRead;
+import java.lang.invoke.VarHandle;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +45,7 @@ sealed class PoolPage implements Page permits PoolGatherPage {
   @Override
   public long address() {
     Frame current = frame;
-    if (current == null || current.pinCount == 0) {
+    if (current == null || !current.isPinned()) {
       throw new IllegalStateException(freed ? "The page was freed" : "The page is not pinned");
     }
     return current.address;
@@ -77,9 +80,30 @@ sealed class PoolPage implements Page permits PoolGatherPage {
   }
 
   @Override
+  public void setSuccessor(Page next) {
+    if (frame instanceof Frame current) {
+      current.successor = (PoolPage) next;
+    }
+  }
+
+  @Override
+  public boolean tryCopyUnpinned(int offset, long target, int bytes) {
+    Objects.checkFromIndexSize(offset, bytes, sizeBytes());
+    Frame current = frame;
+    long address = current == null ? 0 : current.originalAddress;
+    // A page with a disk copy needs the pin, which ends its claim on the read-ahead budget.
+    if (current == null || address == 0 || hasDiskCopy()) {
+      return false;
+    }
+    NativeMemory.copy(address + offset, target, bytes);
+    VarHandle.loadLoadFence();
+    return current.originalAddress == address;
+  }
+
+  @Override
   public boolean isPinned() {
     Frame current = frame;
-    return current != null && current.pinCount > 0;
+    return current != null && current.isPinned();
   }
 
   @Override
@@ -111,6 +135,11 @@ sealed class PoolPage implements Page permits PoolGatherPage {
   @Override
   public void free() {
     pool.free(this);
+  }
+
+  /** See {@link Frame#tryChangePinCount}. */
+  boolean tryChangePinCount(int change) {
+    return frame instanceof Frame current && current.tryChangePinCount(change);
   }
 
   /** Returns whether the content can be read from disk, so that eviction needs no write. */

@@ -9,17 +9,17 @@ final class StressChecks {
 
   private StressChecks() {}
 
-  static void poisonSpan(Frame frame) {
+  static void poisonMemory(Frame frame) {
     NativeMemory.fill(frame.address, frame.sizeBytes(), POISON);
   }
 
-  /** Moves the used prefix to another span, if one is free, and poisons everything else. */
-  static void relocateSpan(Frame frame, SpanAllocator allocator) {
+  /** Moves the used prefix to another allocation, if one is free, and poisons everything else. */
+  static void relocateMemory(Frame frame, PoolAllocator allocator) {
     int usedBytes = frame.page.usedBytes();
     if (allocator.getFreeBytes() >= frame.sizeBytes()) {
       long target = allocator.allocate(frame.sizeBytes());
       NativeMemory.copy(frame.address, target, usedBytes);
-      poisonSpan(frame);
+      poisonMemory(frame);
       allocator.free(frame.address, frame.sizeBytes());
       frame.address = target;
     }

@@ -76,8 +76,14 @@ final class WriteBack implements WriteSource<Frame> {
     return batch;
   }
 
-  /** Returns a nearby later frame of the same task, because a task's pages are read together. */
-  private static @Nullable Frame findSuccessor(Frame frame) {
+  /**
+   * Returns the frame that is read after {@code frame} if it is dirty. Without that hint, returns a
+   * nearby later frame of the same task, because a task's pages are read together.
+   */
+  private @Nullable Frame findSuccessor(Frame frame) {
+    if (frame.successor instanceof PoolPage page) {
+      return page.frame instanceof Frame next && dirtyFrames.equals(next.queue) ? next : null;
+    }
     Frame next = frame.next;
     for (int step = 0; next != null && step < MAX_SEARCH_STEPS; step++, next = next.next) {
       if (next.page.spilledBytesCounter.equals(frame.page.spilledBytesCounter)) {

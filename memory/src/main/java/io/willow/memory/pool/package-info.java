@@ -1,2 +1,2 @@
-/** Internal: address space, span allocation, pinning and eviction. */
+/** Internal: address space, allocation, pinning and eviction. */
 package io.willow.memory.pool;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import io.willow.memory.AdmissionRefusedException;
+import io.willow.memory.AdmissionRejectedException;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
 import io.willow.memory.NativeMemory;
@@ -94,7 +94,7 @@ class ProcessLimitTest {
       assertThat(maxBytes).isBetween(16 * MEGABYTE, 32 * MEGABYTE);
       assertThat(manager.submit(TaskSpec.of("largest", maxBytes), _ -> 1).result().join()).isOne();
       assertThatThrownBy(() -> manager.submit(TaskSpec.of("too large", maxBytes + 1), _ -> 1))
-          .isInstanceOf(AdmissionRefusedException.class);
+          .isInstanceOf(AdmissionRejectedException.class);
     }
   }
 

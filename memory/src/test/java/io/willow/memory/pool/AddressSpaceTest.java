@@ -11,18 +11,19 @@ import org.junit.jupiter.api.Test;
 
 class AddressSpaceTest {
   private static final long SPACE_BYTES = 16 * HUGE_PAGE_BYTES;
-  private static final long SPAN_BYTES = 64 << 10;
+  private static final long ALLOCATION_BYTES = 64 << 10;
 
   @Test
   void onlyCommittedRangesBecomeResident() throws IOException {
     try (AddressSpace space = new AddressSpace(SPACE_BYTES)) {
-      touchRange(space, SPAN_BYTES, SPAN_BYTES);
-      touchRange(space, 2 * HUGE_PAGE_BYTES - SPAN_BYTES, HUGE_PAGE_BYTES + 2 * SPAN_BYTES);
-      assertThat(readResidentBytes(space)).isEqualTo(HUGE_PAGE_BYTES + 3 * SPAN_BYTES);
+      touchRange(space, ALLOCATION_BYTES, ALLOCATION_BYTES);
+      touchRange(
+          space, 2 * HUGE_PAGE_BYTES - ALLOCATION_BYTES, HUGE_PAGE_BYTES + 2 * ALLOCATION_BYTES);
+      assertThat(readResidentBytes(space)).isEqualTo(HUGE_PAGE_BYTES + 3 * ALLOCATION_BYTES);
 
       space.decommit(2 * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES);
-      touchRange(space, 2 * HUGE_PAGE_BYTES, SPAN_BYTES);
-      assertThat(readResidentBytes(space)).isEqualTo(4 * SPAN_BYTES);
+      touchRange(space, 2 * HUGE_PAGE_BYTES, ALLOCATION_BYTES);
+      assertThat(readResidentBytes(space)).isEqualTo(4 * ALLOCATION_BYTES);
     }
   }
 

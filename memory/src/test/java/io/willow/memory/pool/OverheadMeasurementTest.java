@@ -14,21 +14,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class OverheadMeasurementTest {
   private static final long POOL_BYTES = 32 << 20;
-  private static final int SPAN_BYTES = 2 << 20;
+  private static final int ALLOCATION_BYTES = 2 << 20;
   private static final long OVERHEAD_BYTES = 100 << 20;
 
   @ParameterizedTest
   @CsvSource({"0, 0", "2, 0", "100, 1"})
   void anotherThreadAllocatesDuringTheReading(
-      int allocationCount, long expectedExcessSpans, @TempDir Path spillDirectory) {
+      int allocationCount, long expectedExcessAllocations, @TempDir Path spillDirectory) {
     try (PagePool pool =
         new PagePool(
             MemoryConfig.builder(POOL_BYTES, spillDirectory).build(),
             SpillBuffers.forPool(POOL_BYTES),
-            SPAN_BYTES,
+            ALLOCATION_BYTES,
             CompletableFuture::join)) {
       Runnable allocation =
-          () -> pool.unpin(pool.allocate(SPAN_BYTES, new AtomicLong()), PagePool.Retention.KEEP);
+          () ->
+              pool.unpin(
+                  pool.allocate(ALLOCATION_BYTES, new AtomicLong()), PagePool.Retention.KEEP);
       AtomicInteger readingCount = new AtomicInteger();
 
       long overheadBytes =
@@ -40,7 +42,8 @@ class OverheadMeasurementTest {
                 return OVERHEAD_BYTES + pool.getResidentBytes();
               });
 
-      assertThat(overheadBytes).isEqualTo(OVERHEAD_BYTES + expectedExcessSpans * SPAN_BYTES);
+      assertThat(overheadBytes)
+          .isEqualTo(OVERHEAD_BYTES + expectedExcessAllocations * ALLOCATION_BYTES);
     }
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** The minimum reservations for reading and writing files. Neither depends on the row size. */
 public final class FileMinimums {
-  /** Two windows onto the spool, for a scan that cannot decode all columns side by side. */
+  /** Two windows onto the buffer, for a scan that cannot decode all columns side by side. */
   private static final long SCAN_BYTES_PER_COLUMN = 8 << 10;
 
   /** The compressor, the output buffer, and the buffers of one column for one batch. */

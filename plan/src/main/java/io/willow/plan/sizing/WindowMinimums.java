@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * The minimum reservation of a window operator, which is all that it ever pins: one page for each
- * spool cursor and for each retained row.
+ * buffer cursor and for each retained row.
  */
 public record WindowMinimums(int pageBytes, long maxRowBytes, long maxValueBytes) {
   /** Bounds the fixed-size state of any aggregate. */
@@ -112,7 +112,7 @@ public record WindowMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
     };
   }
 
-  /** Covers the arguments, the running state and a cursor over spooled states. */
+  /** Covers the arguments, the running state and a cursor over buffered states. */
   private long getAggregateBytes(AggregateCall aggregate) {
     long argumentBytes = getPageBytes(aggregate.getArgumentTypes());
     if (isRankedPercentile(aggregate)) {

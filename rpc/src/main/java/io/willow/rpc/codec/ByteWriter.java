@@ -58,9 +58,7 @@ final class ByteWriter {
   /** Empties the buffer into the stream, and returns the number of bytes written so far. */
   long flushBuffer() {
     flushedBytes += size;
-    if (flushedBytes > maxBytes) {
-      throw new EncodingLimitException("has more than %,d bytes".formatted(maxBytes));
-    }
+    checkLength(flushedBytes);
     try {
       requireNonNull(sink).write(bytes, 0, size);
     } catch (IOException e) {
@@ -68,6 +66,12 @@ final class ByteWriter {
     }
     size = 0;
     return flushedBytes;
+  }
+
+  private void checkLength(long totalBytes) {
+    if (totalBytes > maxBytes) {
+      throw new EncodingLimitException("has more than %,d bytes".formatted(maxBytes));
+    }
   }
 
   void writeByte(int value) {
@@ -93,6 +97,7 @@ final class ByteWriter {
   }
 
   byte[] toByteArray() {
+    checkLength(size);
     return Arrays.copyOf(bytes, size);
   }
 
@@ -101,6 +106,7 @@ final class ByteWriter {
       flushBuffer();
     }
     if (bytes.length - size < additionalBytes) {
+      checkLength((long) size + additionalBytes);
       bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + additionalBytes));
     }
   }

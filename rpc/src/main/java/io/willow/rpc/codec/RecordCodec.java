@@ -4,6 +4,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.DateTimeException;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /**
  * A compact binary encoding of records, derived from their declarations. Thread-safe.
@@ -38,9 +39,24 @@ public final class RecordCodec<T> {
    * encoding at that level. Use this for bytes that are nested in a message, or kept in memory.
    */
   public byte[] encode(T value) {
+    return encodeAtLowestLevel(value, ByteWriter::new);
+  }
+
+  /**
+   * Like {@link #encode(Object)}, with the limits of {@link #measureBytes}.
+   *
+   * @throws EncodingLimitException before it has allocated much more than {@code maxBytes}
+   */
+  public byte[] encodeWithinLimits(T value, int maxBytes) {
+    return encodeAtLowestLevel(
+        value,
+        level -> new ByteWriter(level, null, SharedRecords.NONE, ByteReader.MAX_DEPTH, maxBytes));
+  }
+
+  private byte[] encodeAtLowestLevel(T value, IntFunction<ByteWriter> writerFactory) {
     int level = FeatureLevels.SUPPORTED.min();
     while (true) {
-      ByteWriter output = new ByteWriter(level);
+      ByteWriter output = writerFactory.apply(level);
       output.writeByte(level);
       try {
         codec.write(output, value);

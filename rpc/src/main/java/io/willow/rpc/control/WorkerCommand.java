@@ -1,5 +1,6 @@
 package io.willow.rpc.control;
 
+import io.willow.columnar.Since;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.CoordinatorMember;
 import io.willow.rpc.TaskAttemptId;
@@ -29,6 +30,7 @@ public sealed interface WorkerCommand {
    * @param mayBePushed whether blocks must be readable without the dictionary of their worker
    * @param isOutputLarge whether the output would crowd the pools unless it is compressed
    * @param driverState opaque to the worker, which returns it to a driver that adopts the job
+   * @param readerHostCount about how many hosts will read the output
    */
   record DefineStage(
       long jobId,
@@ -38,7 +40,8 @@ public sealed interface WorkerCommand {
       int partitionCount,
       boolean mayBePushed,
       boolean isOutputLarge,
-      byte[] driverState)
+      byte[] driverState,
+      @Since(8) int readerHostCount)
       implements JobCommand {}
 
   /**

@@ -85,8 +85,8 @@ public sealed interface DataRequest {
       implements DataRequest {}
 
   /**
-   * Reads a whole output. The response is an {@link OutputHeader}, and then for each spool an
-   * {@link OutputHeader.SpoolIndex} and a chunk stream of its data.
+   * Reads a whole output. The response is an {@link OutputHeader}, and then for each run an {@link
+   * OutputHeader.RunIndex} and a chunk stream of its data.
    */
   record CopyOutput(TaskAttemptId attemptId) implements DataRequest {}
 
@@ -173,4 +173,16 @@ public sealed interface DataRequest {
       int copyCount,
       CatalogHistory history)
       implements DataRequest {}
+
+  /**
+   * Saves the round trip of a {@link FetchDictionary}. The response to {@code fetch} follows a
+   * preamble, which its {@code skipBytes} count too: the 32-bit id of the stage's dictionary, and
+   * the response to a fetch of that. The id is 0, with no entries, unless there is a small one.
+   */
+  @Since(8)
+  record FetchShuffleWithDictionary(FetchShuffle fetch) implements DataRequest {
+    public FetchShuffleWithDictionary {
+      requireNonNull(fetch, "fetch");
+    }
+  }
 }

@@ -15,13 +15,13 @@ public record OutputHeader(
     int partitionCount,
     long[] freedPartitions,
     long decodedBytes,
-    int spoolCount,
+    int runCount,
     int dictionaryId,
     int dictionaryBytes) {
   public static final RecordCodec<OutputHeader> CODEC = RecordCodec.of(OutputHeader.class);
 
-  /** Where each partition from {@code firstPartition} on ends in the data of one spool. */
-  public record SpoolIndex(int firstPartition, int[] endOffsets) {
-    public static final RecordCodec<SpoolIndex> CODEC = RecordCodec.of(SpoolIndex.class);
+  /** Where each partition from {@code firstPartition} on ends in the data of one run. */
+  public record RunIndex(int firstPartition, int[] endOffsets) {
+    public static final RecordCodec<RunIndex> CODEC = RecordCodec.of(RunIndex.class);
   }
 }

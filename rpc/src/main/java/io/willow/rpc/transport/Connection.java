@@ -159,11 +159,18 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  /** Writes what the buffers accept, without blocking. Only a later blocking write flushes them. */
+  /** Writes what the buffers accept, without blocking. Only a blocking call flushes them. */
   public void tryWrite(ByteBuffer... sources) throws IOException {
     socket.configureBlocking(false);
     writeOnce(sources);
     socket.configureBlocking(true);
+  }
+
+  /** Sends what {@link #tryWrite} has left buffered. */
+  public void flushBuffers() throws IOException {
+    if (tls != null) {
+      writeOnce();
+    }
   }
 
   /**

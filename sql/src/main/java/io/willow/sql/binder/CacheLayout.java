@@ -25,14 +25,20 @@ import java.util.stream.IntStream;
  * the view's sort keys follow them. Properties have what a table cannot express.
  */
 public record CacheLayout(List<Expression> values, Schema schema, Map<String, String> properties) {
+  /** Marks the rows of a cache or checkpoint whose partitions or order Spark would keep. */
+  public static final String REQUESTED_ORDER = "willow.cache.hasRequestedOrder";
+
   private static final String NAME_PREFIX = "willow.cache.name.";
   private static final String DUPLICATE_PREFIX = "willow_duplicate_";
   private static final String DESCENDING_PREFIX = "willow.cache.descending.";
   private static final String NULLS_FIRST_PREFIX = "willow.cache.nullsFirst.";
 
-  public static CacheLayout create(BoundQuery query) {
+  public static CacheLayout create(BoundQuery query, boolean hasRequestedOrder) {
     List<Expression> values = new ArrayList<>();
     Map<String, String> properties = new TreeMap<>();
+    if (hasRequestedOrder) {
+      properties.put(REQUESTED_ORDER, "true");
+    }
     for (NamedColumn column : query.columns()) {
       properties.put(NAME_PREFIX + values.size(), column.name());
       values.add(column.value());

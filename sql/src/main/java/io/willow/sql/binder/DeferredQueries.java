@@ -4,6 +4,8 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SharedDefinitions;
+import io.willow.sql.session.CachedViews;
+import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.syntax.QueryNode.DeferredQuery;
 import io.willow.sql.syntax.RelationNode;
 import io.willow.sql.syntax.RelationNode.BoundRelation;
@@ -11,6 +13,7 @@ import io.willow.sql.syntax.Span;
 import io.willow.sql.syntax.StepBinder;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the steps of a {@link DeferredQuery} in the environment of that query. */
 record DeferredQueries(Environment environment) implements StepBinder {
@@ -46,6 +49,16 @@ record DeferredQueries(Environment environment) implements StepBinder {
       var _ = steps.get();
     }
     return environment.allocator().expandDefinition(definition, steps);
+  }
+
+  @Override
+  public @Nullable BoundRelation findCachedRows(String name) {
+    return environment.source().getScope().temporaryViews().get(name) instanceof ParsedQuery view
+            && new TableBinder(environment)
+                    .findCachedRows(CachedViews.formatTemporaryName(name), view)
+                instanceof BoundQuery rows
+        ? new BoundRelation(view.getRoot().span(), rows)
+        : null;
   }
 
   @Override

@@ -21,6 +21,7 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.logical.TypeNames;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Cast;
 import java.util.List;
@@ -165,8 +166,8 @@ final class FunctionCalls {
       case "current_database", "current_schema" -> {
         if (environment.enclosingViews().stream()
             .map(Environment.ViewReference::name)
-            .anyMatch(view -> !view.startsWith("temporary."))) {
-          throw Errors.createUnsupported(name + "() in a stored view");
+            .anyMatch(view -> !CachedViews.isFrameEntryName(view))) {
+          throw Errors.createUnsupported(name + "() in a view");
         }
         String database = environment.source().getScope().database();
         yield createString(database.isEmpty() ? "default" : database);

@@ -105,10 +105,7 @@ public final class QueryBinder {
               case Select select -> new SelectBinder(select, order, environment).bindSelect();
               case OrderedQuery orderBy ->
                   applyOrder(
-                      applyLimit(
-                          bindOrderedQuery(orderBy.input(), orderBy.order(), environment),
-                          orderBy,
-                          environment),
+                      applyLimit(bindInput(orderBy, environment), orderBy, environment),
                       order,
                       environment);
               case SetOperation operation ->
@@ -120,6 +117,16 @@ public final class QueryBinder {
               case InlineTable table ->
                   applyOrder(SetOperations.bindValues(table, environment), order, environment);
             });
+  }
+
+  private static BoundQuery bindInput(OrderedQuery clause, Environment environment) {
+    BoundQuery input = bindOrderedQuery(clause.input(), clause.order(), environment);
+    return clause.isRepartitioned()
+        ? new BoundQuery(
+            RowOrders.markRepartitioned(input.relation(), environment.allocator()),
+            input.columns(),
+            input.order())
+        : input;
   }
 
   static BoundQuery applyOrder(BoundQuery query, List<SortItem> order, Environment environment) {

@@ -16,6 +16,7 @@ import io.willow.sql.CatalogEntry;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.RowOrders;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.TableScope;
@@ -31,6 +32,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the names of tables, views and files in a FROM clause. */
 record TableBinder(Environment environment) {
@@ -151,12 +153,17 @@ record TableBinder(Environment environment) {
     CatalogEntry.Table table =
         (CatalogEntry.Table) environment.context().findEntry(name).orElseThrow();
     List<NamedColumn> columns = createColumns(table.schema().fields(), qualifier);
+    Relation rows =
+        EqualityDeletes.removeDeletedRows(
+            new Relation.Scan(name, table, listReferences(columns)), environment);
+    Map<String, String> properties = environment.context().getMetadata(name).properties();
     return ColumnValues.padColumns(
         new BoundQuery(
-            EqualityDeletes.removeDeletedRows(
-                new Relation.Scan(name, table, listReferences(columns)), environment),
+            properties.containsKey(CacheLayout.REQUESTED_ORDER)
+                ? RowOrders.markRepartitioned(rows, environment.allocator())
+                : rows,
             columns),
-        environment.context().getMetadata(name).properties(),
+        properties,
         environment.allocator());
   }
 
@@ -219,8 +226,10 @@ record TableBinder(Environment environment) {
   private BoundQuery bindCache(CachedViews.Entry cache) {
     if (environment.context().findEntry(cache.table()).isEmpty()) {
       throw Errors.createInvalid(
-          "The rows that CACHE TABLE stored for %s have been freed, because their session has ended or expired. Run UNCACHE TABLE and CACHE TABLE again, or submit the remaining statements under a new id"
-              .formatted(cache.listNameParts().getLast()));
+          cache.isFrame()
+              ? "The rows of a cached DataFrame have been freed by unpersist(), or after a day without a job. Call unpersist() and cache() again"
+              : "The rows that CACHE TABLE stored for %s have been freed, because their session has ended or expired. Run UNCACHE TABLE and CACHE TABLE again, or submit the remaining statements under a new id"
+                  .formatted(cache.listNameParts().getLast()));
     }
     return CacheLayout.restoreQuery(
         bindScan(cache.table(), ""),
@@ -228,11 +237,21 @@ record TableBinder(Environment environment) {
         environment.allocator());
   }
 
+  /**
+   * Returns null unless the view {@code name}, defined by {@code query}, has current stored rows.
+   */
+  @Nullable BoundQuery findCachedRows(String name, ParsedQuery query) {
+    return environment.cachedViews().findEntry(name) instanceof CachedViews.Entry cache
+            && !cache.isTarget()
+            && !query.isReplaced()
+            && CacheStatus.findStatus(cache, query, environment.context()) == CacheStatus.CURRENT
+        ? bindCache(cache)
+        : null;
+  }
+
   private BoundQuery bindView(String name, TableName reference, ParsedQuery query) {
-    if (environment.cachedViews().findEntry(name) instanceof CachedViews.Entry cache
-        && !cache.isTarget()
-        && CacheStatus.findStatus(cache, query, environment.context()) == CacheStatus.CURRENT) {
-      return bindCache(cache);
+    if (findCachedRows(name, query) instanceof BoundQuery rows) {
+      return rows;
     }
     // The view of a DataFrame can read an earlier view of its own name.
     String uniqueName =

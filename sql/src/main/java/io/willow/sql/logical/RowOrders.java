@@ -40,6 +40,9 @@ public final class RowOrders {
    */
   public record Ordered(Relation relation, List<SortKey> keys, boolean isTotal) {}
 
+  /** The value of the unused column that {@link #markRepartitioned} adds. */
+  private static final Literal REPARTITION_MARKER = new Literal("$repartitioned", DataType.VARCHAR);
+
   private final ColumnAllocator allocator;
   private final List<ColumnReference> groupKeys;
 
@@ -55,6 +58,15 @@ public final class RowOrders {
     return keys.isEmpty()
         ? relation
         : Relation.Limit.create(relation, keys, Relation.Limit.UNLIMITED, 0, allocator);
+  }
+
+  /**
+   * Records for {@link #hasRequestedOrder} that the query has chosen Spark's partitions. The
+   * optimizer prunes the mark like any unused column, so it costs nothing.
+   */
+  public static Relation markRepartitioned(Relation relation, ColumnAllocator allocator) {
+    return Project.appendColumns(
+        relation, Map.of(allocator.createColumn(DataType.VARCHAR), REPARTITION_MARKER));
   }
 
   /** Returns whether all rows derive from literals, so that Spark reads them in a fixed order. */
@@ -78,10 +90,11 @@ public final class RowOrders {
     };
   }
 
-  /** Returns whether ORDER BY, SORT BY, DISTRIBUTE BY or CLUSTER BY arranges the rows in Spark. */
+  /** Returns whether a sort or a repartitioning by the query arranges the rows in Spark. */
   public static boolean hasRequestedOrder(Relation relation, SharedDefinitions definitions) {
     return switch (relation) {
       case Relation.Limit limit when !limit.keys().isEmpty() -> true;
+      case Project project when project.assignments().containsValue(REPARTITION_MARKER) -> true;
       case Relation.Scan scan -> definitions.hasRequestedOrder(scan);
       case Aggregate _ -> false;
       default ->

@@ -10,9 +10,6 @@ import io.willow.sql.logical.MeasureUnpivoter;
 import io.willow.sql.logical.PercentileRewriter;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
-import io.willow.sql.logical.Relation.Filter;
-import io.willow.sql.logical.Relation.Join;
-import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.SeparateAggregates;
 import java.util.List;
 
@@ -22,12 +19,6 @@ import java.util.List;
  */
 record AggregateExpander(ColumnAllocator allocator, Estimator estimator, Relation input) {
   private static final double MIN_ROWS_PER_HISTOGRAM_ENTRY = 3;
-
-  /** Scanning and discarding this many rows costs about as much as aggregating a copy of one. */
-  private static final double MAX_SCANNED_ROWS_PER_REPEATED_ROW = 5;
-
-  /** A table of this many rows is broadcast, and cheap to probe a second time. */
-  private static final double MAX_LOOKUP_ROWS = 200_000;
 
   /** This many groups of at most this size spread evenly over tasks, unless a key is hot. */
   private static final double MIN_SPREAD_GROUPS = 10_000;
@@ -111,28 +102,9 @@ record AggregateExpander(ColumnAllocator allocator, Estimator estimator, Relatio
 
   /** Each repetition of a columnar scan decodes only its own arguments and the shared keys. */
   private boolean isCheapToRepeat() {
-    return isScanWithLookups(input)
+    return RepeatableInputs.isScanWithLookups(input, estimator)
         && estimator.estimateScannedRows(input)
-            <= MAX_SCANNED_ROWS_PER_REPEATED_ROW * estimator.estimateRows(input);
-  }
-
-  private boolean isScanWithLookups(Relation relation) {
-    return switch (relation) {
-      case Relation.Scan _ -> true;
-      case Project _, Filter _, Relation.Union _ ->
-          relation.inputs().stream().allMatch(this::isScanWithLookups);
-      case Join join ->
-          JoinInput.listInputs(join).stream()
-              .anyMatch(
-                  probe ->
-                      !probe.isNullPadded()
-                          && estimator.estimateUnreducedRows(
-                                  probe.getOpposite().getRelation(), Estimator.Trust.SCAN_FILTERS)
-                              <= MAX_LOOKUP_ROWS
-                          && !probe.listKeyColumns().isEmpty()
-                          && isScanWithLookups(probe.getRelation()));
-      default -> false;
-    };
+            <= RepeatableInputs.SCANNED_ROWS_PER_AGGREGATED_ROW * estimator.estimateRows(input);
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing whole subplans would be quadratic.

@@ -57,6 +57,9 @@ final class AggregatePusher {
   /** A task holds this many groups at all, so their parts need no shuffle to be combined. */
   private static final double MAX_LOCAL_GROUPS = 150_000;
 
+  /** Every task creates nearly all groups, which this many rows for each repay. */
+  private static final double MIN_ROWS_PER_UNCACHED_GROUP = 250;
+
   private static final double MIN_SPECULATIVE_ROWS = 500_000;
   private static final int MAX_SPECULATIVE_JOIN_KEYS = 4;
   private static final int MAX_SPECULATIVE_EXPAND_KEYS = 10;
@@ -367,9 +370,12 @@ final class AggregatePusher {
             && (isShuffled
                 || groupCount <= MAX_LOCAL_GROUPS
                 || estimator.estimateRows(aggregate) > MAX_CACHED_GROUPS);
-    if (!isCostlyPerRow
-        && !isExpanding
-        && (groupCount > MAX_CACHED_GROUPS || rowCount < MIN_SPECULATIVE_ROWS)) {
+    boolean isCheapToGroup =
+        groupCount <= MAX_CACHED_GROUPS
+            || (groupCount <= MAX_LOCAL_GROUPS
+                && Math.min(rowCount, request.usefulRowCount)
+                    >= MIN_ROWS_PER_UNCACHED_GROUP * groupCount);
+    if (!isCostlyPerRow && !isExpanding && (!isCheapToGroup || rowCount < MIN_SPECULATIVE_ROWS)) {
       return null;
     }
     List<ColumnReference> joinKeys = input.listKeyColumns();

@@ -65,7 +65,9 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
                         PeerGroupRewriter.rewriteWindows(pruned, order, allocator, estimator)));
     Relation aggregated =
         AggregatePusher.pushAggregates(
-            DependentKeyRemover.removeKeys(ShiftedSumRewriter.rewriteSums(keyed, allocator)),
+            DependentKeyRemover.removeKeys(
+                ShiftedSumRewriter.rewriteSums(
+                    GroupingSetSplitter.splitRollups(keyed, estimator), allocator)),
             allocator,
             estimator);
     Relation narrowed =

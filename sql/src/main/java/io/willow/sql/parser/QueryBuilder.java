@@ -233,6 +233,12 @@ final class QueryBuilder {
     }
     // A total order by the keys clusters the rows and sorts each task's rows.
     List<ExpressionNode> layoutKeys = expressions.buildExpressions(tree.distributeBy);
+    // No function reads the rows that an INSERT writes.
+    boolean isRepartitioned =
+        !(tree.getParent().getParent() instanceof SingleInsertQueryContext
+                || tree.getParent().getParent() instanceof MultiInsertQueryBodyContext)
+            && ((!layoutKeys.isEmpty() && layoutKeys.stream().allMatch(Constant.class::isInstance))
+                || (context.source.text().contains("/*+") && hasRepartitionHint(tree.getParent())));
     if (layoutKeys.stream().allMatch(Constant.class::isInstance)
         || layoutKeys.stream().anyMatch(ParsedQuery::callsRand)) {
       // Such keys only control Spark's file count.
@@ -244,13 +250,34 @@ final class QueryBuilder {
                 Lists.concat(layoutKeys, expressions.buildExpressions(tree.clusterBy)),
                 SortItem::createAscending),
             expressions.buildSortItems(tree.sortItem()));
-    return order.isEmpty() && tree.limit == null && tree.offset == null
+    return order.isEmpty() && tree.limit == null && tree.offset == null && !isRepartitioned
         ? input
         : new OrderedQuery(
             getSpan(tree),
             input,
             order,
             expressions.buildOptional(tree.limit),
-            expressions.buildOptional(tree.offset));
+            expressions.buildOptional(tree.offset),
+            isRepartitioned);
+  }
+
+  /** Searches the SELECT clauses of one query, but not those of its subqueries. */
+  private boolean hasRepartitionHint(ParserRuleContext tree) {
+    return tree instanceof SelectClauseContext select
+        ? SqlLexer.hasRepartitionHint(
+            context
+                .source
+                .text()
+                .substring(
+                    select.SELECT().getSymbol().getStopIndex() + 1,
+                    select.namedExpressionSeq().start.getStartIndex()))
+        : tree.getRuleContexts(ParserRuleContext.class).stream()
+            .filter(
+                child ->
+                    child instanceof QueryTermContext
+                        || child instanceof QueryPrimaryDefaultContext
+                        || child instanceof QuerySpecificationContext
+                        || child instanceof SelectClauseContext)
+            .anyMatch(this::hasRepartitionHint);
   }
 }

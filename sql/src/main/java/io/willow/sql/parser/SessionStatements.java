@@ -80,7 +80,7 @@ record SessionStatements(ParseContext context, Session session) {
       case UseNamespaceContext use -> useDatabase(use.identifierReference());
       case CacheTableContext cache -> applyCache(cache);
       case UncacheTableContext uncache ->
-          applyUncache(readCacheName(uncache.identifierReference()));
+          session.uncacheView(readCacheName(uncache.identifierReference()));
       case RefreshTableContext refresh ->
           session.addCacheChange(
               CachedViews.ChangeKind.WRITE, readCacheName(refresh.identifierReference()));
@@ -180,21 +180,8 @@ record SessionStatements(ParseContext context, Session session) {
     session.cacheView(readCacheName(tree.identifierReference()), tree.LAZY() != null);
   }
 
-  /** As in Spark, only a temporary view leaves the caches that read it. */
-  private void applyUncache(String name) {
-    if (CachedViews.isTemporaryName(name)) {
-      session.setCachedViews(session.getCachedViews().removeView(name));
-    } else {
-      session.addCacheChange(CachedViews.ChangeKind.UNCACHE, name);
-    }
-  }
-
   private String readCacheName(IdentifierReferenceContext tree) {
-    List<String> parts = context.readParts(tree);
-    TableScope scope = session.getTableScope();
-    return scope.isTemporaryView(parts)
-        ? CachedViews.formatTemporaryName(TableScope.joinName(parts))
-        : scope.resolveName(parts);
+    return session.formatCacheName(context.readParts(tree));
   }
 
   private void createView(CreateViewContext tree) {

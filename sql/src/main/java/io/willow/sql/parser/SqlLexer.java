@@ -11,7 +11,15 @@ import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
 /** Splits SQL text into the tokens of Spark's grammar. */
 public final class SqlLexer {
   private static final Pattern PARTITION_HINT =
-      Pattern.compile("(?is)/\\*\\+.*?\\b(coalesce|repartition)\\b");
+      Pattern.compile("(?is)/\\*\\+.*?\\b(coalesce|repartition|repartition_by_range|rebalance)\\b");
+
+  /**
+   * Matches the hints with a column or with one partition. The others deal out rows arbitrarily.
+   */
+  private static final Pattern REPARTITION_HINT =
+      Pattern.compile(
+          "(?i)\\b(coalesce|repartition|repartition_by_range|rebalance)\\s*+\\(\\s*+(1\\s*+\\)|(\\d++\\s*+,\\s*+)?[^\\d\\s)])");
+
   private static final Pattern SINGLE_FILE_HINT =
       Pattern.compile("(?i)\\b(coalesce|repartition)\\s*\\(\\s*1\\s*[,)]");
 
@@ -24,6 +32,11 @@ public final class SqlLexer {
             && readTokens(text).stream()
                 .filter(SqlLexer::isPartitionHint)
                 .anyMatch(hint -> SINGLE_FILE_HINT.matcher(hint.getText()).find()));
+  }
+
+  /** {@code text} is what stands between SELECT and its first item. */
+  static boolean hasRepartitionHint(String text) {
+    return text.contains("/*+") && REPARTITION_HINT.matcher(text).find();
   }
 
   /** Returns the tokens, with comments but without white space. */

@@ -21,6 +21,9 @@ final class UpperCaseCharStream implements CharStream {
       return EOF;
     }
     char character = text.charAt(offset);
+    if (character < 0x80) {
+      return character >= 'a' && character <= 'z' ? character - 'a' + 'A' : character;
+    }
     return character == BYTE_ORDER_MARK ? ' ' : Character.toUpperCase(character);
   }
 

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Follows the cached views of a script, and decides before which statements a job stores their
  * rows: at CACHE TABLE, and before the first reader after a write that may concern the view.
  */
-final class CacheTracker {
+public final class CacheTracker {
   private final Session session;
   private final CacheScope scope;
 
@@ -43,7 +43,7 @@ final class CacheTracker {
   /** Stands for the session statements so far, which stay the same in a retry. */
   private String latestTable;
 
-  CacheTracker(Session session, CacheScope scope) {
+  public CacheTracker(Session session, CacheScope scope) {
     this.session = session;
     this.scope = scope;
     latestTable = scope.owner().deriveTableName(scope.key());
@@ -58,6 +58,15 @@ final class CacheTracker {
   List<String> followSessionStatement(String text) {
     latestTable =
         scope.owner().deriveTableName(latestTable + StatementTokens.normalizeScript(text));
+    assignTable();
+    return session.takeEagerView() instanceof String view
+            && session.getCachedViews().findEntry(view) instanceof Entry entry
+        ? listStaleViews(listInputs(entry))
+        : List.of();
+  }
+
+  /** Gives a newly cached view its hidden table. The rows of a table need no copy. */
+  public void assignTable() {
     for (Entry entry : session.getCachedViews().entries()) {
       if (entry.table().isEmpty()
           && !entry.isTemporary()
@@ -67,10 +76,6 @@ final class CacheTracker {
     }
     session.setCachedViews(session.getCachedViews().assignTables(latestTable));
     tables.addAll(session.getCachedViews().listTables());
-    return session.takeEagerView() instanceof String view
-            && session.getCachedViews().findEntry(view) instanceof Entry entry
-        ? listStaleViews(listInputs(entry))
-        : List.of();
   }
 
   /** Returns the statements of {@code parts}, up to the first one that is invalid. */
@@ -85,7 +90,7 @@ final class CacheTracker {
   }
 
   /** Returns the views to store before {@code statements}, each after the views that it reads. */
-  List<String> listStaleViews(List<Statement> statements) {
+  public List<String> listStaleViews(List<Statement> statements) {
     Set<String> inputs = new HashSet<>();
     for (Statement statement : statements) {
       if (!(statement instanceof Statement.CreateView)
@@ -146,7 +151,7 @@ final class CacheTracker {
   }
 
   /** Records what Spark's cache would do after {@code statement}. */
-  void followJob(Statement statement) {
+  public void followJob(Statement statement) {
     if (!(statement.target() instanceof String target)) {
       return;
     }

@@ -11,11 +11,14 @@ public enum CacheOwner {
   /** A file of a run, whose unfinished and retryable jobs keep the table. */
   RUN("$cache_run_"),
   /** A script or a client's session, which frees the table itself unless it is abandoned. */
-  SESSION("$cache_session_");
+  SESSION("$cache_session_"),
+  /** A DataFrame's checkpoint, which its client frees like a session's cache. */
+  CHECKPOINT("$cache_checkpoint_");
 
   public static final String TABLE_PREFIX = "$cache_";
 
-  private static final Pattern TABLE_NAME = Pattern.compile("\\$cache_(run|session)_[0-9a-f]{32}");
+  private static final Pattern TABLE_NAME =
+      Pattern.compile("\\$cache_(run|session|checkpoint)_[0-9a-f]{32}");
 
   private final String prefix;
 

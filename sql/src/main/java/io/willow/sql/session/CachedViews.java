@@ -26,6 +26,9 @@ public record CachedViews(List<Entry> entries) {
   /** JDBC drivers recognize a session with cached views by this name and {@link #ENTRY}'s tag. */
   public static final String SETTING = "willow.cacheHistory";
 
+  /** Starts the name of the hidden temporary view that stands for a cached DataFrame. */
+  public static final String FRAME_PREFIX = "$frame.";
+
   private static final String STATEMENT_PREFIX = "SET " + SETTING + "=";
   private static final Pattern STATEMENT =
       Pattern.compile(Pattern.quote(STATEMENT_PREFIX) + "([^;\\s]*+);");
@@ -71,11 +74,13 @@ public record CachedViews(List<Entry> entries) {
       return isTemporaryName(view);
     }
 
+    public boolean isFrame() {
+      return isFrameEntryName(view);
+    }
+
     /** Returns the name by which a query in any database reads the view. */
     public List<String> listNameParts() {
-      return isTemporary()
-          ? List.of(view.substring(TEMPORARY_PREFIX.length()))
-          : TableScope.createAbsoluteParts(view);
+      return CachedViews.listNameParts(view);
     }
 
     /** Returns the changes that the next job for {@code table} takes into account. */
@@ -144,6 +149,21 @@ public record CachedViews(List<Entry> entries) {
     return name.startsWith(TEMPORARY_PREFIX);
   }
 
+  public static List<String> listNameParts(String view) {
+    return isTemporaryName(view)
+        ? List.of(view.substring(TEMPORARY_PREFIX.length()))
+        : TableScope.createAbsoluteParts(view);
+  }
+
+  /** Like {@link #isFrameName}, for a result of {@link #formatTemporaryName}. */
+  public static boolean isFrameEntryName(String name) {
+    return name.startsWith(TEMPORARY_PREFIX + FRAME_PREFIX);
+  }
+
+  public static boolean isFrameName(String temporaryView) {
+    return temporaryView.startsWith(FRAME_PREFIX);
+  }
+
   /** Omits an entry whose table is not a cache's, which a job would otherwise replace. */
   public static CachedViews parseValue(String value) {
     return new CachedViews(
@@ -164,7 +184,11 @@ public record CachedViews(List<Entry> entries) {
 
   /** Returns the SET statement with its semicolon. */
   public String formatStatement() {
-    return entries.stream().map(Entry::formatEntry).collect(joining("", STATEMENT_PREFIX, ";"));
+    return STATEMENT_PREFIX + formatValue() + ";";
+  }
+
+  public String formatValue() {
+    return entries.stream().map(Entry::formatEntry).collect(joining());
   }
 
   public static boolean isStatement(String text) {

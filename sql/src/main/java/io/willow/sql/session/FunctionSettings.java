@@ -14,6 +14,13 @@ public final class FunctionSettings {
 
   static final String MEMORY = "willow.function.memory";
   static final String TIMEOUT = "willow.function.timeout";
+
+  /**
+   * Lets a function with a mutable field or closure, such as a {@code SimpleDateFormat} or a cache,
+   * read sorted or repartitioned rows. It is off because a function that does use earlier rows
+   * would return other values than in Spark, without an error. Turn it on for a script whose
+   * functions depend only on their arguments. See journal/user-functions.md, "State across rows".
+   */
   static final String STATELESS = "willow.function.stateless";
 
   /** A size in mebibytes or gibibytes. */

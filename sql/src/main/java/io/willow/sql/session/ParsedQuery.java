@@ -37,6 +37,7 @@ public final class ParsedQuery {
   private final boolean isMultiJob;
   private final @Nullable ViewOrigin origin;
   private final List<ViewColumns.Change> laterChanges;
+  private boolean isReplaced;
 
   public ParsedQuery(
       QueryNode root,
@@ -93,6 +94,15 @@ public final class ParsedQuery {
   public ParsedQuery withOrigin(ViewOrigin viewOrigin) {
     return new ParsedQuery(
         root, source, settings, scope, parser, isMultiJob, viewOrigin, laterChanges);
+  }
+
+  void markReplaced() {
+    isReplaced = true;
+  }
+
+  /** Returns whether this temporary view has lost its name, so that name's cache is not its own. */
+  public boolean isReplaced() {
+    return isReplaced;
   }
 
   /** Returns null unless this is a temporary view. */
@@ -261,6 +271,11 @@ public final class ParsedQuery {
   private static boolean isStar(Node item) {
     return item instanceof Star
         || (item instanceof FunctionCall call && call.name().matches("inline(_outer)?"));
+  }
+
+  /** Returns the name of each temporary view that the query reads, also through other views. */
+  public Map<ParsedQuery, String> listTemporaryViews() {
+    return collectInputs().temporaryViews;
   }
 
   public boolean readsTemporaryView() {

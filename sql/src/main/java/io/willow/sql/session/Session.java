@@ -46,6 +46,10 @@ public final class Session {
 
   private CachedViews cachedViews = CachedViews.EMPTY;
   private @Nullable String eagerView;
+
+  /** A view of a DataFrame shares that DataFrame's cache. Both names are as in CachedViews. */
+  private final Map<String, String> frameNamesByView = new HashMap<>();
+
   private SourceText source = new SourceText("");
   private SessionSettings settings;
   private final Map<String, List<String>> pinnedNamesByKey = new HashMap<>();
@@ -161,10 +165,25 @@ public final class Session {
   }
 
   /** As for a DataFrame in Spark, later definitions of the views that it reads do not change it. */
-  public void defineFixedView(String name, QueryNode query) {
-    TableScope scope = getTableScope().withViews(Map.copyOf(temporaryViews));
+  public void defineFixedView(String name, QueryNode query, String frameName) {
+    ParsedQuery view = fixQuery(query);
+    String frame = CachedViews.formatTemporaryName(frameName);
+    CachedViews formerViews = cachedViews;
+    boolean isUnchanged = frame.equals(frameNamesByView.get(CachedViews.formatTemporaryName(name)));
     dropView(name);
-    temporaryViews.put(name, new ParsedQuery(query, source, settings, scope, parser));
+    cachedViews = isUnchanged ? formerViews : cachedViews;
+    temporaryViews.put(name, view);
+    frameNamesByView.put(CachedViews.formatTemporaryName(name), frame);
+  }
+
+  /** Defines the hidden view of a cached DataFrame. Equal names mean equal rows. */
+  public void defineFrame(String frameName, QueryNode query) {
+    temporaryViews.computeIfAbsent(frameName, _ -> fixQuery(query));
+  }
+
+  private ParsedQuery fixQuery(QueryNode query) {
+    return new ParsedQuery(
+        query, source, settings, getTableScope().withViews(Map.copyOf(temporaryViews)), parser);
   }
 
   /**
@@ -195,8 +214,33 @@ public final class Session {
 
   /** Applies CACHE TABLE to {@code view}, which is named as in {@link CachedViews.Entry}. */
   public void cacheView(String view, boolean isLazy) {
-    cachedViews = cachedViews.addView(view);
+    cachedViews = cachedViews.addView(resolveCacheName(view));
     eagerView = isLazy ? null : view;
+  }
+
+  /** As in Spark, only a temporary view leaves the caches that read it. */
+  public void uncacheView(String view) {
+    if (CachedViews.isTemporaryName(view)) {
+      cachedViews = cachedViews.removeView(resolveCacheName(view));
+    } else {
+      addCacheChange(CachedViews.ChangeKind.UNCACHE, view);
+    }
+  }
+
+  public boolean isViewCached(String view) {
+    return cachedViews.findEntry(resolveCacheName(view)) != null;
+  }
+
+  private String resolveCacheName(String view) {
+    return frameNamesByView.getOrDefault(view, view);
+  }
+
+  /** Returns the name that a table or view has in {@link CachedViews}. */
+  public String formatCacheName(List<String> parts) {
+    TableScope scope = getTableScope();
+    return scope.isTemporaryView(parts)
+        ? CachedViews.formatTemporaryName(TableScope.joinName(parts))
+        : scope.resolveName(parts);
   }
 
   /** Returns, once, the view whose rows the last CACHE TABLE must store at once. */
@@ -220,11 +264,31 @@ public final class Session {
 
   /** Returns false if there is no temporary view {@code name}. */
   public boolean dropView(String name) {
-    if (temporaryViews.remove(name) == null) {
+    if (!(temporaryViews.remove(name) instanceof ParsedQuery view)) {
       return false;
     }
+    view.markReplaced();
     updateUnpinnedViews(views -> views.values().remove(name));
-    addCacheChange(CachedViews.ChangeKind.REDEFINE, CachedViews.formatTemporaryName(name));
+    String cacheName = CachedViews.formatTemporaryName(name);
+    frameNamesByView.remove(cacheName);
+    addCacheChange(CachedViews.ChangeKind.REDEFINE, cacheName);
+    return true;
+  }
+
+  /**
+   * Like {@link #dropView}, with the rules of Spark's {@code dropTempView}: the DataFrame behind
+   * the view leaves the cache, and the DataFrames that have read the view stay there.
+   */
+  public boolean dropViewWithFrame(String name) {
+    String cacheName = CachedViews.formatTemporaryName(name);
+    if (!frameNamesByView.containsKey(cacheName)) {
+      return dropView(name);
+    }
+    uncacheView(cacheName);
+    List<CachedViews.Entry> frames =
+        Lists.filter(cachedViews.entries(), CachedViews.Entry::isFrame);
+    dropView(name);
+    frames.forEach(entry -> cachedViews = cachedViews.replaceEntry(entry));
     return true;
   }
 
@@ -263,6 +327,10 @@ public final class Session {
       return;
     }
     variables.setValue(name, value);
+  }
+
+  public Map<String, Definition> getDefinitions() {
+    return Collections.unmodifiableMap(definitions);
   }
 
   public void setDefinition(String key, Definition definition) {

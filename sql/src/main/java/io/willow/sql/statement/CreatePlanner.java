@@ -26,6 +26,7 @@ import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.binder.ViewOutputs;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.TimestampParameters;
+import io.willow.sql.session.CacheOwner;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.SessionSettings;
@@ -67,6 +68,9 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
       planner.addInheritedRules(column, inheritsDefaults, properties);
     }
     InsertPlanner.checkProperties(schema, properties, context, session);
+    if (CacheOwner.isCacheTable(create.target()) && planner.hasRequestedOrder(query)) {
+      properties.put(CacheLayout.REQUESTED_ORDER, "true");
+    }
     if (isDirectory) {
       schema.fields().forEach(column -> evaluateInitialDefault(column, properties));
     }
@@ -225,7 +229,15 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     }
     JobPlanner planner = new JobPlanner(context);
     BoundQuery query = planner.bindQuery(view);
-    CacheLayout layout = CacheLayout.create(query);
+    CacheLayout layout = CacheLayout.create(query, planner.hasRequestedOrder(query));
+    // A comparison with a CHAR column ignores trailing spaces, so its length must be stored too.
+    Map<String, String> properties = new TreeMap<>(layout.properties());
+    for (int index = 0; index < query.columns().size(); index++) {
+      planner.addInheritedRules(
+          new NamedColumn("", layout.schema().field(index).name(), layout.values().get(index)),
+          /* inheritsDefault= */ true,
+          properties);
+    }
     return new PlannedStatement.CreateTable(
         planner.planWrite(
             new BoundQuery(query.relation(), query.columns(), List.of()),
@@ -234,7 +246,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             List.of(),
             Map.of(),
             /* checksLengths= */ false),
-        new TableSpec(layout.schema(), List.of(), "", null, layout.properties(), true),
+        new TableSpec(layout.schema(), List.of(), "", null, properties, true),
         IfExists.REPLACE);
   }
 

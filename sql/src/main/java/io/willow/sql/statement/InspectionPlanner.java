@@ -70,16 +70,16 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
             .toList();
     if (listing.kind() == InspectCatalog.Kind.SHOW_TABLES
         || listing.kind() == InspectCatalog.Kind.SHOW_TABLE_EXTENDED) {
-      names = Lists.union(names, context.listOutsideTables(listing.database()));
+      names = Lists.union(names, context.listExternalTables(listing.database()));
     } else if (listing.kind() == InspectCatalog.Kind.SHOW_VIEWS) {
-      names = Lists.union(names, context.listOutsideViews(listing.database()));
+      names = Lists.union(names, context.listExternalViews(listing.database()));
     }
     return switch (listing.kind()) {
       case SHOW_DATABASES ->
           createRows(
               List.of("namespace"),
               Stream.concat(
-                      context.listOutsideDatabases().stream(),
+                      context.listExternalDatabases().stream(),
                       Stream.concat(Stream.of(""), context.listDatabases().keySet().stream())
                           .map(TableScope::formatDatabase))
                   .filter(
@@ -106,7 +106,7 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
     Map<String, String> stored = context.listDatabases().get(database);
     if (stored == null
         && !database.isEmpty()
-        && !context.listOutsideDatabases().contains(database)) {
+        && !context.listExternalDatabases().contains(database)) {
       throw new WillowException(
           ErrorCode.TABLE_NOT_FOUND, "Database " + database + " does not exist");
     }

@@ -83,6 +83,11 @@ final class JobPlanner {
             : null;
   }
 
+  /** {@code query} is the result of {@link #bindQuery}. */
+  boolean hasRequestedOrder(BoundQuery query) {
+    return RowOrders.hasRequestedOrder(query.relation(), allocator.getSharedDefinitions());
+  }
+
   /** Binds the only query of this planner. */
   BoundQuery bindQuery(ParsedQuery query) {
     try {

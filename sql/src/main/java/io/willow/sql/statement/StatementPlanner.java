@@ -102,18 +102,18 @@ public record StatementPlanner(PlanningContext context, ParsedQuery session) {
   }
 
   private PlannedStatement planDropDatabase(Statement.DropDatabase drop) {
-    List<String> outsideNames = context.listOutsideTables(drop.name());
-    if (drop.cascade() && !outsideNames.isEmpty()) {
+    List<String> externalNames = context.listExternalTables(drop.name());
+    if (drop.cascade() && !externalNames.isEmpty()) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
           "CASCADE is not supported for database %s of an outside catalog. First drop %s"
-              .formatted(drop.name(), outsideNames.stream().limit(20).toList()));
+              .formatted(drop.name(), externalNames.stream().limit(20).toList()));
     }
     List<String> names =
         Stream.concat(
                 Lists.concat(context.listEntries().keySet(), context.listFunctions()).stream()
                     .filter(name -> TableScope.getDatabase(name).equals(drop.name())),
-                outsideNames.stream())
+                externalNames.stream())
             .sorted()
             .limit(20)
             .toList();

@@ -102,14 +102,28 @@ public sealed interface QueryNode extends RelationNode {
     }
   }
 
-  /** A query with any of ORDER BY, LIMIT and OFFSET. */
+  /**
+   * A query with any of ORDER BY, LIMIT and OFFSET.
+   *
+   * @param isRepartitioned whether Spark would give chosen rows to one task, which Willow does not
+   */
   record OrderedQuery(
       Span span,
       QueryNode input,
       List<SortItem> order,
       @Nullable ExpressionNode limit,
-      @Nullable ExpressionNode offset)
+      @Nullable ExpressionNode offset,
+      boolean isRepartitioned)
       implements QueryNode {
+    public OrderedQuery(
+        Span span,
+        QueryNode input,
+        List<SortItem> order,
+        @Nullable ExpressionNode limit,
+        @Nullable ExpressionNode offset) {
+      this(span, input, order, limit, offset, /* isRepartitioned= */ false);
+    }
+
     @Override
     public List<Node> listChildren() {
       return Nodes.flattenParts(input, order, limit, offset);

@@ -176,6 +176,7 @@ class AccessMatrixTest {
           new EndpointCase(Level.ADMINISTRATOR, "GET /api/v1/backup-operations/{id}"),
           new EndpointCase(Level.ADMINISTRATOR, "DELETE /api/v1/backup-operations/{id}"),
           new EndpointCase(Level.ADMINISTRATOR, "GET /api/v1/backups"),
+          new EndpointCase(Level.ADMINISTRATOR, "PUT /api/v1/restore-confirmation"),
           new EndpointCase(Level.ADMINISTRATOR, "PUT /api/v1/queue-caps/{name}"),
           new EndpointCase(Level.ADMINISTRATOR, "GET /api/v1/users"),
           new EndpointCase(Level.ADMINISTRATOR, "PUT /api/v1/users/{name}"),

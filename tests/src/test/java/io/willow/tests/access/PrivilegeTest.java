@@ -315,6 +315,68 @@ class PrivilegeTest {
   }
 
   @Test
+  void linkInATableDoesNotReachOtherFiles() throws IOException {
+    Path own = cluster.getFilesDirectory().resolve(bob.name());
+    String linked = bob.name() + ".linked";
+    grantLocationToBob("MODIFY", own);
+    bob.queryRows(
+        "CREATE TABLE %s USING parquet PARTITIONED BY (p) LOCATION '%s' AS SELECT 0 AS n, 0 AS p"
+            .formatted(linked, own));
+    ann.queryRows(
+        "INSERT OVERWRITE DIRECTORY '%s' USING parquet TABLE %s".formatted(directory, table));
+    Files.createSymbolicLink(own.resolve("p=1"), directory);
+
+    bob.assertDenied("TABLE " + linked, "outside its own directories");
+    assertThat(bob.queryColumn("SELECT n FROM " + linked + " WHERE p = 0", 0)).containsExactly("0");
+    grantLocationToBob("SELECT", directory);
+    assertThat(bob.queryColumn("TABLE " + linked, 0)).containsExactlyInAnyOrder("0", "1");
+    bob.assertDenied("INSERT OVERWRITE " + linked + " PARTITION (p = 1) SELECT 2", "needs MODIFY");
+    assertThat(ann.queryColumn("TABLE parquet.`" + directory + "`", 0)).containsExactly("1");
+  }
+
+  @Test
+  void formerLocationOfAnIcebergTableStaysProtected() {
+    String moved = ann.name() + ".moved";
+    ann.queryRows(
+        """
+        CREATE TABLE %1$s USING iceberg LOCATION '%2$s/first' AS SELECT 1 AS n;
+        ALTER TABLE %1$s SET LOCATION '%2$s/second';
+        ALTER TABLE %1$s SET TBLPROPERTIES ('write.data.path' = '%2$s/third');
+        INSERT INTO %1$s SELECT 2;
+        ALTER TABLE %1$s UNSET TBLPROPERTIES ('write.data.path')
+        """
+            .formatted(moved, directory));
+    grantLocationToBob("SELECT", directory);
+
+    for (String path : List.of("first/data", "third")) {
+      bob.assertDenied(
+          "TABLE parquet.`%s/%s/*`".formatted(directory, path), "overlaps the files of table");
+    }
+    cluster.queryRows("REVOKE SELECT ON LOCATION '%s' FROM %s".formatted(directory, bob.name()));
+    grantToBob(ann, "SELECT ON " + moved);
+    assertThat(bob.queryColumn("TABLE " + moved, 0)).containsExactlyInAnyOrder("1", "2");
+    assertThat(bob.queryColumn("SHOW TBLPROPERTIES " + moved, 0))
+        .noneMatch(key -> key.contains("former"));
+  }
+
+  @Test
+  void runIdWithTheNameOfAUserOrRoleIsReserved() {
+    String role = "team_" + ann.name();
+    cluster.queryRows("CREATE ROLE %1$s; GRANT ROLE %1$s TO %2$s".formatted(role, ann.name()));
+    for (String prefix : List.of(ann.name(), role)) {
+      RunRequest run =
+          new RunRequest(prefix + ":night", TestUser.createFiles("SELECT 1"), 1, 0, Map.of());
+
+      assertThatThrownBy(() -> bob.client().submitRun(run))
+          .hasMessageContaining("are reserved for " + prefix);
+      assertThatThrownBy(() -> bob.client().cancelRun(run.id()))
+          .hasMessageContaining("are reserved for " + prefix);
+      ann.client().submitRun(run);
+      assertThat(ann.awaitRun(run.id()).jobs()).allMatch(job -> job.error() == null);
+    }
+  }
+
+  @Test
   void userCodeNeedsItsPrivilegeAndItsJars() {
     String create = "CREATE FUNCTION " + bob.name() + ".f AS 'example.Function'";
     bob.assertDenied(create, "USAGE on USER CODE");

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectFailoverTest {
   private static final int KILL_COUNT = 3;
@@ -24,8 +26,9 @@ class ConnectFailoverTest {
   }
 
   /** The writes depend on a temporary view and a setting, so the session must survive too. */
-  @Test
-  void eachWriteCommitsOnceWhileItsCoordinatorsAreKilled() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachWriteCommitsOnceWhileItsCoordinatorsAreKilled(boolean checksCaches) throws Exception {
     try (TestCluster cluster =
         TestCluster.start("--workers=1", "--worker-cores=2", "--worker-memory=256m")) {
       cluster.runCommand("sql", "CREATE TABLE appended (total BIGINT, hour INT, number INT)");
@@ -33,6 +36,9 @@ class ConnectFailoverTest {
       Path stopFile = cluster.getFilesDirectory().resolve("stop");
       ProcessBuilder process =
           client.createProcess(PySpark.getScript("append_rows.py"), client.readToken(), stopFile);
+      if (checksCaches) {
+        process.environment().put("CHECK_CACHES", "true");
+      }
       client
           .listCoordinators()
           .forEach(

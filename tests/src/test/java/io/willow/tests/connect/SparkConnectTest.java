@@ -30,6 +30,11 @@ class SparkConnectTest {
   }
 
   @Test
+  void cachesFollowTheRulesOfSpark() throws IOException {
+    client.runProcess(client.createProcess(PySpark.getScript("test_caches.py"), "CacheTest"));
+  }
+
+  @Test
   void doctestsOfPySparkPassOrAreRefused() throws IOException {
     String report =
         client.runProcess(

@@ -175,11 +175,29 @@ class JavaFunctionTest {
         "SELECT id FROM (SELECT id % 10 AS k, id FROM t CLUSTER BY k) WHERE keyrank(k) <= 3",
         "WITH s AS (SELECT id % 10 AS k FROM t ORDER BY k) SELECT keyrank(k + 1) FROM s WHERE k > 2",
         "SELECT keyrank(k) FROM (SELECT id % 10 AS k FROM t ORDER BY k LIMIT 5000)",
+        "SELECT keyrank(id) FROM (SELECT id FROM t DISTRIBUTE BY 1)",
+        "SELECT keyrank(id) FROM (SELECT /*+ REPARTITION(id) */ id FROM t)",
+        "SELECT keyrank(id) FROM (SELECT /*+ COALESCE(1) */ id FROM t)",
+        "SELECT keyrank(id) FROM (SELECT /*+ BROADCAST(t), REBALANCE(8, id) */ DISTINCT id FROM t UNION ALL SELECT 1)",
+        "WITH s AS (SELECT /*+ REPARTITION_BY_RANGE(4, id) */ id FROM t) SELECT keyrank(id) FROM s",
+        "CREATE VIEW hinted AS SELECT /*+ REPARTITION(id) */ id FROM t; SELECT keyrank(id) FROM hinted",
+        "CACHE TABLE c AS SELECT /*+ REPARTITION(id) */ id FROM t; SELECT keyrank(id) FROM c",
         "CREATE TEMPORARY VIEW v AS SELECT id % 10 AS k FROM t DISTRIBUTE BY k; SELECT keyrank(k) FROM v"
       })
   void functionWithStateIsRefusedOverOrderedRows(String query) {
     assertThatThrownBy(() -> queryRows(query))
         .hasMessageContaining("KeyRank may keep state across rows in its field lastKey");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT max(keyrank(id)) FROM (SELECT /*+ REPARTITION(16) */ id FROM t)",
+        "SELECT max(r) FROM (SELECT /*+ REPARTITION(id) */ id, keyrank(id) AS r FROM t)",
+        "SELECT max(keyrank(id)) FROM (SELECT id FROM (SELECT id FROM t DISTRIBUTE BY 1) GROUP BY id)"
+      })
+  void functionWithStateReadsRowsOfArbitraryPartitions(String query) {
+    assertThat(queryValue(query)).isEqualTo("1");
   }
 
   @Test
@@ -203,6 +221,27 @@ class JavaFunctionTest {
 
     assertThatThrownBy(() -> cluster.queryRows(ExampleJar.defineFunctions(jar, name) + query))
         .hasMessageContaining(name + " may keep state across rows in its field state");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "StaticCount, Helpers.callCount",
+    "StaticSeen, Helpers.SEEN",
+    "SingletonTotal, Total.sum"
+  })
+  void stateInAnotherClassIsRefusedOverOrderedRows(String name, String field) {
+    String query = "SELECT " + name + "(id) FROM (SELECT id FROM t ORDER BY id)";
+
+    assertThatThrownBy(() -> cluster.queryRows(ExampleJar.defineFunctions(jar, name) + query))
+        .hasMessageContaining("may keep state across rows in its field Example$" + field);
+  }
+
+  @Test
+  void statelessMethodOfAnotherClassReadsOrderedRows() {
+    String query = "SELECT min(HelperCall(id)) FROM (SELECT id FROM t ORDER BY id)";
+
+    assertThat(cluster.queryRows(ExampleJar.defineFunctions(jar, "HelperCall") + query))
+        .containsExactly(List.of("-19999"));
   }
 
   @ParameterizedTest

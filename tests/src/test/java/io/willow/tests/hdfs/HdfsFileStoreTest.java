@@ -27,6 +27,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -149,6 +151,25 @@ class HdfsFileStoreTest extends FileStoreContract {
     }
 
     assertThat(storage.findContent(ALLOWED + "/failover/written")).hasSize(3 * blockBytes);
+  }
+
+  @Test
+  void openFileWaitsForAnActiveNameNode() throws IOException {
+    String location = ALLOWED + "/failover/slow";
+    try (OutputFile output = storage.createFile(location)) {
+      hdfs.deactivateNameNode();
+      CompletableFuture<Void> activation =
+          CompletableFuture.runAsync(
+              hdfs::reactivateNameNode, CompletableFuture.delayedExecutor(6, TimeUnit.SECONDS));
+      try {
+        output.write(ByteBuffer.allocate(10), 10);
+        output.finish(0);
+      } finally {
+        activation.join();
+      }
+    }
+
+    assertThat(storage.findContent(location)).hasSize(10);
   }
 
   @Test

@@ -25,6 +25,27 @@ class MetastoreDefinitionFaultTest extends MetastoreFaultFixture {
         new Scenario(List.of(FILL), "DROP TABLE $t", List.of(CREATE, APPEND), List.of("9|1")));
   }
 
+  /** The message is Derby's for {@code 'a b'} beside {@code 'a b '}, which takes 20 s each time. */
+  @Test
+  void partitionThatTheDatabaseRejectsEndsTheJob() {
+    execute(FILL.replace("$t", "rejected"));
+    proxy.setInterceptor(
+        request ->
+            request.header().name.startsWith("add_partitions")
+                ? MetastoreProxy.createError(
+                    request, "One or more instances could not be made persistent")
+                : proxy.forwardRequest(request));
+    try {
+      assertFails(
+          "INSERT INTO rejected VALUES (2, 2)",
+          "are committed, but its entries in the metastore are incomplete");
+    } finally {
+      proxy.setInterceptor(proxy::forwardRequest);
+    }
+    execute("MSCK REPAIR TABLE rejected");
+    assertThat(queryRows("SELECT * FROM rejected")).containsExactly("1|1", "2|2");
+  }
+
   @Test
   void namesAMissingPermissionAndChangesNothing() {
     execute(FILL.replace("$t", "guarded"));

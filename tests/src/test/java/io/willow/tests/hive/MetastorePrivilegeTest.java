@@ -42,6 +42,37 @@ class MetastorePrivilegeTest extends MetastoreFixture {
   }
 
   @Test
+  void grantsSurviveTheOwnersChanges() {
+    TestUser owner = TestUser.create(cluster, "owner");
+    TestUser guest = TestUser.create(cluster, "guest");
+    execute("CREATE DATABASE kept", "GRANT CREATE ON DATABASE kept TO " + owner.name());
+    owner.queryRows(
+        """
+        CREATE TABLE kept.old USING parquet PARTITIONED BY (p) AS SELECT 1 AS n, 2 AS p;
+        CREATE TABLE kept.ice USING iceberg AS SELECT 1 AS n;
+        CREATE VIEW kept.v AS SELECT 1 AS n;
+        GRANT SELECT ON kept.old TO %1$s;
+        GRANT SELECT ON kept.ice TO %1$s;
+        GRANT SELECT ON kept.v TO %1$s;
+        CREATE TABLE IF NOT EXISTS kept.old (n INT) USING parquet;
+        ALTER TABLE kept.old RENAME TO kept.t;
+        ALTER TABLE kept.t SET TBLPROPERTIES ('team' = 'sales');
+        ALTER TABLE kept.t ADD COLUMNS (m INT);
+        INSERT OVERWRITE kept.t PARTITION (p = 2) SELECT 2, 2;
+        CREATE OR REPLACE TABLE kept.ice USING iceberg AS SELECT 1 AS n;
+        UPDATE kept.ice SET n = 2;
+        CREATE OR REPLACE VIEW kept.v AS SELECT 2 AS n;
+        CREATE TABLE kept.copy LIKE kept.t;
+        INSERT INTO kept.copy TABLE kept.t;
+        GRANT SELECT ON kept.copy TO %1$s
+        """
+            .formatted(guest.name()));
+    for (String name : List.of("kept.t", "kept.ice", "kept.v", "kept.copy")) {
+      assertThat(guest.queryColumn("TABLE " + name, 0)).as(name).containsExactly("2");
+    }
+  }
+
+  @Test
   void pathDoesNotBypassATable() {
     TestUser user = TestUser.create(cluster, "user");
     String read = "TABLE parquet.`" + directory + "/%s`";
@@ -61,5 +92,52 @@ class MetastorePrivilegeTest extends MetastoreFixture {
     execute("GRANT SELECT ON earlier TO " + user.name(), "DROP TABLE later");
     assertThat(user.queryRows(read.formatted("warehouse/earlier"))).hasSize(1);
     assertThat(user.queryRows(read.formatted("raw"))).hasSize(1);
+  }
+
+  @Test
+  void pathDoesNotBypassARelocatedPartition() {
+    TestUser reader = TestUser.create(cluster, "reader");
+    TestUser stranger = TestUser.create(cluster, "stranger");
+    String location = directory + "/relocated";
+    execute(
+        "CREATE TABLE spread (n INT, p INT) USING parquet PARTITIONED BY (p)",
+        "INSERT OVERWRITE DIRECTORY '" + location + "' USING parquet SELECT 7 AS n",
+        "ALTER TABLE spread ADD PARTITION (p = 1) LOCATION '" + location + "'",
+        "GRANT SELECT ON spread TO " + reader.name(),
+        "GRANT MODIFY ON LOCATION '" + location + "' TO " + stranger.name());
+
+    stranger.assertDenied("TABLE parquet.`" + location + "`", "overlaps the files of table");
+    stranger.assertDenied(
+        "INSERT OVERWRITE DIRECTORY '" + location + "' USING parquet SELECT 8",
+        "overlaps the files of table");
+    assertThat(reader.queryColumn("TABLE spread", 0)).containsExactly("7");
+  }
+
+  @Test
+  void grantsDoNotApplyToATableThatAnotherEngineGivesTheName() {
+    TestUser owner = TestUser.create(cluster, "owner");
+    TestUser guest = TestUser.create(cluster, "guest");
+    execute("CREATE DATABASE swapped", "GRANT CREATE ON DATABASE swapped TO " + owner.name());
+    owner.queryRows(
+        "CREATE TABLE swapped.t USING parquet AS SELECT 1 AS n; GRANT SELECT ON swapped.t TO "
+            + guest.name());
+    assertThat(guest.queryColumn("TABLE swapped.t", 0)).containsExactly("1");
+
+    callMetastore(
+        client -> {
+          var table = client.getTable("swapped", "t");
+          client.dropTable("swapped", "t", false);
+          table.getParameters().keySet().removeIf(key -> key.startsWith("willow."));
+          client.createTable(table);
+          return table;
+        });
+
+    guest.assertDenied("TABLE swapped.t", "SELECT");
+    owner.assertDenied("DROP TABLE swapped.t", "OWNERSHIP");
+    execute("GRANT SELECT ON swapped.t TO " + owner.name());
+    assertThat(owner.queryColumn("TABLE swapped.t", 0)).containsExactly("1");
+    guest.assertDenied("TABLE swapped.t", "SELECT");
+    assertThat(cluster.queryRows("SHOW GRANTS ON TABLE swapped.t").toString())
+        .doesNotContain(guest.name(), "$");
   }
 }

@@ -74,6 +74,8 @@ class QueryIsolationTest extends IcebergFixture {
     TestTable first = createTable(Storage.MANAGED);
     TestTable second = createTable(Storage.DIRECTORY);
     CompletableFuture<List<List<String>>> counts = startHeldQuery(first, second);
+    // Otherwise the restarted query could be planned before the second commit.
+    server.setLoadListener(isReleased::join);
 
     execute(first.formatInsert(), second.formatInsert());
     releasePlanning();

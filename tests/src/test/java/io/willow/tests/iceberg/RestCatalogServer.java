@@ -228,7 +228,12 @@ public final class RestCatalogServer implements AutoCloseable {
       return isPost
           ? CatalogHandlers.createNamespace(
               catalog, MAPPER.readValue(body, CreateNamespaceRequest.class))
-          : CatalogHandlers.listNamespaces(catalog, Namespace.empty());
+          : CatalogHandlers.listNamespaces(
+              catalog,
+              exchange.getRequestURI().getQuery() instanceof String query
+                      && query.matches("(.*&)?parent=.*")
+                  ? Namespace.of(query.replaceFirst("(.*&)?parent=([^&]*).*", "$2").split("\u001f"))
+                  : Namespace.empty());
     }
     Namespace namespace = Namespace.of(path.get(1).split("\u001f"));
     if (path.size() == 2) {

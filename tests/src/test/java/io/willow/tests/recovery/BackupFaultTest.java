@@ -158,7 +158,10 @@ class BackupFaultTest {
     }
 
     try (TestCluster cluster = startCluster("--workers=2", "--allow-path=" + directory)) {
-      runOperation(cluster, BackupRequest.ofRestore(location, 0, false));
+      assertThat(
+              runOperation(cluster, BackupRequest.ofRestore(location, 0, false))
+                  .unfinishedJobCount())
+          .isPositive();
       assertThat(cluster.awaitRun(outsideRunId).jobs().getFirst().error())
           .contains("may have committed outside the cluster");
       assertThat(RestoreFixture.awaitJobStates(cluster, managedRunId))

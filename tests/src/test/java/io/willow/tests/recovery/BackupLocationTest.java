@@ -52,6 +52,86 @@ class BackupLocationTest {
   }
 
   @Test
+  void copyOfAClusterExpiresNoBackupOfTheOriginalUntilItIsConfirmed() throws IOException {
+    String location = directory.resolve("backups").toString();
+    String ownLocation = directory.resolve("own").toString();
+    try (TestCluster cluster = startCluster("--workers=1", "--allow-path=" + directory)) {
+      cluster.queryRows("CREATE TABLE t AS SELECT 1 AS id");
+      runOperation(cluster, BackupRequest.ofBackup(location, 0, false));
+      cluster.runCommand("cluster", "down");
+      Path copy = copyDirectory(cluster, cluster.getDirectory(), directory.resolve("copy"));
+      List<Path> files = BackupTest.listBackupFiles(Path.of(location));
+
+      RestoreFixture.restoreBackup(cluster, copy);
+      cluster.runCommand("cluster", "up");
+      cluster.queryRows("INSERT OVERWRITE t VALUES (2)");
+      cluster.runCommand("cluster", "restart-node", "coordinator-1");
+      for (BackupRequest request :
+          List.of(
+              BackupRequest.ofBackup(location, 1, false), BackupRequest.ofExpiry(location, 1))) {
+        assertThat(runFailingOperation(cluster, request)).contains("confirm-restore");
+      }
+      assertThat(BackupTest.listBackupFiles(Path.of(location))).isEqualTo(files);
+      runOperation(cluster, BackupRequest.ofBackup(ownLocation, 1, false));
+
+      cluster.runCommand("cluster", "confirm-restore");
+      for (String confirmed : List.of(location, ownLocation)) {
+        assertThat(
+                runOperation(cluster, BackupRequest.ofBackup(confirmed, 1, false))
+                    .expiredBackupCount())
+            .isOne();
+      }
+    }
+  }
+
+  @Test
+  void backupOfManyFilesFailsAtOnceIfAWorkerDoesNotAllowItsLocation() {
+    try (TestCluster cluster = startCluster("--workers=1")) {
+      cluster.queryRows("CREATE TABLE t PARTITIONED BY (p) AS SELECT id, id AS p FROM range(200)");
+      cluster.runCommand("cluster", "up", "--allow-path=" + directory);
+      cluster.runCommand("cluster", "restart-node", "coordinator-1");
+
+      assertThat(
+              runFailingOperation(cluster, BackupRequest.ofBackup(directory.toString(), 0, false)))
+          .contains("worker-1: ", "is outside the allowed paths");
+    }
+  }
+
+  @Test
+  void jobsDeleteNoBackupAboveTheirTarget() throws IOException {
+    Path location = directory.resolve("backups");
+    try (TestCluster cluster = startCluster("--workers=1", "--allow-path=" + directory)) {
+      cluster.queryRows("CREATE TABLE t AS SELECT 1 AS id");
+      runOperation(cluster, BackupRequest.ofBackup(location.toString(), 0, false));
+      List<Path> files = BackupTest.listBackupFiles(location);
+      Path blocks = location.resolve("blocks");
+      Path link = Files.createSymbolicLink(directory.resolve("link"), blocks);
+      cluster.queryRows(
+          "CREATE TABLE plain (id INT) USING parquet LOCATION '%s/0'".formatted(blocks));
+
+      List<String> statements = new ArrayList<>(List.of("INSERT OVERWRITE plain VALUES (2)"));
+      for (Path target :
+          List.of(blocks, link, location.resolve("manifests"), location.resolve("catalogs/1"))) {
+        statements.add("INSERT OVERWRITE DIRECTORY '%s' USING csv SELECT 2".formatted(target));
+      }
+      for (String statement : statements) {
+        assertRefused(cluster.tryCommand("sql", statement), "marks a location of cluster backups");
+      }
+      cluster.queryRows("CREATE TABLE ice (id INT) USING iceberg LOCATION '%s'".formatted(blocks));
+      for (Path file : files) {
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+      }
+      cluster.queryRows("CALL system.remove_orphan_files('ice')");
+      assertThat(files).allMatch(Files::exists);
+
+      Path unrelated = Files.createDirectories(directory.resolve("blocks/1"));
+      Path replaced = Files.writeString(unrelated.resolve("old.csv"), "1\n");
+      cluster.queryRows("INSERT OVERWRITE DIRECTORY '%s' USING csv SELECT 2".formatted(unrelated));
+      assertThat(replaced).doesNotExist();
+    }
+  }
+
+  @Test
   void jobsDeleteNoBackupBeneathTheirTarget() throws IOException {
     Path report = directory.resolve("report");
     Path lake = directory.resolve("lake");

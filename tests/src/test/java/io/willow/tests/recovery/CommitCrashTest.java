@@ -45,7 +45,7 @@ class CommitCrashTest {
           "worker.store.BlockDirectory#deleteBlock");
 
   /** The steps of a commit to an outside catalog. */
-  private static final List<String> OUTSIDE_STEPS =
+  private static final List<String> EXTERNAL_STEPS =
       List.of(
           "worker.task.DirectoryOutputFactory#create",
           "coordinator.driver.commit.ExternalCommit#commitFiles",
@@ -97,7 +97,7 @@ class CommitCrashTest {
   static Stream<Arguments> listCases() {
     return Stream.of(
             listCrashPoints(STEPS).stream().map(point -> Arguments.of("t", point)),
-            listCrashPoints(OUTSIDE_STEPS).stream().map(point -> Arguments.of("lake.db.t", point)),
+            listCrashPoints(EXTERNAL_STEPS).stream().map(point -> Arguments.of("lake.db.t", point)),
             listCrashPoints(RECORD_STEPS).stream().map(point -> Arguments.of("own", point)))
         .flatMap(cases -> cases)
         .filter(
@@ -129,7 +129,7 @@ class CommitCrashTest {
 
   /** A step that was renamed would otherwise show only as a timeout. */
   @ParameterizedTest
-  @FieldSource({"STEPS", "OUTSIDE_STEPS", "RECORD_STEPS"})
+  @FieldSource({"STEPS", "EXTERNAL_STEPS", "RECORD_STEPS"})
   void stepNamesAMethod(String step) throws ClassNotFoundException {
     List<String> names = List.of(("io.willow." + step).split("#", 2));
     assertThat(Class.forName(names.getFirst(), false, getClass().getClassLoader()))

@@ -3,6 +3,7 @@ package io.willow.worker.network;
 import io.willow.memory.NativeMemory;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.data.ChunkStream;
+import io.willow.rpc.data.ConnectionPool;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.data.RemoteFailureException;
 import io.willow.rpc.transport.Connection;

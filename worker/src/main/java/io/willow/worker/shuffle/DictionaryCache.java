@@ -3,7 +3,9 @@ package io.willow.worker.shuffle;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.worker.shuffle.chunk.StageKey;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,8 @@ public final class DictionaryCache {
 
   public record Key(String workerId, StageKey stage, int dictionaryId) {}
 
+  private record Source(String workerId, StageKey stage) {}
+
   /** The first {@code usedBytes} of a dictionary, which only ever grows. */
   public record Copy(Page page, int usedBytes) {}
 
@@ -25,6 +29,13 @@ public final class DictionaryCache {
 
   /** The least recently used comes first. */
   private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>();
+
+  /** A source has several dictionaries of a stage if it holds copies of others' outputs. */
+  private final Map<Source, Integer> copyCounts = new HashMap<>();
+
+  public synchronized boolean hasCopy(String workerId, StageKey stage) {
+    return copyCounts.containsKey(new Source(workerId, stage));
+  }
 
   /** Returns a copy of at least {@code minBytes} that {@code reservation} has pinned, or null. */
   public @Nullable Copy tryPinCopy(Key key, int minBytes, Reservation reservation) {
@@ -48,6 +59,8 @@ public final class DictionaryCache {
     Entry replaced = entries.putLast(key, new Entry(copy, System.nanoTime()));
     if (replaced != null) {
       replaced.copy.page.free();
+    } else {
+      copyCounts.merge(new Source(key.workerId, key.stage), 1, Integer::sum);
     }
     if (entries.size() > MAX_ENTRY_COUNT) {
       freeOldestCopy();
@@ -68,6 +81,10 @@ public final class DictionaryCache {
   }
 
   private void freeOldestCopy() {
-    entries.pollFirstEntry().getValue().copy.page.free();
+    Map.Entry<Key, Entry> oldest = entries.pollFirstEntry();
+    copyCounts.computeIfPresent(
+        new Source(oldest.getKey().workerId, oldest.getKey().stage),
+        (_, count) -> count == 1 ? null : count - 1);
+    oldest.getValue().copy.page.free();
   }
 }

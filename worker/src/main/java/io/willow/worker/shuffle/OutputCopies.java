@@ -5,11 +5,11 @@ import io.willow.memory.PageLostException;
 import io.willow.memory.SpillDiskFullException;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.data.ConnectionPool;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.data.OutputHeader;
 import io.willow.rpc.transport.Connection;
-import io.willow.worker.network.ConnectionPool;
-import io.willow.worker.shuffle.chunk.DictionaryRegistry;
+import io.willow.worker.shuffle.chunk.DictionaryTransfer;
 import io.willow.worker.shuffle.chunk.StageKey;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -102,8 +102,8 @@ public final class OutputCopies {
   private void sendRun(TaskAttemptId id, TaskOutput run, int[] range, Connection connection)
       throws IOException {
     connection.writeMessage(
-        OutputHeader.SpoolIndex.CODEC,
-        new OutputHeader.SpoolIndex(
+        OutputHeader.RunIndex.CODEC,
+        new OutputHeader.RunIndex(
             range[0], store.readRelativeOffsets(run, range[0], range[1] - range[0])));
     // A cursor discards the outputs that it cannot read, but here a partition may just have been
     // freed. So the request names an attempt that does not exist.
@@ -140,7 +140,7 @@ public final class OutputCopies {
       try (ConnectionPool.Lease lease = connections.newLease(source)) {
         Connection connection = lease.sendRequest(new DataRequest.CopyOutput(id));
         header = connection.readMessage(OutputHeader.CODEC);
-        for (int index = 0; index < header.spoolCount(); index++) {
+        for (int index = 0; index < header.runCount(); index++) {
           runs.add(receiveRun(connection, header.partitionCount()));
         }
         lease.recycle();
@@ -162,7 +162,7 @@ public final class OutputCopies {
   }
 
   private ShuffleRun receiveRun(Connection connection, int partitionCount) throws IOException {
-    OutputHeader.SpoolIndex index = connection.readMessage(OutputHeader.SpoolIndex.CODEC);
+    OutputHeader.RunIndex index = connection.readMessage(OutputHeader.RunIndex.CODEC);
     int[] offsets = index.endOffsets();
     int dataBytes = offsets[offsets.length - 1];
     int[] partitionEnds = new int[partitionCount];
@@ -193,7 +193,7 @@ public final class OutputCopies {
         writer.receive(reader, length);
       }
       lease.recycle();
-      int entryBytes = writer.sizeBytes() - DictionaryRegistry.HEADER_BYTES;
+      int entryBytes = writer.sizeBytes() - DictionaryTransfer.HEADER_BYTES;
       writer.endPartition(0);
       addDictionary(key, entryBytes, new TaskOutput(List.of(writer.finish()), 1, 0, null));
     }

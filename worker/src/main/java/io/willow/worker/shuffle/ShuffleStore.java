@@ -14,9 +14,11 @@ import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.data.RemoteFailure;
 import io.willow.rpc.transport.Connection;
 import io.willow.worker.shuffle.chunk.DictionaryRegistry;
+import io.willow.worker.shuffle.chunk.DictionaryTransfer;
 import io.willow.worker.shuffle.chunk.StageDictionary;
 import io.willow.worker.shuffle.chunk.StageKey;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -57,6 +59,7 @@ public final class ShuffleStore implements AutoCloseable {
   private final ReceiveBuffers receiveBuffers;
   private final PushMerger pushMerger;
   private final Set<StageKey> largeStages = ConcurrentHashMap.newKeySet();
+  private final Map<StageKey, Integer> readerHostCounts = new ConcurrentHashMap<>();
   private final ForwardedCopies forwardedCopies;
   private final OutputCopies outputCopies;
   private final Map<TaskAttemptId, TaskOutput> outputs = new ConcurrentHashMap<>();
@@ -103,8 +106,10 @@ public final class ShuffleStore implements AutoCloseable {
     if (definition.isOutputLarge()) {
       largeStages.add(key);
     }
+    readerHostCounts.put(key, definition.readerHostCount());
     return () -> {
       largeStages.remove(key);
+      readerHostCounts.remove(key);
       dictionaryRelease.run();
     };
   }
@@ -114,6 +119,15 @@ public final class ShuffleStore implements AutoCloseable {
     StageDictionary dictionary = dictionaries.retainOrCreate(new StageKey(jobId, stageId));
     dictionary.embedInChunks();
     return dictionary::release;
+  }
+
+  /** Returns about how many other hosts will read the output of {@code stage}. */
+  public int countRemoteReaderHosts(StageKey stage) {
+    return Math.max(0, readerHostCounts.getOrDefault(stage, 0) - 1);
+  }
+
+  public boolean spansHosts() {
+    return spansHosts;
   }
 
   public OutputCopies getOutputCopies() {
@@ -148,7 +162,7 @@ public final class ShuffleStore implements AutoCloseable {
    * Returns the mean segment size below which runs are merged: more if they are likely to spill.
    */
   public int getMinSegmentBytes(ShuffleRun run) {
-    if (memory.getStatistics().spill().usedBytes() == 0) {
+    if (memory.getSpillStatistics().usedBytes() == 0) {
       return MIN_RESIDENT_SEGMENT_BYTES;
     }
     if (memory.getReadAheadBudgetBytes() > 0) {
@@ -162,13 +176,13 @@ public final class ShuffleStore implements AutoCloseable {
    * on an empty pool, and its first maps must already compress.
    */
   public boolean isSpillLikely() {
-    MemoryStatistics statistics = memory.getStatistics();
+    MemoryStatistics.Pages pages = memory.getPageStatistics();
     long nowNanos = System.nanoTime();
-    if (statistics.spill().usedBytes() > 0) {
+    if (memory.getSpillStatistics().usedBytes() > 0) {
       spillLikelyUntilNanos = nowNanos + SPILL_MEMORY_NANOS;
     }
     return spillLikelyUntilNanos - nowNanos > 0
-        || statistics.pages().pinnedBytes() + statistics.pages().unpinnedBytes() > poolBytes / 2;
+        || pages.pinnedBytes() + pages.unpinnedBytes() > poolBytes / 2;
   }
 
   /**
@@ -177,8 +191,8 @@ public final class ShuffleStore implements AutoCloseable {
    * journal/shuffle-compression.md.
    */
   public boolean shouldCompress(StageKey stage) {
-    MemoryStatistics statistics = memory.getStatistics();
-    long retainedBytes = statistics.pages().unpinnedBytes() + statistics.spill().usedBytes();
+    long retainedBytes =
+        memory.getPageStatistics().unpinnedBytes() + memory.getSpillStatistics().usedBytes();
     return spansHosts
         || largeStages.contains(stage)
         || (retainedBytes > poolBytes / 5 * 2 && !memory.hasFastDisks());
@@ -187,12 +201,12 @@ public final class ShuffleStore implements AutoCloseable {
   /** Returns whether so much spills to disks with slow seeks that long runs repay any eviction. */
   public boolean needsLongRuns() {
     return memory.getReadAheadBudgetBytes() > 0
-        && memory.getStatistics().spill().usedBytes() > poolBytes / 8;
+        && memory.getSpillStatistics().usedBytes() > poolBytes / 8;
   }
 
   /** Returns whether pages leave enough of the pool for the state of tasks. */
   boolean hasSpareMemory() {
-    MemoryStatistics.Pages pages = memory.getStatistics().pages();
+    MemoryStatistics.Pages pages = memory.getPageStatistics();
     return pages.pinnedBytes() + pages.unpinnedBytes() < poolBytes / 3 * 2;
   }
 
@@ -337,6 +351,26 @@ public final class ShuffleStore implements AutoCloseable {
 
   public void serveFetch(DataRequest.FetchShuffle request, Connection connection)
       throws IOException {
+    sendResponse(request, List.of(), connection);
+  }
+
+  public void serveFetch(DataRequest.FetchShuffleWithDictionary request, Connection connection)
+      throws IOException {
+    DataRequest.FetchShuffle fetch = request.fetch();
+    StageDictionary dictionary =
+        dictionaries.retainOrCreate(new StageKey(fetch.jobId(), fetch.stageId()));
+    try {
+      List<ByteBuffer> preamble = DictionaryTransfer.createPreamble(dictionary);
+      long skipBytes = DictionaryTransfer.skipBytes(preamble, fetch.skipBytes());
+      sendResponse(fetch.withSkipBytes(skipBytes), preamble, connection);
+    } finally {
+      dictionary.release();
+    }
+  }
+
+  private void sendResponse(
+      DataRequest.FetchShuffle request, List<ByteBuffer> preamble, Connection connection)
+      throws IOException {
     SliceCursor cursor;
     try {
       cursor = openCursor(request);
@@ -348,6 +382,7 @@ public final class ShuffleStore implements AutoCloseable {
     }
     try {
       SliceSender sender = new SliceSender(connection);
+      sender.appendChunk(preamble);
       sender.appendStream(cursor);
       sender.finishStreams();
     } catch (InputLostException | SpillDiskFullException e) {

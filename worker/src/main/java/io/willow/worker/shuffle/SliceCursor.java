@@ -2,6 +2,7 @@ package io.willow.worker.shuffle;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.PageLostException;
 import io.willow.rpc.data.DataRequest;
@@ -142,6 +143,11 @@ public final class SliceCursor {
     return lookaheadBytes;
   }
 
+  /** Returns whether the response ends after {@code bytes} of the lookahead. */
+  boolean endsAfter(int bytes) {
+    return position == end && endRun == runs.size() && lookaheadBytes == bytes;
+  }
+
   private boolean findNextSegment() {
     while (position == end && endRun < runs.size()) {
       firstRun = endRun;
@@ -218,6 +224,26 @@ public final class SliceCursor {
     } finally {
       pinner.unpin(slice.page());
     }
+    return advance(entry, consumed);
+  }
+
+  /** Copies up to {@code maxBytes} of the first slice, and returns their count. Only for tasks. */
+  public int copySlice(long target, int maxBytes) {
+    PageSlice slice = lookahead.getFirst().slice;
+    int count = Math.min(slice.length(), maxBytes);
+    if (slice.page().tryCopyUnpinned(slice.offset(), target, count)) {
+      return advance(lookahead.remove(), count);
+    }
+    return consumeSlice(
+        (address, _) -> {
+          NativeMemory.copy(address, target, count);
+          return count;
+        });
+  }
+
+  /** Moves past {@code consumed} bytes of {@code entry}, which has left the lookahead. */
+  private int advance(Entry entry, int consumed) {
+    PageSlice slice = entry.slice;
     if (consumed < slice.length()) {
       lookahead.addFirst(
           new Entry(slice.skip(consumed), entry.isWholePage, entry.firstRun, entry.endRun));

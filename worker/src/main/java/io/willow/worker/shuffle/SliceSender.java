@@ -4,6 +4,7 @@ import io.willow.memory.NativeMemory;
 import io.willow.rpc.transport.Connection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * Sends a cursor's slices as a chunk stream, straight from the pool while the socket accepts them.
@@ -21,17 +22,38 @@ public final class SliceSender {
     this.connection = connection;
   }
 
-  /** Sends one chunk stream, whose end stays buffered until {@link #finishStreams}. */
+  /** Starts the next stream with one chunk of the remaining bytes of {@code parts}, if any. */
+  void appendChunk(List<ByteBuffer> parts) throws IOException {
+    int chunkBytes = parts.stream().mapToInt(ByteBuffer::remaining).sum();
+    if (chunkBytes > 0) {
+      pending.putInt(chunkBytes);
+    }
+    for (ByteBuffer part : parts) {
+      while (part.hasRemaining()) {
+        offerBytes(part, ByteBuffer.allocate(0));
+        ensureHeaderFits();
+      }
+    }
+  }
+
+  /** Sends one chunk stream, whose end may stay buffered until {@link #finishStreams}. */
   public void appendStream(SliceCursor cursor) throws IOException {
+    ByteBuffer endMarker = ByteBuffer.allocate(Integer.BYTES);
     for (int chunkBytes; (chunkBytes = cursor.fillLookahead()) > 0; ) {
       pending.putInt(chunkBytes);
       while (chunkBytes > 0) {
-        chunkBytes -= cursor.consumeSlice(this::offerBytes);
+        // By itself, the end would cost a packet and another wake-up of the reader.
+        chunkBytes -=
+            cursor.consumeSlice(
+                (address, length) ->
+                    offerBytes(
+                        NativeMemory.asByteBuffer(address, length),
+                        cursor.endsAfter(length) ? endMarker : ByteBuffer.allocate(0)));
         cursor.fillLookahead();
         ensureHeaderFits();
       }
     }
-    pending.putInt(0);
+    pending.put(endMarker);
     ensureHeaderFits();
   }
 
@@ -41,22 +63,24 @@ public final class SliceSender {
     }
   }
 
-  private int offerBytes(long address, int length) throws IOException {
-    ByteBuffer source = NativeMemory.asByteBuffer(address, length);
-    if (length > pending.remaining()) {
-      if (!isCoalescing && !connection.isWithinHost()) {
+  /** Consumes a prefix of {@code source} and {@code trailer}; returns the position in the first. */
+  private int offerBytes(ByteBuffer source, ByteBuffer trailer) throws IOException {
+    if (source.remaining() > pending.remaining()) {
+      if (!isCoalescing && !trailer.hasRemaining() && !connection.isWithinHost()) {
         isCoalescing = true;
         connection.setPacketCoalescing(true);
       }
-      connection.tryWrite(pending.flip(), source);
+      connection.tryWrite(pending.flip(), source, trailer);
       pending.compact();
     }
-    pending.put(source.limit(Math.min(length, source.position() + pending.remaining())));
-    return source.position();
+    int count = Math.min(source.remaining(), pending.remaining());
+    pending.put(source.slice(source.position(), count));
+    return source.position(source.position() + count).position();
   }
 
   public void finishStreams() throws IOException {
     flushPending();
+    connection.flushBuffers();
     if (isCoalescing) {
       connection.setPacketCoalescing(false);
     }

@@ -4,9 +4,9 @@ import io.willow.filesystem.InputFile;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.data.ChunkStream;
+import io.willow.rpc.data.ConnectionPool;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.Connection;
-import io.willow.worker.network.ConnectionPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -84,7 +84,7 @@ final class BlockInputFile implements InputFile {
   /** Each read opens the file, verifies whole chunks and makes the task give up its core. */
   @Override
   public int getPreferredReadBytes() {
-    return store.getPageBytes();
+    return store.getPreferredReadBytes();
   }
 
   @Override

@@ -8,12 +8,12 @@ import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.DiskId;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.data.ChunkStream;
+import io.willow.rpc.data.ConnectionPool;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.data.RemoteFailure;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.Transport;
 import io.willow.worker.disk.DataDisks;
-import io.willow.worker.network.ConnectionPool;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -45,8 +45,9 @@ public final class BlockStore implements AutoCloseable {
   private final LaggingPeers laggingPeers = new LaggingPeers();
   private final Set<Long> storedJobIds = ConcurrentHashMap.newKeySet();
 
+  private final int preferredReadBytes;
+
   // Senders wait for receivers while they hold a buffer, so the two must not share buffers.
-  private final int pageBytes;
   private final TransferBuffers sendBuffers;
   private final TransferBuffers receiveBuffers;
 
@@ -65,7 +66,8 @@ public final class BlockStore implements AutoCloseable {
     this.disks = disks;
     this.directory = new BlockDirectories(disks, 2 * cores + 2, corruptionListener);
     this.connections = connections;
-    this.pageBytes = memory.pageBytes();
+    long coreBytes = memory.getStatistics().grants().poolBytes() / cores;
+    this.preferredReadBytes = memory.pageBytes() * (coreBytes >= 1L << 30 ? 4 : 1);
     this.sendBuffers = new TransferBuffers(memory, "block sending", Math.max(2, cores));
     this.receiveBuffers = new TransferBuffers(memory, "block receiving", Math.max(2, cores));
   }
@@ -127,8 +129,8 @@ public final class BlockStore implements AutoCloseable {
     void accept(ByteBuffer chunk) throws IOException;
   }
 
-  int getPageBytes() {
-    return pageBytes;
+  int getPreferredReadBytes() {
+    return preferredReadBytes;
   }
 
   void readChunks(String peerId, BlockId blockId, long offset, long length, ChunkConsumer consumer)

@@ -2,10 +2,10 @@ package io.willow.worker.store;
 
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.data.ChunkStream;
+import io.willow.rpc.data.ConnectionPool;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.Transport;
-import io.willow.worker.network.ConnectionPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import io.willow.format.InputCursor;
 import io.willow.function.ChildPool;
 import io.willow.function.FunctionConfig;
 import io.willow.memory.MemoryManager;
-import io.willow.worker.network.ConnectionPool;
+import io.willow.rpc.data.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.store.BlockStore;
 

@@ -3,7 +3,7 @@ package io.willow.worker.task;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.exec.stage.DivisionRequiredException;
-import io.willow.memory.AdmissionRefusedException;
+import io.willow.memory.AdmissionRejectedException;
 import io.willow.memory.DirectIo;
 import io.willow.memory.SpillDiskFullException;
 import io.willow.rpc.TaskAttemptId;
@@ -29,7 +29,7 @@ final class TaskFailures {
     }
     return switch (failure) {
       case WillowException error -> new TaskFailure.UserError(error.code(), message);
-      case AdmissionRefusedException _ ->
+      case AdmissionRejectedException _ ->
           new TaskFailure.UserError(
               ErrorCode.LIMIT_EXCEEDED, "A row is too large for the worker's memory. " + message);
       case AttemptAbandonedException abandoned -> abandoned.getFailure();

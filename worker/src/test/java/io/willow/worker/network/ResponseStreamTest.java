@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.data.ChunkStream;
+import io.willow.rpc.data.ConnectionPool;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.RpcServer;
 import io.willow.rpc.transport.Transport;

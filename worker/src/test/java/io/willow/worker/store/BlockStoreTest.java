@@ -3,6 +3,7 @@ package io.willow.worker.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.OutputFile;
 import io.willow.rpc.BlockDigests;
 import io.willow.rpc.BlockId;
@@ -20,11 +21,13 @@ import io.willow.worker.DataNode;
 import io.willow.worker.disk.DataDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -174,6 +178,55 @@ class BlockStoreTest {
     assertThatThrownBy(() -> client.readBlock(nodes.get(1).address, BLOCK_ID, 1, length, exported))
         .isInstanceOf(RemoteFailureException.class)
         .hasMessageContaining("is outside");
+  }
+
+  @Test
+  void readsBlocksThroughOneConnection() throws IOException {
+    byte[] content = generateBytes(1_000);
+    writeBlock(content, () -> {});
+    DataClient client = new DataClient(nodes.get(2).transport);
+    ByteArrayOutputStream received = new ByteArrayOutputStream();
+    for (int offset = 0; offset < content.length; offset += 100) {
+      client.readBlock(nodes.get(1).address, BLOCK_ID, offset, 100, received);
+      assertThat(nodes.get(2).transport.getConnectionCount()).isEqualTo(1);
+    }
+    assertThat(received.toByteArray()).isEqualTo(content);
+    assertThatThrownBy(
+            () -> client.readBlock(nodes.get(1).address, BLOCK_ID, 0, 1, received, Runnable::run))
+        .hasMessageContaining("was aborted");
+  }
+
+  @Test
+  void readsABlockWhileManyHandshakesWaitForAFrozenWorker() throws Exception {
+    byte[] content = generateBytes(1_000);
+    writeBlock(content, () -> {});
+    DataClient client = new DataClient(nodes.get(2).transport);
+    BlockingQueue<Runnable> cancellations = new LinkedBlockingQueue<>();
+    try (ServerSocket frozen = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+      WorkerAddress address = new WorkerAddress("frozen", "127.0.0.1", frozen.getLocalPort());
+      List<CompletableFuture<Boolean>> reads = new ArrayList<>();
+      List<Socket> sockets = new ArrayList<>();
+      while (reads.size() < 20) {
+        reads.add(
+            ConcurrentIo.startCall(
+                () -> {
+                  client.readBlock(
+                      address, BLOCK_ID, 0, 1, OutputStream.nullOutputStream(), cancellations::add);
+                  return true;
+                }));
+        sockets.add(frozen.accept());
+      }
+      ByteArrayOutputStream received = new ByteArrayOutputStream();
+      client.readBlock(nodes.get(1).address, BLOCK_ID, 0, content.length, received);
+
+      assertThat(received.toByteArray()).isEqualTo(content);
+      assertThat(reads).noneMatch(CompletableFuture::isDone);
+      cancellations.forEach(Runnable::run);
+      reads.forEach(read -> assertThatThrownBy(read::join).hasMessageContaining("Cannot connect"));
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   @Test

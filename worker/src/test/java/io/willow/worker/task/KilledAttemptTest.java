@@ -56,7 +56,7 @@ class KilledAttemptTest {
             new StageOutput.Single());
     service.handleCommand(
         new WorkerCommand.DefineStage(
-            1, 1, 0, RecordCodec.of(Stage.class).encode(stage), 1, false, false, new byte[0]),
+            1, 1, 0, RecordCodec.of(Stage.class).encode(stage), 1, false, false, new byte[0], 1),
         driver);
     TaskAssignment assignment =
         new TaskAssignment(

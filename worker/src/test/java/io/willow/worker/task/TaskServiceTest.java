@@ -68,7 +68,7 @@ class TaskServiceTest {
               () ->
                   service.handleCommand(
                       new WorkerCommand.DefineStage(
-                          7, 1, 0, planAboveHeapBudget, 1, false, false, new byte[0]),
+                          7, 1, 0, planAboveHeapBudget, 1, false, false, new byte[0], 1),
                       null));
       diskReached.await();
       try {

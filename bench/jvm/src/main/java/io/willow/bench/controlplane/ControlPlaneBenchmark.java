@@ -1,7 +1,9 @@
 package io.willow.bench.controlplane;
 
 import io.willow.api.JobState;
+import io.willow.api.JobStatus;
 import io.willow.api.Json;
+import io.willow.api.NodeStatus;
 import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
 import io.willow.api.StageStatus;
@@ -10,6 +12,7 @@ import io.willow.client.ClusterAddress;
 import io.willow.client.WillowClient;
 import io.willow.rpc.NodeConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -23,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,6 +44,7 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
 
   private static final int JOBS_PER_RUN = 1_000;
   private static final int MAX_QUEUED_RUNS = 20;
+  private static final int NIGHT_RACK_COUNT = 10;
   private static final String WIDE_JOB =
       """
       CREATE TABLE t%d AS
@@ -50,12 +55,14 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
       """;
 
   /**
-   * What is measured: task starts with all slots full, commits of small jobs, or one wide shuffle.
+   * What is measured: task starts with all slots full, commits of small jobs, one wide shuffle, or
+   * copies of the nightly jobs on a host for each worker.
    */
   private enum Scenario {
     TASKS,
     COMMITS,
-    WIDE
+    WIDE,
+    NIGHT
   }
 
   @Parameters(description = "${COMPLETION-CANDIDATES}")
@@ -101,7 +108,7 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
         new WillowClient(ClusterAddress.resolve(clusterDirectory.toString(), null));
     NodeConfig config =
         NodeConfig.load(clusterDirectory.resolve("nodes", "coordinator-1", "node.properties"));
-    for (String table : List.of("events", "pages")) {
+    for (String table : List.of("events", "pages", "sessions", "orders", "users", "countries")) {
       client.attachTable(
           new TableSource(
               UUID.randomUUID().toString(),
@@ -115,14 +122,18 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
     long taskMillis =
         scenario == Scenario.COMMITS ? 0 : 1_000L * runningTaskCount / startsPerSecond;
     StubFleet.WorkerSize size =
-        scenario == Scenario.WIDE
-            ? new StubFleet.WorkerSize(48, slotCount, 120L << 30)
-            : new StubFleet.WorkerSize(4, slotCount, 1L << 30);
-    try (StubFleet fleet = new StubFleet(config, workerCount, size, taskMillis)) {
+        switch (scenario) {
+          case WIDE -> new StubFleet.WorkerSize(48, slotCount, 120L << 30);
+          case NIGHT -> new StubFleet.WorkerSize(4, slotCount, 10L << 30);
+          case TASKS, COMMITS -> new StubFleet.WorkerSize(4, slotCount, 1L << 30);
+        };
+    int rackCount = scenario == Scenario.NIGHT ? NIGHT_RACK_COUNT : 0;
+    try (StubFleet fleet = new StubFleet(config, workerCount, rackCount, size, taskMillis)) {
       switch (scenario) {
         case TASKS -> measureTaskStarts(client, fleet);
         case COMMITS -> measureCommits(client);
         case WIDE -> measureWideShuffle(client);
+        case NIGHT -> measureNight(client);
       }
     }
     return 0;
@@ -150,6 +161,61 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
             "seconds", report.seconds(),
             "task_counts",
                 client.getJob("w0").stages().stream().map(StageStatus::taskCount).toList()));
+  }
+
+  /** Omits the jobs that read another's output, because a stub's files have no footers. */
+  private List<String> readIndependentQueries() throws IOException {
+    Map<String, String> queries = new TreeMap<>();
+    try (Stream<Path> files = Files.list(workloadDirectory.resolve("jobs"))) {
+      for (Path file : files.toList()) {
+        String name = file.getFileName().toString().replace(".sql", "");
+        queries.put(name, Files.readString(file).replace("CREATE TABLE " + name, ""));
+      }
+    }
+    return queries.values().stream()
+        .filter(query -> queries.keySet().stream().noneMatch(query::contains))
+        .toList();
+  }
+
+  private void measureNight(WillowClient client) throws IOException {
+    List<String> queries = readIndependentQueries();
+    List<RunRequest.JobSource> jobs = new ArrayList<>();
+    for (int index = 0; index < jobCount; index++) {
+      String query = queries.get(index % queries.size());
+      jobs.add(new RunRequest.JobSource("n" + index, "CREATE OR REPLACE TABLE n" + index + query));
+    }
+    Map<String, Long> startMillis = readCoordinatorCpuMillis(client);
+    String runId = UUID.randomUUID().toString();
+    client.submitRun(new RunRequest(runId, jobs, 0, 0, Map.of()));
+    RunReport report;
+    do {
+      report = client.getRun(runId, 10_000);
+    } while (!report.finished());
+    Map<String, Long> cpuMillis = readCoordinatorCpuMillis(client);
+    cpuMillis.replaceAll((id, millis) -> millis - startMillis.getOrDefault(id, 0L));
+    printLine(
+        Map.of(
+            "committed_jobs",
+            report.jobs().stream().filter(job -> job.state() == JobState.COMMITTED).count(),
+            "started_tasks",
+            report.jobs().stream().mapToLong(JobStatus::startedTaskCount).sum(),
+            "seconds",
+            report.seconds(),
+            "cpu_millis",
+            cpuMillis));
+  }
+
+  /** Returns the CPU time of each coordinator that runs on this host, by its id. */
+  private static Map<String, Long> readCoordinatorCpuMillis(WillowClient client) {
+    Map<String, Long> cpuMillis = new TreeMap<>();
+    for (NodeStatus node : client.getClusterStatus().nodes()) {
+      if (node.role() == NodeStatus.Role.COORDINATOR) {
+        ProcessHandle.of(node.pid())
+            .flatMap(process -> process.info().totalCpuDuration())
+            .ifPresent(duration -> cpuMillis.put(node.id(), duration.toMillis()));
+      }
+    }
+    return cpuMillis;
   }
 
   private void measureTaskStarts(WillowClient client, StubFleet fleet) throws InterruptedException {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.rpc.CoordinatorAddress;
 import io.willow.rpc.NodeConfig;
+import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.transport.Transport;
 import java.io.IOException;
@@ -53,12 +54,17 @@ final class StubFleet implements AutoCloseable {
   private LongStream.Builder refillNanos = LongStream.builder();
   private long startCount;
 
-  StubFleet(NodeConfig config, int workerCount, WorkerSize size, long meanTaskMillis)
+  /** With a {@code rackCount} of 0 the workers share a host, and otherwise each has its own. */
+  StubFleet(NodeConfig config, int workerCount, int rackCount, WorkerSize size, long meanTaskMillis)
       throws IOException {
     this.meanTaskMillis = meanTaskMillis;
     transport = Transport.create(config);
     for (int index = 0; index < workerCount; index++) {
-      workers.put("stub-" + index, new StubWorker(this, "stub-" + index, size));
+      String id = "stub-" + index;
+      String host =
+          rackCount == 0 ? "127.0.0.1" : "127.1.%d.%d".formatted(index / 256, index % 256);
+      String rack = rackCount == 0 ? null : "rack-" + index % rackCount;
+      workers.put(id, new StubWorker(this, new WorkerAddress(id, host, 0), rack, size));
     }
     for (StubWorker worker : workers.values()) {
       for (CoordinatorAddress coordinator : config.coordinators()) {

@@ -12,6 +12,7 @@ import io.willow.plan.node.InputCoverage;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.codec.FeatureLevels;
 import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.WorkerCommand;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Speaks the control protocol over real sockets, but its tasks only wait and process no data. */
 final class StubWorker {
@@ -47,11 +49,12 @@ final class StubWorker {
   private final Map<TaskAttemptId, Merge> merges = new ConcurrentHashMap<>();
   private volatile int busyHeartbeatMillis = WorkerCommand.SetHeartbeatInterval.INITIAL_MILLIS;
 
-  StubWorker(StubFleet fleet, String id, StubFleet.WorkerSize size) {
+  StubWorker(
+      StubFleet fleet, WorkerAddress address, @Nullable String rack, StubFleet.WorkerSize size) {
     this.fleet = fleet;
     info =
         new WorkerInfo(
-            new WorkerAddress(id, "127.0.0.1", 0),
+            address,
             System.nanoTime(),
             0,
             "",
@@ -60,7 +63,9 @@ final class StubWorker {
             size.poolBytes(),
             size.poolBytes(),
             64 << 10,
-            size.poolBytes() / 2);
+            size.poolBytes() / 2,
+            rack,
+            FeatureLevels.SUPPORTED);
   }
 
   void connect(Connection connection) {

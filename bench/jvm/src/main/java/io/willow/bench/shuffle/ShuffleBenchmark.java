@@ -6,10 +6,10 @@ import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskInput;
+import io.willow.rpc.data.ConnectionPool;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.RpcServer;
 import io.willow.rpc.transport.Transport;
-import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.shuffle.TaskOutput;
 import io.willow.worker.shuffle.read.ShuffleReader;
@@ -54,9 +54,12 @@ public class ShuffleBenchmark extends RowBenchmark {
             0,
             connection -> {
               while (true) {
-                sourceStore.serveFetch(
-                    (DataRequest.FetchShuffle) connection.readMessage(DataRequest.CODEC),
-                    connection);
+                DataRequest request = connection.readMessage(DataRequest.CODEC);
+                if (request instanceof DataRequest.FetchShuffleWithDictionary fetch) {
+                  sourceStore.serveFetch(fetch, connection);
+                } else {
+                  sourceStore.serveFetch((DataRequest.FetchShuffle) request, connection);
+                }
               }
             });
     sourceStore.addOutput(STORED_ID, runTask(this::writeOutput));

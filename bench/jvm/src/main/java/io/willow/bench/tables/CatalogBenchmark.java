@@ -71,8 +71,10 @@ public final class CatalogBenchmark {
 
   private void measureCatalog(int tableCount, int dayCount) throws IOException {
     Set<String> fileIds = new HashSet<>();
-    for (int day = 0; day < dayCount; day++) {
-      for (int table = 0; table < tableCount; table++) {
+    // A table's last page stays cached in this order, which builds the catalog several times
+    // faster.
+    for (int table = 0; table < tableCount; table++) {
+      for (int day = 0; day < dayCount; day++) {
         commitDay(
             table,
             day,
@@ -80,8 +82,8 @@ public final class CatalogBenchmark {
                 ? new CatalogChange.Put(new TableDefinition.Managed(Schema.of(), List.of("day")))
                 : new CatalogChange.Append());
       }
-      if ((day + 1) % Math.ceilDiv(dayCount, REPORT_COUNT) == 0) {
-        reportSize((day + 1L) * tableCount, fileIds);
+      if ((table + 1) % Math.ceilDiv(tableCount, REPORT_COUNT) == 0) {
+        reportSize((table + 1L) * dayCount, fileIds);
       }
     }
     byte[] snapshot = StateCodec.SNAPSHOT.encode(state.createSnapshot());

@@ -89,24 +89,11 @@ final class DirectoryWalker {
         || name.endsWith("._COPYING_");
   }
 
-  /**
-   * Returns the files beneath {@code directory} that any reader may take for data. The stream
-   * throws at a backup location, since an overwrite deletes these files.
-   */
+  /** Returns the files beneath {@code directory} that any reader may take for data. */
   static Stream<FileEntry> listAllFiles(FileStore store, String directory) {
     return new DirectoryWalker(store, FileOptions.of(Map.of()))
         .listFiles(Stream.of(Node.ofRoot(FileEntry.ofDirectory(directory), List.of())), _ -> true)
-        .map(node -> rejectBackups(node.entry()));
-  }
-
-  private static FileEntry rejectBackups(FileEntry file) {
-    if (file.getName().equals(FileStore.BACKUP_MARKER)) {
-      throw new WillowException(
-          ErrorCode.UNSUPPORTED,
-          "The file %s marks a location of cluster backups, which jobs cannot replace. Use another directory, or move the backups"
-              .formatted(file.location()));
-    }
-    return file;
+        .map(Node::entry);
   }
 
   /**

@@ -6,6 +6,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.filesystem.BackupLocations;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
@@ -97,7 +98,8 @@ final class DirectoryWrite implements ExternalTransaction {
     this.table = table;
     this.job = job;
     this.kind = kind;
-    this.replacedFiles = replacedFiles;
+    this.replacedFiles =
+        written -> BackupLocations.rejectBackupFiles(store, replacedFiles.list(written));
     log = new DirectoryLog(store, table.location());
     String problem = findProblem();
     if (problem != null) {

@@ -100,7 +100,10 @@ record FileCommit(
       applyPlan(metastore, plan, intentLog, job);
       return true;
     } catch (WillowException | UncheckedIOException e) {
-      if (e instanceof UncheckedIOException && !log.isCancelled()) {
+      // A rejection may be a lost race, but the driver repeats a recovery with an unknown outcome.
+      if (e instanceof UncheckedIOException failure
+          && !MetastoreClient.isRejectedByDatabase(failure)
+          && !log.isCancelled()) {
         throw e;
       }
       throw new WillowException(

@@ -25,6 +25,11 @@ abstract class ForwardingTable implements TableSnapshot {
   }
 
   @Override
+  public List<String> listDirectories() {
+    return delegate.listDirectories();
+  }
+
+  @Override
   public Stream<ScanSplit> openSplits(ScanRequest request) {
     return delegate.openSplits(request);
   }

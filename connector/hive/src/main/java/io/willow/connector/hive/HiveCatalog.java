@@ -125,6 +125,16 @@ record HiveCatalog(
     return findTable(name) != null;
   }
 
+  /** A rename and a new location keep the time of creation, which is in seconds. */
+  @Override
+  public @Nullable String findIdentity(String name) {
+    return findTable(name) instanceof Table table
+        ? table
+            .getParameters()
+            .getOrDefault(CREATOR_PROPERTY, Integer.toString(table.getCreateTime()))
+        : null;
+  }
+
   private ExternalView readView(Table table) {
     return ViewEntries.readView(getName(), table, metastore.store().findDefaultFileSystem());
   }

@@ -32,6 +32,9 @@ final class MetastoreClient {
       Pattern.compile(
           "(?i)AccessControlException|permission denied|not authorized|does not have .{0,40}privilege");
 
+  private static final Pattern CONSTRAINT_ERROR =
+      Pattern.compile("(?i)could not be made persistent|duplicate (key|entry)|unique constraint");
+
   private static final int MAX_IDLE_CONNECTIONS = 8;
 
   /** One call of the Thrift interface. */
@@ -62,6 +65,11 @@ final class MetastoreClient {
   MetastoreClient(String catalog, Map<String, String> settings) {
     this.catalog = catalog;
     transport = new MetastoreTransport(catalog, settings);
+  }
+
+  /** Returns whether the metastore has replied that its database did not accept a new row. */
+  static boolean isRejectedByDatabase(UncheckedIOException failure) {
+    return CONSTRAINT_ERROR.matcher(String.valueOf(failure.getMessage())).find();
   }
 
   String getUser() {

@@ -8,6 +8,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
 import io.willow.format.FileOptions;
+import io.willow.spi.ExternalCatalog;
 import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableSpec;
@@ -52,6 +53,7 @@ final class TableEntries {
     table.setTableType(type);
     table.setPartitionKeys(List.of());
     table.putToParameters(Metastore.JOB_PARAMETER, job.id());
+    table.putToParameters(ExternalCatalog.CREATOR_PROPERTY, job.id());
     if (type.equals("EXTERNAL_TABLE")) {
       table.putToParameters("EXTERNAL", "TRUE");
     }
@@ -89,7 +91,7 @@ final class TableEntries {
               ? isFileOption(name) && !name.matches("(skip|orc|parquet|avro)\\..*")
               : isFileOption(name) || name.matches("(orc|parquet|avro)\\..*")) {
             options.put(name, value);
-          } else {
+          } else if (!name.equals(ExternalCatalog.CREATOR_PROPERTY)) {
             table.putToParameters(name, value);
           }
         });

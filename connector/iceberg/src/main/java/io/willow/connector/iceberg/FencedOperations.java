@@ -3,6 +3,7 @@ package io.willow.connector.iceberg;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.spi.CommitLog;
+import io.willow.spi.ExternalCatalog;
 import io.willow.spi.JobContext;
 import java.util.Comparator;
 import java.util.Map;
@@ -87,7 +88,8 @@ final class FencedOperations implements TableOperations {
       throw new AlreadyCommittedException();
     }
     log.beginAttempt(IcebergConnector.NAME, handle.createCommitIntent(base, metadata));
-    TableMetadata marked = addMark(metadata);
+    TableMetadata marked =
+        addMark(TableDirectories.keepFormerDirectories(base, setCreator(base, metadata)));
     try {
       if (base == null) {
         catalog.commit(null, marked);
@@ -107,6 +109,20 @@ final class FencedOperations implements TableOperations {
           ? e
           : new CommitStateUnknownException(IcebergErrors.translate(handle.getName(), e));
     }
+  }
+
+  /** Grants are tied to this property, so a statement that names it must not change it. */
+  private TableMetadata setCreator(@Nullable TableMetadata base, TableMetadata updated) {
+    String key = ExternalCatalog.CREATOR_PROPERTY;
+    String creator = base == null ? handle.getJob().id() : base.properties().get(key);
+    if (Objects.equals(creator, updated.properties().get(key))) {
+      return updated;
+    }
+    TableMetadata.Builder builder = TableMetadata.buildFrom(updated);
+    return (creator == null
+            ? builder.removeProperties(Set.of(key))
+            : builder.setProperties(Map.of(key, creator)))
+        .build();
   }
 
   /**

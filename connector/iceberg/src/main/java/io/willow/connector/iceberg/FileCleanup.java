@@ -2,6 +2,7 @@ package io.willow.connector.iceberg;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.filesystem.BackupLocations;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
@@ -71,7 +72,8 @@ record FileCleanup(StoreFileIo io, CommitLog log) {
     while (!directories.isEmpty()) {
       String directory = directories.pop();
       if (others.mayOwnDirectory(directory)
-          || store.findEntry(directory + "/" + FileStore.BACKUP_MARKER) != null) {
+          || store.findEntry(directory + "/" + BackupLocations.MARKER) != null
+          || BackupLocations.findEnclosingMarker(store, directory) != null) {
         continue;
       }
       Stream<FileEntry> orphans =
@@ -99,6 +101,9 @@ record FileCleanup(StoreFileIo io, CommitLog log) {
       return;
     }
     try {
+      if (log.mayShareRecord()) {
+        return;
+      }
       Set<String> paths = new HashSet<>();
       base.previousFiles().forEach(entry -> paths.add(entry.file()));
       committed.previousFiles().forEach(entry -> paths.remove(entry.file()));

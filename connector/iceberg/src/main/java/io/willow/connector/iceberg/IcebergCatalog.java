@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.iceberg.TableOperations;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of one REST catalog, as planning sees them. */
@@ -37,6 +38,19 @@ record IcebergCatalog(String getName, RestCatalog rest, IcebergConnector connect
   @Override
   public List<String> listDatabases() {
     return IcebergErrors.call(getName, rest::listDatabases);
+  }
+
+  @Override
+  public List<String> listAllDatabases() {
+    return IcebergErrors.call(getName, rest::listAllDatabases);
+  }
+
+  @Override
+  public @Nullable String findIdentity(String name) {
+    return IcebergErrors.call(name, () -> rest.findOperations(name))
+            instanceof TableOperations table
+        ? table.current().property(CREATOR_PROPERTY, String.valueOf(table.current().uuid()))
+        : null;
   }
 
   @Override

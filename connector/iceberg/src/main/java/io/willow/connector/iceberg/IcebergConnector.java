@@ -64,7 +64,7 @@ public final class IcebergConnector implements Connector {
   }
 
   /** Returns whether {@code name} is that of an outside catalog, or starts with one. */
-  private boolean isOutsideName(String name) {
+  private boolean isExternalName(String name) {
     return findCatalog(name) != null;
   }
 
@@ -99,7 +99,7 @@ public final class IcebergConnector implements Connector {
   }
 
   private TableHandle getHandle(String name, @Nullable TableRecord record, JobContext job) {
-    return record == null && isOutsideName(name)
+    return record == null && isExternalName(name)
         ? getRestHandle(name, job)
         : new StoredTableHandle(name, job, io);
   }
@@ -284,7 +284,7 @@ public final class IcebergConnector implements Connector {
   /** The table's files stay, since other engines may use them. */
   @Override
   public Transaction beginDrop(String name, JobContext job) {
-    return isOutsideName(name)
+    return isExternalName(name)
         ? IcebergErrors.call(name, getRestHandle(name, job)::beginDrop)
         : new RecordSwap(null);
   }

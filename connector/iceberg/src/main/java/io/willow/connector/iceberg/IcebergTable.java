@@ -14,6 +14,7 @@ import io.willow.plan.file.FileFormat;
 import io.willow.plan.file.ScanSplit;
 import io.willow.spi.CompactionRequest;
 import io.willow.spi.CompactionSelector;
+import io.willow.spi.ExternalCatalog;
 import io.willow.spi.ScanRequest;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableChange;
@@ -95,7 +96,13 @@ final class IcebergTable implements TableSnapshot {
   public Metadata getMetadata() {
     Map<String, String> properties =
         ColumnProperties.resolveNames(files.schema(), metadata.properties());
-    properties.keySet().removeIf(key -> key.startsWith(FencedOperations.MARK_PREFIX));
+    properties
+        .keySet()
+        .removeIf(
+            key ->
+                key.startsWith(FencedOperations.MARK_PREFIX)
+                    || key.equals(ExternalCatalog.CREATOR_PROPERTY)
+                    || TableRecord.FORMER_DIRECTORY_PROPERTY.matcher(key).matches());
     for (Types.NestedField column : files.schema().columns()) {
       if (column.writeDefault() instanceof Object value) {
         properties.putIfAbsent(
@@ -115,6 +122,11 @@ final class IcebergTable implements TableSnapshot {
             true,
             properties)
         .withCapabilities(IcebergConnector.CAPABILITIES);
+  }
+
+  @Override
+  public List<String> listDirectories() {
+    return TableDirectories.listDirectories(metadata);
   }
 
   @Override

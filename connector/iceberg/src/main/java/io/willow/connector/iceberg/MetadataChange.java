@@ -102,6 +102,7 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
         }
       }
       case TableChange.RemoveOrphanFiles(Instant olderThan) -> {
+        checkOwnsFiles(log);
         // Their snapshot may have expired, so that running jobs are the only users of a file.
         log.awaitReaders();
         new FileCleanup(handle.getIo(), log)
@@ -115,6 +116,14 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
               .commit();
       case TableChange.ExpireSnapshots expire -> expireSnapshots(table, expire, log);
       case TableChange.Rename _ -> throw new IllegalStateException("A catalog renames tables");
+    }
+  }
+
+  /** An outside catalog has one entry for all clusters, so they agree on the table's files. */
+  private void checkOwnsFiles(CommitLog log) {
+    if (handle instanceof StoredTableHandle && log.mayShareRecord()) {
+      throw new UnsupportedOperationException(
+          "this cluster was restored, and its original may still use the table's files. If the original will never run again, run 'willow cluster confirm-restore'");
     }
   }
 
@@ -201,6 +210,7 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
    */
   private void expireSnapshots(BaseTable table, TableChange.ExpireSnapshots expire, CommitLog log)
       throws IOException {
+    checkOwnsFiles(log);
     Set<String> paths = ConcurrentHashMap.newKeySet();
     TableMetadata base = table.operations().current();
     table

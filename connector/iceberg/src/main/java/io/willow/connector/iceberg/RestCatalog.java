@@ -201,6 +201,26 @@ final class RestCatalog {
         .toList();
   }
 
+  List<String> listAllDatabases() {
+    return streamNamespaces(Namespace.empty()).map(namespace -> name + "." + namespace).toList();
+  }
+
+  private Stream<Namespace> streamNamespaces(Namespace parent) {
+    List<Namespace> children;
+    try {
+      children = getClient().listNamespaces(session, parent);
+    } catch (NoSuchNamespaceException | ForbiddenException | BadRequestException unlistable) {
+      if (parent.isEmpty()) {
+        throw unlistable;
+      }
+      return Stream.empty();
+    }
+    // A catalog without nested namespaces may ignore the parent.
+    return children.stream()
+        .filter(child -> child.length() > parent.length())
+        .flatMap(child -> Stream.concat(Stream.of(child), streamNamespaces(child)));
+  }
+
   /** Lets the catalog choose the location and the field ids of a table that stays invisible. */
   BaseTransaction stageTable(
       String table,

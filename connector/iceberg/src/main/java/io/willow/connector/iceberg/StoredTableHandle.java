@@ -48,7 +48,12 @@ record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
   static TableRecord createRecord(
       TableMetadata metadata, String metadataLocation, @Nullable String registeredLocation) {
     Map<String, String> properties = new TreeMap<>(metadata.properties());
-    properties.keySet().retainAll(TableRecord.DIRECTORY_PROPERTIES);
+    properties
+        .keySet()
+        .removeIf(
+            key ->
+                !TableRecord.DIRECTORY_PROPERTIES.contains(key)
+                    && !TableRecord.FORMER_DIRECTORY_PROPERTY.matcher(key).matches());
     properties.put(TableRecord.LOCATION, metadata.location());
     properties.put(METADATA_LOCATION, metadataLocation);
     // Field ids are never reused.
@@ -105,15 +110,16 @@ record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
       // The library's version would delete old metadata files whoever uses them.
       @Override
       @SuppressWarnings("ReferenceEquality") // The library identifies a version by its instance.
-      public void commit(@Nullable TableMetadata base, TableMetadata metadata) {
+      public void commit(@Nullable TableMetadata base, TableMetadata updated) {
         if (base != current()) {
           throw base == null
               ? new AlreadyExistsException("it already exists")
               : new CommitFailedException("Another job has changed table %s", getName);
         }
-        if (base == metadata) {
+        if (base == updated) {
           return;
         }
+        TableMetadata metadata = TableDirectories.keepFormerDirectories(base, updated);
         String location = writeNewMetadata(metadata, currentVersion() + 1);
         if (!log.trySwapRecord(
             record,

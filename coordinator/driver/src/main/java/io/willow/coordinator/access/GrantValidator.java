@@ -34,6 +34,9 @@ public record GrantValidator(Privileges privileges, Predicate<String> hasEntry) 
       switch (change) {
         case AccessChange.AddGrant(Grant grant) -> {
           checkGrantable(grant.securable());
+          if (resolved.isEmpty() && grant.securable().kind() == Securable.Kind.TABLE) {
+            resolved.addAll(bindGrants(grant.securable()));
+          }
           resolved.add(new AccessChange.AddGrant(resolveGrant(grant)));
         }
         case AccessChange.RemoveGrant(Grant grant) -> {
@@ -55,6 +58,19 @@ public record GrantValidator(Privileges privileges, Predicate<String> hasEntry) 
     return resolved;
   }
 
+  /**
+   * Ties the grants on a name in an external catalog to its table, and removes an earlier table's.
+   */
+  private List<AccessChange> bindGrants(Securable table) {
+    if (!(privileges.identityFinder().apply(table.name()) instanceof String identity)) {
+      return List.of();
+    }
+    AccessChange binding = new AccessChange.AddGrant(Grant.createBinding(table, identity));
+    return privileges.hasObsoleteGrants(table)
+        ? List.of(new AccessChange.Drop(table), binding)
+        : List.of(binding);
+  }
+
   /** Returns the rows of SHOW GRANTS. Those of a user include the grants to its roles. */
   public List<Grant> listGrants(Statement.ShowGrants show) {
     Stream<Grant> grants = privileges.listVisibleGrants().stream();
@@ -64,7 +80,12 @@ public record GrantValidator(Privileges privileges, Predicate<String> hasEntry) 
     }
     if (show.securable() instanceof Securable securable) {
       List<Securable> levels = privileges.listLevels(resolveSecurable(securable));
-      grants = grants.filter(grant -> levels.contains(grant.securable()));
+      boolean isObsolete = privileges.hasObsoleteGrants(securable);
+      grants =
+          grants.filter(
+              grant ->
+                  levels.contains(grant.securable())
+                      && !(isObsolete && grant.securable().equals(securable)));
     }
     return grants.toList();
   }

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -92,6 +93,35 @@ public record LocationAuthorizer(Privileges privileges, TableLocations tables) {
         target);
   }
 
+  /**
+   * Returns a check of each location that a job reaches through {@code table}. A link or Iceberg's
+   * metadata can lead outside the table's {@code directories}, and such a location counts as a
+   * path.
+   */
+  Consumer<String> createTableCheck(String table, List<String> directories, Privilege privilege) {
+    List<String> prefixes =
+        directories.stream()
+            .map(directory -> resolveLocation(privileges.catalogs(), directory))
+            .map(LocationLock::getLiteralPrefix)
+            .toList();
+    return location -> {
+      String resolved = resolveChecked(location);
+      if (prefixes.stream().noneMatch((resolved + "/")::startsWith)
+          && listOverlappingTables(resolved, /* isAboveOnly= */ true).stream()
+              .noneMatch(names -> names.contains(table))) {
+        try {
+          checkResolved(resolved, resolved, privilege, privilege, table);
+        } catch (WillowException denied) {
+          throw new WillowException(
+              denied.code(),
+              "%s. Table %s uses that location outside its own directories, through a link or its metadata"
+                  .formatted(denied.getMessage(), table),
+              denied);
+        }
+      }
+    };
+  }
+
   private void checkLocation(
       String location, Privilege privilege, Privilege tablePrivilege, String exemptTable) {
     String resolved = resolveChecked(location);
@@ -126,7 +156,7 @@ public record LocationAuthorizer(Privileges privileges, TableLocations tables) {
       String exemptTable) {
     privileges.checkPrivilege(privilege, getDirectory(resolved));
     checkBackups(location, resolved, privilege);
-    for (List<String> names : listOverlappingTables(resolved)) {
+    for (List<String> names : listOverlappingTables(resolved, /* isAboveOnly= */ false)) {
       if (names.stream()
           .noneMatch(
               name ->
@@ -162,14 +192,18 @@ public record LocationAuthorizer(Privileges privileges, TableLocations tables) {
   }
 
   /** Groups the tables with one location. Each gives access to the same files, so one suffices. */
-  private Collection<List<String>> listOverlappingTables(String location) {
+  private Collection<List<String>> listOverlappingTables(String location, boolean isAboveOnly) {
     return Stream.concat(
             tables.listOverlappingTables(location, this::listLocations).stream(),
             privileges
                 .catalogs()
-                .getOutsideLocations()
+                .getExternalLocations()
                 .listOverlappingTables(location, tables)
                 .stream())
+        .filter(
+            table ->
+                !isAboveOnly
+                    || (location + "/").startsWith(LocationLock.getLiteralPrefix(table.location())))
         .collect(
             Collectors.groupingBy(
                 LocationLock::location,
@@ -178,7 +212,7 @@ public record LocationAuthorizer(Privileges privileges, TableLocations tables) {
         .values();
   }
 
-  private List<String> listLocations(TableRecord record) {
+  List<String> listLocations(TableRecord record) {
     return Stream.concat(
             privileges.catalogs().getFileConnector().listLocations(record).stream(),
             TableRecord.listDirectories(record.properties()).stream())

@@ -15,6 +15,7 @@ import io.willow.sql.session.Securables;
 import io.willow.sql.session.TableScope;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,15 +25,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param jobId the running job whose snapshot gives names their meaning, or 0
  * @param isCreatedByCheck accepts the objects that the user's check would have created so far
+ * @param identityFinder asks an external catalog which table has a name now; null if none does
  */
 public record Privileges(
     AccessControl control,
     CatalogManager catalogs,
     Identity user,
     long jobId,
-    Predicate<Securable> isCreatedByCheck) {
+    Predicate<Securable> isCreatedByCheck,
+    Function<String, @Nullable String> identityFinder) {
+  /** Sends no request, so it takes the grants on a name for those of its current table. */
   public Privileges(AccessControl control, CatalogManager catalogs, Identity user) {
-    this(control, catalogs, user, 0, _ -> false);
+    this(control, catalogs, user, 0, _ -> false, _ -> null);
   }
 
   public boolean hasPrivilege(Privilege privilege, Securable securable) {
@@ -49,6 +53,37 @@ public record Privileges(
 
   /** Returns a grant that gives {@code principal} the privilege. */
   @Nullable Grant findGrant(String principal, Privilege privilege, Securable securable) {
+    Grant grant = findGrantOnName(principal, privilege, securable);
+    if (grant == null
+        || grant.securable().kind() != Securable.Kind.TABLE
+        || findBinding(securable) == null) {
+      return grant;
+    }
+    // An inherited grant saves the request to the catalog.
+    if (findParent(securable) instanceof Securable database
+        && findGrantOnName(principal, privilege, database) instanceof Grant inherited) {
+      return inherited;
+    }
+    return hasObsoleteGrants(securable) ? null : grant;
+  }
+
+  /** Returns whether another engine has given the name of {@code table} to another table. */
+  boolean hasObsoleteGrants(Securable table) {
+    return findBinding(table) instanceof Grant binding
+        && !isCreatedByCheck.test(table)
+        && identityFinder.apply(table.name()) instanceof String identity
+        && !binding.equals(Grant.createBinding(table, identity));
+  }
+
+  private @Nullable Grant findBinding(Securable table) {
+    return control.listGrants(table, jobId).stream()
+        .filter(Grant::isBinding)
+        .findAny()
+        .orElse(null);
+  }
+
+  private @Nullable Grant findGrantOnName(
+      String principal, Privilege privilege, Securable securable) {
     for (Securable level = securable; level != null; level = findParent(level)) {
       if (isCreatedByCheck.test(level)) {
         return new Grant(level, principal, Privilege.OWNERSHIP);
@@ -98,6 +133,12 @@ public record Privileges(
     return user.isAdministrator() || hasPrivilege(Privilege.SELECT, Securable.ofTable(table));
   }
 
+  /** Like {@link #canRead}, without a request for each name of a listing. */
+  public boolean canList(String table) {
+    return new Privileges(control, catalogs, user, jobId, isCreatedByCheck, _ -> null)
+        .canRead(table);
+  }
+
   /** Returns whether the user may create {@code securable}, a table or a database that is new. */
   public boolean canCreate(Securable securable) {
     return switch (securable.kind()) {
@@ -115,7 +156,7 @@ public record Privileges(
     return hasPrivilege(Privilege.SELECT, securable)
         || hasPrivilege(Privilege.CREATE, securable)
         || control.listSecurables(Securable.Kind.TABLE, database + ".").stream()
-            .anyMatch(table -> canRead(table.name()));
+            .anyMatch(table -> canList(table.name()));
   }
 
   public void checkQueue(String queue) {

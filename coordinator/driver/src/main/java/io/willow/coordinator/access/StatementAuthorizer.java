@@ -2,14 +2,20 @@ package io.willow.coordinator.access;
 
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableLocations;
+import io.willow.spi.LinkFinder;
+import io.willow.spi.RowScope;
 import io.willow.spi.TableChange;
+import io.willow.spi.TableRecord;
+import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.sql.access.Privilege;
 import io.willow.sql.access.Securable;
 import io.willow.sql.session.CacheOwner;
 import io.willow.sql.syntax.IfExists;
 import io.willow.sql.syntax.Statement;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +71,32 @@ public final class StatementAuthorizer {
       locations.checkPath(location, Privilege.SELECT);
       locations.checkProperties(options, "");
     }
+  }
+
+  /**
+   * Returns the check of each file that a scan of {@code table} reads.
+   *
+   * @param record has the directories if it is not null, since nothing outside Willow can change it
+   */
+  public Consumer<String> createFileCheck(
+      String table, @Nullable TableRecord record, TableSnapshot snapshot) {
+    return locations.createTableCheck(table, listDirectories(record, snapshot), Privilege.SELECT);
+  }
+
+  /** Checks where the links lead that a write to {@code table} would follow. */
+  public void checkWrittenLinks(
+      String table, @Nullable TableRecord record, TableSnapshot snapshot) {
+    List<String> directories = listDirectories(record, snapshot);
+    LinkFinder links = privileges.catalogs().getFileConnector().createLinkFinder();
+    directories.stream()
+        .map(directory -> LocationAuthorizer.resolveLocation(privileges.catalogs(), directory))
+        .flatMap(
+            directory -> links.listTargets(directory, RowScope.ALL, /* isWrite= */ true).stream())
+        .forEach(locations.createTableCheck(table, directories, Privilege.MODIFY));
+  }
+
+  private List<String> listDirectories(@Nullable TableRecord record, TableSnapshot snapshot) {
+    return record == null ? snapshot.listDirectories() : locations.listLocations(record);
   }
 
   public void checkAddFiles(String target, JobSpec.AddFiles files) {

@@ -54,7 +54,7 @@ public final class CatalogManager {
   private final Map<String, ExternalCatalog> catalogs = new TreeMap<>();
   private final Supplier<Set<String>> loggedCatalogNames;
   private final ClassInspector classInspector;
-  private final OutsideTableLocations outsideLocations = new OutsideTableLocations(this);
+  private final ExternalTableLocations externalLocations = new ExternalTableLocations(this);
 
   /** {@code loggedCatalogNames} returns the catalogs that any coordinator has had. */
   public CatalogManager(
@@ -104,8 +104,8 @@ public final class CatalogManager {
     return classInspector;
   }
 
-  public OutsideTableLocations getOutsideLocations() {
-    return outsideLocations;
+  public ExternalTableLocations getExternalLocations() {
+    return externalLocations;
   }
 
   public SplitPlanner getSplitPlanner() {
@@ -168,7 +168,7 @@ public final class CatalogManager {
         .filter(_ -> DEFAULT_CATALOG_NAME.matcher(name).matches());
   }
 
-  public boolean hasOutsideDatabase(String name) {
+  public boolean hasExternalDatabase(String name) {
     if (!(findCatalog(name) instanceof ExternalCatalog catalog)) {
       return false;
     }
@@ -185,7 +185,7 @@ public final class CatalogManager {
   }
 
   /** Returns whether {@code name} may be in a catalog outside the cluster. */
-  public boolean isOutsideName(String name) {
+  public boolean isExternalName(String name) {
     return findCatalog(name) != null;
   }
 

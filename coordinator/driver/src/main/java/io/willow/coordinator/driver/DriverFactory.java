@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.willow.coordinator.driver.commit.ExternalCommit;
 import io.willow.coordinator.driver.commit.JobCommit;
 import io.willow.coordinator.driver.commit.TableFileRelease;
-import io.willow.coordinator.driver.job.AdoptionBarrier;
-import io.willow.coordinator.driver.job.JobAdoption;
 import io.willow.coordinator.driver.job.JobExecution;
+import io.willow.coordinator.driver.job.JobReattachment;
+import io.willow.coordinator.driver.job.ReattachmentBarrier;
 import io.willow.coordinator.driver.job.RetryPolicy;
 import io.willow.coordinator.driver.job.RunningJob;
 import io.willow.coordinator.driver.job.StageSequencer;
@@ -133,7 +133,7 @@ public final class DriverFactory {
                 ? new TableFileRelease(state, proposer, workers, job.id(), assignment.epoch())
                 : null,
             changeListener);
-    AdoptionBarrier adoption = new AdoptionBarrier(loop, job, execution, changeListener);
+    ReattachmentBarrier adoption = new ReattachmentBarrier(loop, job, execution, changeListener);
     adoption.beginAdoption(workers);
     SharedStages.Job shared =
         sharedStages.addJob(job.runId(), rank.millis(), graph, changeListener);
@@ -207,7 +207,7 @@ public final class DriverFactory {
         new TaskOutputs(
             loop, state, workers, jobId, graph, links, merges, isolation, division, attempts,
             replicas);
-    JobAdoption adoption = new JobAdoption(epoch, graph, links, division, attempts);
+    JobReattachment adoption = new JobReattachment(epoch, graph, links, division, attempts);
     ShuffleRetention retention =
         new ShuffleRetention(
             workers,

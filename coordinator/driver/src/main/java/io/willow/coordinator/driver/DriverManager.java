@@ -281,6 +281,9 @@ public final class DriverManager implements WorkerRegistry.Listener {
         count < MAX_STARTS_PER_ROUND && loop.getElapsedMillis() < endMillis && canStartTask();
         count++) {
       JobDriver driver = chooseDriver();
+      if (driver == null) {
+        return;
+      }
       if (!memoryAdmission.admitsTask(driver)) {
         if (!workers.getPlacement().hasFreeSlot()) {
           return;
@@ -304,26 +307,35 @@ public final class DriverManager implements WorkerRegistry.Listener {
     }
   }
 
-  /** Returns the first runnable job that accepts a free worker, or else the first of all. */
-  private JobDriver chooseDriver() {
+  /**
+   * Returns the first runnable job that accepts a free worker, or else the first that is not
+   * delayed. Returns null if all are delayed, and no worker is about to run out of tasks.
+   */
+  private @Nullable JobDriver chooseDriver() {
     if (findJobAboveCap() instanceof JobDriver driver) {
       return driver;
     }
     if (isChosenByShare()) {
-      return requireNonNull(chooseByShare());
+      JobDriver next = requireNonNull(chooseByShare());
+      return next.isDelayed() ? chooseUndelayedDriver(next.getShare().getJobs()) : next;
     }
     if ((workers.getTopology().getGroupCount() > 1 || workers.getCapacity().hasSeveralPageCaches())
         && workers.getPlacement().sampleFreeWorker() instanceof WorkerSlots worker) {
-      JobDriver accepting = chooseDriver(driver -> driver.acceptsWorker(worker));
-      if (memoryAdmission.admitsTask(accepting)) {
+      JobDriver accepting = chooseDriver(queue, driver -> driver.acceptsWorker(worker));
+      if (!accepting.isDelayed() && memoryAdmission.admitsTask(accepting)) {
         return accepting;
       }
     }
-    return chooseDriver(_ -> true);
+    return chooseUndelayedDriver(queue);
   }
 
-  private JobDriver chooseDriver(Predicate<JobDriver> isPreferred) {
-    return queue.chooseJob(
+  private @Nullable JobDriver chooseUndelayedDriver(JobQueue<JobDriver> jobs) {
+    JobDriver driver = chooseDriver(jobs, candidate -> !candidate.isDelayed());
+    return driver.isDelayed() && !workers.getPlacement().hasUnderloadedWorker() ? null : driver;
+  }
+
+  private JobDriver chooseDriver(JobQueue<JobDriver> jobs, Predicate<JobDriver> isPreferred) {
+    return jobs.chooseJob(
         workers.getCapacity().coreCount(),
         getBacklogLimit(),
         driver -> !driver.getShare().isAtCap() && isPreferred.test(driver));

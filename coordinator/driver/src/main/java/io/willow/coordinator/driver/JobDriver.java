@@ -283,6 +283,11 @@ public final class JobDriver implements ShuffleAdmission.Job {
     return requireNonNull(prepared).execution().acceptsWorker(runnableStages.getFirst(), worker);
   }
 
+  /** Returns whether the next task waits for a slot on a worker that stores its input. */
+  boolean isDelayed() {
+    return requireNonNull(prepared).execution().isDelayed(runnableStages.getFirst());
+  }
+
   /** If {@code overtakes}, the task joins a worker whose slots are all taken. */
   void startNextTask(boolean overtakes, long inheritedRank) {
     applyIfPrepared(

@@ -19,6 +19,9 @@ final class MemoryAdmission {
   /** Summing the claims of all jobs for every task start would take too long. */
   private static final int DRIVERS_PER_CACHE_MILLI = 16;
 
+  private static final int FEW_DRIVERS = 80;
+  private static final long MAX_CACHE_MILLIS = 250;
+
   /** Gives the entries of outputs about a tenth of a small worker's heap. */
   private static final int POOL_BYTES_PER_OUTPUT = 12 << 10;
 
@@ -34,6 +37,7 @@ final class MemoryAdmission {
   private long maxOutputCount;
   private long heldOutputCount;
   private long updatedAtMillis = Long.MIN_VALUE / 2;
+  private boolean hasRemovedClaim;
   private long lastTickMillis;
 
   MemoryAdmission(
@@ -51,9 +55,21 @@ final class MemoryAdmission {
   }
 
   boolean admitsTask(JobDriver driver) {
-    if (loop.getElapsedMillis() - updatedAtMillis > drivers.size() / DRIVERS_PER_CACHE_MILLI) {
+    // The claim of a removed job can only cause a refusal.
+    if (loop.getElapsedMillis() - updatedAtMillis > getCacheMillis()
+        || (hasRemovedClaim && !fitsClaims(driver))) {
       updateClaims();
     }
+    return fitsClaims(driver);
+  }
+
+  /** Among hundreds of jobs, one job's change matters little, and the sum is expensive. */
+  private long getCacheMillis() {
+    long linearMillis = drivers.size() / DRIVERS_PER_CACHE_MILLI;
+    return Math.min(MAX_CACHE_MILLIS, linearMillis * Math.max(1, drivers.size() / FEW_DRIVERS));
+  }
+
+  private boolean fitsClaims(JobDriver driver) {
     return fitsHeaps(driver) && (isExempt(driver) || shuffles.admitsTask(driver));
   }
 
@@ -88,7 +104,7 @@ final class MemoryAdmission {
 
   void removeDriver(JobDriver driver) {
     shuffles.removeJob(driver);
-    updatedAtMillis = Long.MIN_VALUE / 2;
+    hasRemovedClaim = true;
   }
 
   /** {@code idleCoreCount} cores have been idle while a job waits for memory. */
@@ -100,6 +116,7 @@ final class MemoryAdmission {
 
   private void updateClaims() {
     updatedAtMillis = loop.getElapsedMillis();
+    hasRemovedClaim = false;
     ClusterCapacity capacity = workers.getCapacity();
     double ownFraction =
         Math.min(1, (double) drivers.size() / state.getJobs().getRunningJobCount());

@@ -1,5 +1,6 @@
 package io.willow.coordinator.leader;
 
+import io.willow.coordinator.leader.RepairQueue.Urgency;
 import io.willow.coordinator.membership.BlockLocator;
 import io.willow.coordinator.membership.PlacementPolicy;
 import io.willow.coordinator.membership.RackAudit;
@@ -14,11 +15,11 @@ import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.ManifestCursor;
+import io.willow.coordinator.state.ManifestQueue;
 import io.willow.coordinator.state.Members;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies blocks until each is in the target number of failure domains, and in two racks while two
- * are up. Blocks with a single copy go first, and each worker takes part in a bounded number of
- * copies at once.
+ * are up. Blocks with a single copy go first, then those in a single rack. Each worker takes part
+ * in a bounded number of copies at once.
  */
 public final class BlockRepairer {
   /** A worker that is back within this time, after a restart or a pause, causes no copying. */
@@ -41,11 +42,11 @@ public final class BlockRepairer {
   private static final long COPY_TIMEOUT_MILLIS = 300_000;
   private static final int MAX_COPIES_PER_WORKER = 2;
 
-  /** Bounds the work of one round when most queued blocks cannot be copied now. */
-  private static final int MAX_DEFERRALS_PER_ROUND = 256;
-
-  /** Bounds the heap. Blocks with a single copy may fill the queue to twice this length. */
+  /** Bounds the heap. Each higher {@link Urgency} may extend the queue by this length again. */
   private static final int MAX_QUEUED_BLOCKS = 32_768;
+
+  /** About 15 MB. The loss of a rack can affect most manifests of the catalog. */
+  private static final int MAX_OVERFLOW_COST = 200_000;
 
   private record Copy(String sourceId, String targetId, long deadlineMillis) {
     boolean involves(String workerId) {
@@ -63,7 +64,7 @@ public final class BlockRepairer {
   private final Catalog catalog;
   private final Members members;
   private final CoalescedAction repairRound;
-  private final SequencedSet<BlockId> queue = new LinkedHashSet<>();
+  private final RepairQueue queue = new RepairQueue();
   private final Map<BlockId, Copy> copies = new LinkedHashMap<>();
   private final Map<String, Integer> copyCounts = new HashMap<>();
   private final Map<String, Long> graceDeadlines = new LinkedHashMap<>();
@@ -72,7 +73,7 @@ public final class BlockRepairer {
   /** Manifests to check, and those with blocks for which the queue had no room. */
   private final SequencedSet<Manifest> uncheckedManifests = new LinkedHashSet<>();
 
-  private final SequencedSet<Manifest> overflowedManifests = new LinkedHashSet<>();
+  private final ManifestQueue overflowedManifests;
   private final CoalescedAction scanStep;
   private @Nullable ManifestCursor scan;
   private boolean isScanRequested;
@@ -93,6 +94,7 @@ public final class BlockRepairer {
     this.locator = locator;
     catalog = state.getCatalog();
     members = state.getMembers();
+    overflowedManifests = new ManifestQueue(catalog.getBlocks(), MAX_OVERFLOW_COST);
     repairRound = new CoalescedAction(loop, this::startCopies);
     scanStep = new CoalescedAction(loop, this::continueScan);
     members.getWorkers().forEach(worker -> onWorkerUnavailable(worker.id()));
@@ -131,12 +133,14 @@ public final class BlockRepairer {
     if (domainCount >= target.copyCount() && (spansRacks || !target.spansRacks())) {
       return;
     }
-    if (queue.size() >= (domainCount <= 1 ? 2 : 1) * MAX_QUEUED_BLOCKS) {
-      overflowedManifests.add(manifest);
-    } else if (domainCount <= 1) {
-      queue.addFirst(manifest.getBlockId(index));
+    Urgency urgency =
+        domainCount <= 1
+            ? Urgency.SINGLE_COPY
+            : target.spansRacks() && !spansRacks ? Urgency.SINGLE_RACK : Urgency.BELOW_TARGET;
+    if (queue.size() >= (Urgency.values().length - urgency.ordinal()) * MAX_QUEUED_BLOCKS) {
+      overflowedManifests.addManifest(manifest);
     } else {
-      queue.add(manifest.getBlockId(index));
+      queue.addBlock(manifest.getBlockId(index), urgency);
     }
     repairRound.request();
   }
@@ -201,10 +205,11 @@ public final class BlockRepairer {
         .anyMatch(workerId -> catalog.getBlocks().findWorkerIndex(workerId) != null)) {
       checkAllBlocks();
     }
-    for (int room = MAX_QUEUED_BLOCKS / 2 - queue.size();
-        room > 0 && !overflowedManifests.isEmpty(); ) {
-      room -= overflowedManifests.getFirst().getFileCount();
-      onFilesCommitted(overflowedManifests.removeFirst());
+    int uncheckedCost = uncheckedManifests.stream().mapToInt(Manifest::getCost).sum();
+    for (int room = MAX_QUEUED_BLOCKS / 2 - queue.size() - uncheckedCost;
+        room > 0 && overflowedManifests.pollManifest() instanceof Manifest manifest; ) {
+      room -= manifest.getCost();
+      onFilesCommitted(manifest);
     }
     abandonCopies(copy -> copy.deadlineMillis() <= nowMillis);
     if (!scannedTarget.equals(getTarget())) {
@@ -215,35 +220,32 @@ public final class BlockRepairer {
   }
 
   private void startCopies() {
-    List<BlockId> deferred = new ArrayList<>();
     Target target = getTarget();
     DomainCounter counter = createCounter();
-    for (int count = 0;
-        count < Manifest.MAX_FILE_COUNT
-            && !queue.isEmpty()
-            && deferred.size() < MAX_DEFERRALS_PER_ROUND;
-        count++) {
-      BlockId blockId = queue.removeFirst();
-      BlockCatalog.Entry entry = catalog.getBlocks().findEntry(blockId);
-      if (entry == null || copies.containsKey(blockId)) {
-        continue;
-      }
-      Set<String> domains = counter.listDomains(entry.manifest(), entry.index());
-      String onlyRackKey =
-          target.spansRacks() && !counter.spansRacks(entry.manifest(), entry.index())
-              ? counter.findRackKey(entry.manifest(), entry.index())
-              : null;
-      if ((domains.size() < target.copyCount() || onlyRackKey != null)
-          && !tryStartCopy(blockId, domains, onlyRackKey)) {
-        if (overflowedManifests.isEmpty() || !locator.findReplicas(blockId).isEmpty()) {
-          deferred.add(blockId);
-        } else {
-          // A block without a source must not keep others out of the full queue.
-          overflowedManifests.add(entry.manifest());
-        }
-      }
+    queue.pollBlocks(Manifest.MAX_FILE_COUNT, blockId -> tryRepairBlock(blockId, counter, target));
+  }
+
+  /** Returns false if the block must stay in the queue. */
+  private boolean tryRepairBlock(BlockId blockId, DomainCounter counter, Target target) {
+    BlockCatalog.Entry entry = catalog.getBlocks().findEntry(blockId);
+    if (entry == null || copies.containsKey(blockId)) {
+      return true;
     }
-    queue.addAll(deferred);
+    Set<String> domains = counter.listDomains(entry.manifest(), entry.index());
+    String onlyRackKey =
+        target.spansRacks() && !counter.spansRacks(entry.manifest(), entry.index())
+            ? counter.findRackKey(entry.manifest(), entry.index())
+            : null;
+    if ((domains.size() >= target.copyCount() && onlyRackKey == null)
+        || tryStartCopy(blockId, domains, onlyRackKey)) {
+      return true;
+    }
+    if (overflowedManifests.isEmpty() || !locator.findReplicas(blockId).isEmpty()) {
+      return false;
+    }
+    // A block without a source must not keep others out of the full queue.
+    overflowedManifests.addManifest(entry.manifest());
+    return true;
   }
 
   /** {@code onlyRackKey} is the rack that the new copy must avoid, or null. */
@@ -313,7 +315,7 @@ public final class BlockRepairer {
   private void endCopy(BlockId blockId, Copy copy) {
     if (copies.remove(blockId, copy)) {
       addCopyCount(copy, -1);
-      queue.add(blockId);
+      checkBlock(blockId);
       repairRound.request();
     }
   }

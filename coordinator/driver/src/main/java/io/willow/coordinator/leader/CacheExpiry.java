@@ -69,7 +69,7 @@ public final class CacheExpiry {
   private boolean isExpired(TableVersion table, long elapsedMillis) {
     long idleMillis =
         elapsedMillis - lastUseMillisByTable.computeIfAbsent(table.name(), _ -> elapsedMillis);
-    if (CacheOwner.SESSION.ownsTable(table.name())) {
+    if (!CacheOwner.RUN.ownsTable(table.name())) {
       return idleMillis > SESSION_IDLE_TIMEOUT.toMillis();
     }
     return !(findUncommittedReader(table) instanceof Job reader)

@@ -17,10 +17,12 @@ import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.JobRank;
 import io.willow.scheduler.WeightedAdmission;
 import io.willow.scheduler.WorkEstimate;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,6 +49,14 @@ public final class JobDispatcher {
 
   private static final int SCANNED_JOBS_PER_TICK = 2_048;
 
+  /**
+   * Short jobs load their coordinator by their rate, however few run at once. The leader shards if
+   * it assigns this multiple of its unsharded jobs within the window: by default 51 a second.
+   */
+  private static final long MAX_UNSHARDED_TURNOVER = 4;
+
+  private static final long RATE_WINDOW_MILLIS = 10_000;
+
   private final long ownSessionId;
   private final EventLoop loop;
   private final ClusterState state;
@@ -64,6 +74,9 @@ public final class JobDispatcher {
   private final Map<Long, Command.AssignDriver> assignments = new LinkedHashMap<>();
 
   private final Map<Long, Integer> jobCountsBySession = new HashMap<>();
+
+  /** Within {@link #RATE_WINDOW_MILLIS} of the latest one. */
+  private final Deque<Long> assignmentTimesMillis = new ArrayDeque<>();
 
   /** Unfinished queries, by job id, with the session that streams their result. */
   private final Map<Long, Long> queryOwners = new LinkedHashMap<>();
@@ -158,8 +171,9 @@ public final class JobDispatcher {
 
   private void admitJobs() {
     List<Long> liveSessions = selectVoting(reachability.selectConnected(listResponsiveSessions()));
+    boolean isUnderloaded = !workers.getPlacement().isBacklogged();
     for (AdmissionQueue.Candidate next;
-        (next = admission.admitNext(workers.getCapacity())) != null; ) {
+        (next = admission.admitNext(workers.getCapacity(), isUnderloaded)) != null; ) {
       assignDriver(next.jobId(), 1, liveSessions);
     }
   }
@@ -246,8 +260,16 @@ public final class JobDispatcher {
   }
 
   private void assignDriver(long jobId, long epoch, List<Long> liveSessions) {
+    long nowMillis = loop.getElapsedMillis();
+    assignmentTimesMillis.addLast(nowMillis);
+    while (nowMillis - assignmentTimesMillis.getFirst() > RATE_WINDOW_MILLIS) {
+      assignmentTimesMillis.removeFirst();
+    }
+    boolean isRateLow = assignmentTimesMillis.size() <= MAX_UNSHARDED_TURNOVER * unshardedJobCount;
     long sessionId =
-        getJobCount(ownSessionId) < unshardedJobCount && liveSessions.contains(ownSessionId)
+        isRateLow
+                && getJobCount(ownSessionId) < unshardedJobCount
+                && liveSessions.contains(ownSessionId)
             ? ownSessionId
             : Collections.min(liveSessions, Comparator.comparingInt(this::getJobCount));
     Command.AssignDriver assignment = new Command.AssignDriver(jobId, epoch, sessionId);

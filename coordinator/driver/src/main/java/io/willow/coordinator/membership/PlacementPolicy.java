@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PlacementPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(PlacementPolicy.class);
-  private static final int MAX_COPY_COUNT = 3;
+  public static final int MAX_COPY_COUNT = 3;
 
   /** The workers that a writer may try for the replicas of a file. */
   private static final int REPLICA_CANDIDATE_COUNT = 3;

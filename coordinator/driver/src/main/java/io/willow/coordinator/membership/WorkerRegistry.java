@@ -84,6 +84,9 @@ public final class WorkerRegistry {
   /** The available workers that are not draining; computed on demand after each change. */
   private @Nullable WorkerTopology topology;
 
+  /** Each stage's layout needs it. Computed on demand, and -1 after a change. */
+  private long spillBytesPerSecond = -1;
+
   public WorkerRegistry(
       EventLoop loop, RandomGenerator random, Members members, Listener listener) {
     this.loop = loop;
@@ -231,17 +234,21 @@ public final class WorkerRegistry {
 
   /** Extrapolates from the workers that have measured their spill disks; 0 if none has. */
   public long estimateSpillBytesPerSecond() {
-    return (long)
-        (getTopology().getRing().stream()
-                .mapToLong(
-                    worker ->
-                        worker.heartbeat == null
-                            ? 0
-                            : worker.heartbeat.memory().spill().writeBytesPerSecond())
-                .filter(rate -> rate > 0)
-                .average()
-                .orElse(0)
-            * getCapacity().workerCount());
+    if (spillBytesPerSecond < 0) {
+      spillBytesPerSecond =
+          (long)
+              (getTopology().getRing().stream()
+                      .mapToLong(WorkerRegistry::getSpillBytesPerSecond)
+                      .filter(rate -> rate > 0)
+                      .average()
+                      .orElse(0)
+                  * getCapacity().workerCount());
+    }
+    return spillBytesPerSecond;
+  }
+
+  private static long getSpillBytesPerSecond(WorkerSession worker) {
+    return worker.heartbeat == null ? 0 : worker.heartbeat.memory().spill().writeBytesPerSecond();
   }
 
   public ShuffleBudget getShuffleBudget() {
@@ -331,6 +338,9 @@ public final class WorkerRegistry {
     setAvailable(worker, true);
     if (event instanceof WorkerEvent.Heartbeat heartbeat) {
       List<DiskReport> previousDisks = worker.getDisks();
+      if (heartbeat.memory().spill().writeBytesPerSecond() != getSpillBytesPerSecond(worker)) {
+        spillBytesPerSecond = -1;
+      }
       worker.heartbeat = heartbeat;
       applyDiskChanges(worker, previousDisks);
       worker.monitor.expectDelay(loop.getElapsedMillis(), heartbeat.idleDelayMillis());
@@ -397,6 +407,7 @@ public final class WorkerRegistry {
   /** Applies a change of the worker's replicated draining flag. */
   public void refreshWorker(String workerId) {
     topology = null;
+    spillBytesPerSecond = -1;
     WorkerSession worker = sessions.get(workerId);
     if (worker != null) {
       updateAccepting(worker);
@@ -508,6 +519,7 @@ public final class WorkerRegistry {
     worker.isAvailable = isAvailable;
     lastChangeMillis = loop.getElapsedMillis();
     topology = null;
+    spillBytesPerSecond = -1;
     updateAccepting(worker);
     if (isAvailable) {
       suspendIfFlapping(worker);

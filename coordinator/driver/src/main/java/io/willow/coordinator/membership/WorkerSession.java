@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection of one worker process to this coordinator. Compared by identity. */
 public final class WorkerSession {
+  /** Checking the stored jobs at each heartbeat took a tenth of a busy event loop. */
+  private static final long JOB_CHECK_INTERVAL_MILLIS = 2_000;
+
   private final WorkerInfo info;
   private final WorkerSlots slots;
   private final long openedAtMillis;
@@ -21,10 +24,11 @@ public final class WorkerSession {
   final HeartbeatMonitor monitor;
   WorkerEvent.@Nullable Heartbeat heartbeat;
 
-  /**
-   * The jobs with blocks on the worker that had not ended, on this replica, at its last heartbeat.
-   */
+  /** The jobs with blocks on the worker that had not ended, on this replica, at the last check. */
   private final Set<Long> storedJobIds = new HashSet<>();
+
+  private List<Long> reportedJobIds = List.of();
+  private long nextJobCheckMillis = Long.MIN_VALUE;
 
   private final Set<Runnable> readCancellations = ConcurrentHashMap.newKeySet();
 
@@ -74,8 +78,17 @@ public final class WorkerSession {
   }
 
   /** The worker forgets a job once any coordinator has seen it end, so each keeps its own set. */
-  public void recordStoredJobs(List<Long> jobIds, Predicate<Long> hasEnded) {
-    storedJobIds.addAll(jobIds);
+  public void recordStoredJobs(WorkerEvent.Heartbeat report, Predicate<Long> hasEnded) {
+    List<Long> jobIds = report.storedJobIds();
+    if (!jobIds.equals(reportedJobIds)) {
+      reportedJobIds = jobIds;
+      storedJobIds.addAll(jobIds);
+    }
+    // With task state, the worker holds unfinished work whichever jobs have ended.
+    if (report.hasTaskState() && lastEventMillis < nextJobCheckMillis) {
+      return;
+    }
+    nextJobCheckMillis = lastEventMillis + JOB_CHECK_INTERVAL_MILLIS;
     storedJobIds.removeIf(hasEnded);
     List<Long> endedIds = jobIds.stream().filter(hasEnded).toList();
     if (!endedIds.isEmpty()) {

@@ -112,6 +112,10 @@ public final class WorkerTopology {
     return workersByHost.getOrDefault(host, List.of());
   }
 
+  public int getHostCount() {
+    return workersByHost.size();
+  }
+
   /** Returns the active workers by {@link WorkerInfo#getRackKey}. */
   public Map<String, List<WorkerSession>> getRacks() {
     return workersByRackKey;

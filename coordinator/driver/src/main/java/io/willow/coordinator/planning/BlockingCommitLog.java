@@ -71,6 +71,11 @@ record BlockingCommitLog(DriverLog log) implements CommitLog {
   }
 
   @Override
+  public boolean mayShareRecord() {
+    return ThreadEventLoop.joinUnwrapped(log.hasUnconfirmedRestore());
+  }
+
+  @Override
   public boolean isCancelled() {
     return ThreadEventLoop.joinUnwrapped(log.isCancelled());
   }

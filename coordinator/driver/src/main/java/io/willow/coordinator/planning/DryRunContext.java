@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class DryRunContext extends SnapshotContext {
   private final DryRunCatalog catalog;
-  private boolean isRandomSeedUsed;
   private final Map<String, Metadata> writtenFiles = new HashMap<>();
 
   /** {@code loader} gives the whole table, for its history. */
@@ -85,17 +84,6 @@ final class DryRunContext extends SnapshotContext {
       DryRunCatalog catalog) {
     super(request, catalogs, settings, catalogs.getFileConnector().restoreListings(""));
     this.catalog = catalog;
-  }
-
-  @Override
-  public long getRandomSeed() {
-    isRandomSeedUsed = true;
-    return super.getRandomSeed();
-  }
-
-  /** Returns whether a random function without a seed, or a nondeterministic one, was bound. */
-  boolean isRandomSeedUsed() {
-    return isRandomSeedUsed;
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.willow.coordinator.access.Privileges;
 import io.willow.spi.TableChange;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.access.AccessChange;
+import io.willow.sql.access.Grant;
 import io.willow.sql.access.Securable;
 import io.willow.sql.session.CacheOwner;
 import java.util.List;
@@ -24,7 +25,7 @@ record OwnershipChanges(SnapshotContext context, TableStatements statements, Str
       case PlannedStatement.ChangeTable(TableChange.Rename(String name)) ->
           List.of(new AccessChange.RenameTable(target, name));
       case PlannedStatement.CreateDatabase create
-          when !isAdministrator() && !context.getCatalogs().hasOutsideDatabase(create.name()) ->
+          when !isAdministrator() && !context.getCatalogs().hasExternalDatabase(create.name()) ->
           List.of(new AccessChange.Create(Securable.ofDatabase(create.name())));
       case PlannedStatement.DropDatabase(String name) when context.hasDatabase(name) ->
           List.of(new AccessChange.Drop(Securable.ofDatabase(name)));
@@ -39,9 +40,14 @@ record OwnershipChanges(SnapshotContext context, TableStatements statements, Str
     if (isAdministrator() && privileges.control().listGrants(table).isEmpty()) {
       return List.of();
     }
-    return CacheOwner.isCacheTable(target) || !statements.hasEntry(target)
-        ? List.of(new AccessChange.Create(table))
-        : List.of();
+    if (!CacheOwner.isCacheTable(target) && statements.hasEntry(target)) {
+      return List.of();
+    }
+    AccessChange creation = new AccessChange.Create(table);
+    return context.findCatalog(target) == null
+        ? List.of(creation)
+        : List.of(
+            creation, new AccessChange.AddGrant(Grant.createBinding(table, context.getJob().id())));
   }
 
   private boolean isAdministrator() {

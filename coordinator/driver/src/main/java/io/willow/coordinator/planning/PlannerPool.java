@@ -3,6 +3,8 @@ package io.willow.coordinator.planning;
 import io.willow.plan.CancellableThread;
 import java.lang.management.ManagementFactory;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -10,23 +12,27 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
-/** Threads that prepare jobs by priority, and then in order of arrival. */
+/**
+ * Threads that prepare jobs by priority. Within a priority the queues take turns, each in order of
+ * arrival, so that one queue's backlog does not delay another's job.
+ */
 final class PlannerPool implements AutoCloseable {
   /** Preparation also waits for footers, so there are more threads than small hosts have cores. */
-  private static final int THREAD_COUNT = 8;
+  static final int THREAD_COUNT = 8;
 
   private static final int MAX_THREAD_COUNT = 256;
   private static final long STALL_INTERVAL_MILLIS = 1000;
   private static final long MAX_STALLED_CPU_NANOS = 10_000_000;
 
   /** After a failover every running job is planned again, which must not delay a new statement. */
-  private record QueuedPreparation(int priority, long sequence, Runnable action)
+  private record QueuedPreparation(int priority, long round, long sequence, Runnable action)
       implements Runnable {
     static final Comparator<Runnable> ORDER =
         Comparator.comparing(
             QueuedPreparation.class::cast,
             Comparator.comparingInt(QueuedPreparation::priority)
                 .reversed()
+                .thenComparingLong(QueuedPreparation::round)
                 .thenComparingLong(QueuedPreparation::sequence));
 
     @Override
@@ -40,6 +46,11 @@ final class PlannerPool implements AutoCloseable {
   /** Requests arrive in the order of admission, which has the small jobs first. */
   private final AtomicLong nextSequence = new AtomicLong();
 
+  /** The round of each queue's last request, if it is after {@link #startedRound}. */
+  private final Map<String, Long> lastRoundsByQueue = new HashMap<>();
+
+  private long startedRound;
+
   PlannerPool(String threadPrefix) {
     AtomicLong threadIndex = new AtomicLong();
     executor =
@@ -52,10 +63,27 @@ final class PlannerPool implements AutoCloseable {
             action -> new CancellableThread(action, threadPrefix + threadIndex.getAndIncrement()));
   }
 
-  void execute(int priority, Runnable action) {
+  void execute(int priority, String queue, Runnable action) {
+    long round = takeRound(queue);
     executor.execute(
         new QueuedPreparation(
-            priority, nextSequence.getAndIncrement(), () -> runMonitored(action)));
+            priority,
+            round,
+            nextSequence.getAndIncrement(),
+            () -> {
+              startRound(round);
+              runMonitored(action);
+            }));
+  }
+
+  private synchronized long takeRound(String queue) {
+    return lastRoundsByQueue.compute(
+        queue, (_, lastRound) -> (lastRound == null ? startedRound : lastRound) + 1);
+  }
+
+  private synchronized void startRound(long round) {
+    startedRound = Math.max(startedRound, round);
+    lastRoundsByQueue.values().removeIf(lastRound -> lastRound <= startedRound);
   }
 
   /** A preparation that waits for unresponsive storage must not delay those of other jobs. */

@@ -20,6 +20,8 @@ public record PlannerSettings(
     defaults.forEach(SessionSettings::checkClusterDefault);
     return new PlannerSettings(
         config.getLong("planner.size-factor", 1),
+        // Off by default, because sharing saves about 10% of the CPU time on TPC-DS. Turn it on to
+        // give each job all its stages, as a report for `simulate` needs; journal/shared-stages.md.
         !config.getBoolean("planner.disable-sharing"),
         defaults);
   }

@@ -95,21 +95,16 @@ public final class RunChecker {
     }
   }
 
-  /** {@code isNondeterministic} means that two jobs may get different rows from equal inputs. */
-  public record QueryDescription(Schema schema, boolean isNondeterministic) {}
-
   /** Binds a query with a {@link JobSpec.Encoded} statement. */
-  public QueryDescription describeQuery(JobSpec query) {
+  public Schema describeQuery(JobSpec query) {
     DryRunContext context = createContext(query);
-    Schema schema =
-        PlanningHeap.SHARED.callWithinBudget(
-            query.getStoredText(),
-            () ->
-                SqlPlanner.describeQuery(
-                    EncodedStatements.decodeStatement(
-                        (JobSpec.Encoded) query.statement(), context.getParameters()),
-                    context));
-    return new QueryDescription(schema, context.isRandomSeedUsed());
+    return PlanningHeap.SHARED.callWithinBudget(
+        query.getStoredText(),
+        () ->
+            SqlPlanner.describeQuery(
+                EncodedStatements.decodeStatement(
+                    (JobSpec.Encoded) query.statement(), context.getParameters()),
+                context));
   }
 
   /** Returns groups of jobs that depend only on earlier groups. */

@@ -77,6 +77,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,17 +103,26 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   private final PlannerSettings settings;
   private final StatementAuthorizer authorizer;
   private final Map<String, TableSnapshot> tables = new ConcurrentHashMap<>();
-  private final Map<String, String> outsideVersions = new ConcurrentHashMap<>();
+  private final Map<String, String> externalVersions = new ConcurrentHashMap<>();
   private final Map<ScanKey, SplitList> splitsByScan = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<TableSnapshot>> prefetchedTables = new HashMap<>();
 
   private final Map<String, CatalogEntry.View> views = new HashMap<>();
   private final Map<String, Optional<ExternalView>> externalViews = new ConcurrentHashMap<>();
+  private final Map<String, Optional<String>> identities = new ConcurrentHashMap<>();
+
+  /** The table behind each name for a version of it, for some of its files or for its deletes. */
+  private final Map<String, String> baseTables = new ConcurrentHashMap<>();
+
   private final Map<String, Set<String>> selectedFiles = new HashMap<>();
 
   private final Map<TableSpec, String> fileTableNames = new HashMap<>();
 
-  private record ScanKey(String table, List<Field> columns, List<Expression> filters) {}
+  private record ScanKey(String table, List<Field> columns, List<Expression> filters) {
+    static ScanKey of(PlanNode.Scan scan) {
+      return new ScanKey(scan.table(), scan.columns(), scan.filters());
+    }
+  }
 
   SnapshotContext(
       JobPreparer.Request request,
@@ -130,7 +140,8 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
                 catalogs,
                 request.run().owner(),
                 request.job().id(),
-                this::isCreatedByCheck),
+                this::isCreatedByCheck,
+                this::findIdentity),
             request.access().locations(),
             this::hasEntry,
             this::hasDatabase);
@@ -143,13 +154,13 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
             this::findTimeZone,
             this::readsHiveSubdirectories);
     if (request.job().execution() instanceof Job.Execution execution) {
-      outsideVersions.putAll(execution.externalUse().tableVersions());
+      externalVersions.putAll(execution.externalUse().tableVersions());
     }
   }
 
   /** Describes a plan that writes to {@code target}, once all of its tables are loaded. */
   ExternalUse getExternalUse(TableTarget target) {
-    Map<String, String> versions = new TreeMap<>(outsideVersions);
+    Map<String, String> versions = new TreeMap<>(externalVersions);
     // A query ends with its driver.
     versions.put(
         ExternalUse.DIRECTORY_LISTINGS,
@@ -184,6 +195,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     IdentityHashMap<TableSnapshot, List<PlanNode.Scan>> scansByTable = new IdentityHashMap<>();
     for (PlanNode.Scan scan : scans) {
       if (tables.get(scan.table()) instanceof TableSnapshot table
+          && !splitsByScan.containsKey(ScanKey.of(scan))
           && scansByTable.size() < MAX_CONCURRENT_TABLES) {
         scansByTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(scan);
       }
@@ -246,6 +258,15 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     return false;
   }
 
+  /** See {@link ExternalCatalog#findIdentity}. Returns null for a name in Willow's own catalog. */
+  @Nullable String findIdentity(String name) {
+    return identities
+        .computeIfAbsent(
+            name,
+            _ -> Optional.ofNullable(findCatalog(name)).map(catalog -> catalog.findIdentity(name)))
+        .orElse(null);
+  }
+
   /** Returns whether {@code name} is a table or a view, regardless of the user's privileges. */
   boolean hasEntry(String name) {
     if (!(findCatalog(name) instanceof ExternalCatalog catalog)) {
@@ -253,7 +274,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     }
     try {
       return catalog.hasUnloadedEntry(name)
-          || catalog.loadTable(name, outsideVersions, directories, job) != null;
+          || catalog.loadTable(name, externalVersions, directories, job) != null;
     } catch (WillowException unreadable) {
       // The error may describe a table that the user cannot read.
       return true;
@@ -266,12 +287,16 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     JobSpec.Statement source = request.job().spec().statement();
     if (!(source instanceof JobSpec.AddFiles || source instanceof JobSpec.Export)) {
       authorizer.checkStatement(statement);
+      if (statement instanceof Statement.Insert
+          || statement instanceof Statement.DeletePartitions) {
+        checkWrittenLinks(requireNonNull(statement.target()));
+      }
     }
   }
 
   /** Needs a job that lists the catalog. */
   boolean hasDatabase(String name) {
-    return request.databases().containsKey(name) || catalogs.hasOutsideDatabase(name);
+    return request.databases().containsKey(name) || catalogs.hasExternalDatabase(name);
   }
 
   GrantValidator createGrantValidator() {
@@ -313,9 +338,14 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
    */
   String selectFiles(String name, Set<String> locations) {
     String selection = name + "$affected";
-    tables.put(selection, getTable(name));
+    addDerivedTable(selection, name, getTable(name));
     selectedFiles.put(selection, locations);
     return selection;
+  }
+
+  private void addDerivedTable(String name, String source, TableSnapshot table) {
+    tables.put(name, table);
+    baseTables.put(name, baseTables.getOrDefault(source, source));
   }
 
   /** Returns null for a view and for a name that does not exist. */
@@ -333,7 +363,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   private @Nullable TableSnapshot loadTable(String name) {
     if (findCatalog(name) instanceof ExternalCatalog catalog) {
       catalog.checkSpellings(name, this::joinJobTexts);
-      return catalog.loadTable(name, outsideVersions, directories, job);
+      return catalog.loadTable(name, externalVersions, directories, job);
     }
     TableVersion version = request.tables().get(name);
     if (version == null || version.definition() instanceof TableDefinition.View) {
@@ -409,7 +439,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   @Override
   public String findVersion(String name, SnapshotSelector selector) {
     String version = formatVersionName(name, selector);
-    tables.put(version, getTable(name).getSnapshot(selector));
+    addDerivedTable(version, name, getTable(name).getSnapshot(selector));
     return version;
   }
 
@@ -518,7 +548,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
                 jar ->
                     new PinnedJar(
                         jar,
-                        outsideVersions.computeIfAbsent(
+                        externalVersions.computeIfAbsent(
                             JAR_KEY_PREFIX + jar, _ -> inspector.pinJar(jar).sha256())))
             .toList();
     return inspector.describeClass(name, code, jars, arguments, functionSettings);
@@ -537,13 +567,13 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     List<String> names = new ArrayList<>();
     for (TableSnapshot deletes : getTable(table).listEqualityDeletes()) {
       names.add(table + "$deletes" + names.size());
-      tables.put(names.getLast(), deletes);
+      addDerivedTable(names.getLast(), table, deletes);
     }
     return names;
   }
 
   @Override
-  public List<String> listOutsideTables(String database) {
+  public List<String> listExternalTables(String database) {
     catalogs.checkCatalogIsConfigured(database.isEmpty() ? "*" : database + ".*");
     return catalogs.findCatalog(database) instanceof ExternalCatalog catalog
         ? filterNames(database, catalog.listTables(database))
@@ -551,7 +581,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   }
 
   @Override
-  public List<String> listOutsideViews(String database) {
+  public List<String> listExternalViews(String database) {
     return catalogs.findCatalog(database) instanceof ExternalCatalog catalog
         ? filterNames(database, catalog.listViews(database))
         : List.of();
@@ -560,12 +590,12 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   private List<String> filterNames(String database, List<String> names) {
     String prefix = database.isEmpty() ? "" : database + ".";
     return names.stream()
-        .filter(name -> getPrivileges().canRead(prefix + name.substring(name.lastIndexOf('.') + 1)))
+        .filter(name -> getPrivileges().canList(prefix + name.substring(name.lastIndexOf('.') + 1)))
         .toList();
   }
 
   @Override
-  public List<String> listOutsideDatabases() {
+  public List<String> listExternalDatabases() {
     return catalogs.listCatalogs().stream()
         .flatMap(catalog -> catalog.listDatabases().stream())
         .filter(getPrivileges()::canSeeDatabase)
@@ -691,16 +721,49 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
 
   /** The splits do not depend on the cluster's size, so every driver of the job gets the same. */
   SplitList planSplits(PlanNode.Scan scan) {
-    ScanKey key = new ScanKey(scan.table(), scan.columns(), scan.filters());
+    ScanKey key = ScanKey.of(scan);
     // Unlike computeIfAbsent, this holds no lock during I/O.
     if (splitsByScan.get(key) instanceof SplitList planned) {
       return planned;
     }
     try (Stream<ScanSplit> splits = getTable(scan.table()).openSplits(createScanRequest(scan))) {
-      SplitList planned = SplitList.collect(splits.iterator(), catalogs.getStorage());
+      SplitList planned =
+          SplitList.collect(checkFiles(scan.table(), splits).iterator(), catalogs.getStorage());
       splitsByScan.put(key, planned);
       return planned;
     }
+  }
+
+  private Stream<ScanSplit> checkFiles(String scannedName, Stream<ScanSplit> splits) {
+    String table = baseTables.getOrDefault(scannedName, scannedName);
+    if (!needsLocationCheck(table)) {
+      return splits;
+    }
+    Consumer<String> check = authorizer.createFileCheck(table, findRecord(table), getTable(table));
+    return splits.map(
+        split -> {
+          check.accept(split.file().location());
+          return split;
+        });
+  }
+
+  /** Checks the links that a write to the existing table {@code name} would follow. */
+  private void checkWrittenLinks(String name) {
+    if (needsLocationCheck(name) && findTable(name) instanceof TableSnapshot table) {
+      authorizer.checkWrittenLinks(name, findRecord(name), table);
+    }
+  }
+
+  /** A managed table has no location, and a path was checked with its links. */
+  private boolean needsLocationCheck(String name) {
+    return !getPrivileges().user().isAdministrator()
+        && (findRecord(name) != null || findCatalog(name) != null);
+  }
+
+  private @Nullable TableRecord findRecord(String name) {
+    return request.tables().get(name) instanceof TableVersion table
+        ? table.definition().findRecord()
+        : null;
   }
 
   ScanRequest createScanRequest(PlanNode.Scan scan) {

@@ -94,7 +94,9 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
                     CancellableThread.callUntilCancelled(
                         result::isCancelled,
                         () -> crashes.callPlanner(request.job(), () -> planJob(request)))),
-        action -> choosePool(request).execute(request.run().priority(), action));
+        action ->
+            choosePool(request)
+                .execute(request.run().priority(), request.run().scheduling().queue(), action));
   }
 
   private PlannerPool choosePool(Request request) {
@@ -104,7 +106,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
             || request.tables().values().stream()
                 .anyMatch(table -> table.definition().findRecord() != null)
             || Stream.concat(spec.inputs().stream(), Stream.ofNullable(spec.target()))
-                .anyMatch(catalogs::isOutsideName);
+                .anyMatch(catalogs::isExternalName);
     return isExternal ? externalPool : internalPool;
   }
 
@@ -180,7 +182,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   public boolean writesOutsideCluster(JobSpec spec) {
     return spec.statement() instanceof JobSpec.Export
         || spec.locks().locations().stream().anyMatch(LocationLock::isWrite)
-        || spec.listTargets().stream().anyMatch(catalogs::isOutsideName);
+        || spec.listTargets().stream().anyMatch(catalogs::isExternalName);
   }
 
   @Override

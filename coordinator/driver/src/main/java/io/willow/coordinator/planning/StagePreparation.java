@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -113,7 +114,7 @@ final class StagePreparation {
 
   private static PreparedStage prepareStage(
       Stage stage, SnapshotContext context, SharingKeys keys) {
-    checkFitsMessage(stage);
+    byte[] encodedStage = encodeStage(stage);
     List<PreparedStage.Scan> scans = new ArrayList<>();
     for (PlanNode.Scan scan : stage.findNodes(PlanNode.Scan.class)) {
       SplitList splits =
@@ -132,10 +133,9 @@ final class StagePreparation {
         scans.stream()
             .collect(
                 Collectors.toMap(PreparedStage.Scan::nodeId, scan -> scan.splits().getSummary()));
-    Map<Integer, Long> minimumsByPageSize = new HashMap<>();
     return new PreparedStage(
         stage.id(),
-        STAGE_CODEC.encode(stage),
+        encodedStage,
         PlanPrinter.formatStage(stage),
         output,
         scans,
@@ -149,21 +149,16 @@ final class StagePreparation {
                         AdaptiveSlicing.findDivisibility(stage.root(), exchange)))
             .toList(),
         PhasePlan.listPhaseInputs(stage),
-        pageBytes ->
-            minimumsByPageSize.computeIfAbsent(
-                pageBytes,
-                _ ->
-                    computeMinimumBytes(
-                        stage, pageBytes, scan -> requireNonNull(splitsByNode.get(scan.id())))),
+        createMinimumFunction(stage, scan -> requireNonNull(splitsByNode.get(scan.id()))),
         !stage.findNodes(PlanNode.UserCall.class).isEmpty(),
         stage.isNondeterministic(),
         stage.needsWholeKeys(),
         keys.createKey(stage, scans));
   }
 
-  private static void checkFitsMessage(Stage stage) {
+  private static byte[] encodeStage(Stage stage) {
     try {
-      var _ = STAGE_CODEC.measureBytes(stage, MAX_STAGE_BYTES);
+      return STAGE_CODEC.encodeWithinLimits(stage, MAX_STAGE_BYTES);
     } catch (EncodingLimitException e) {
       throw new WillowException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -173,14 +168,22 @@ final class StagePreparation {
     }
   }
 
-  private static long computeMinimumBytes(
-      Stage stage, int pageBytes, Function<PlanNode.Scan, List<ScanSplit>> splits) {
-    return Math.max(
-        new MemoryMinimums(pageBytes, MemoryMinimums.DEFAULT_MAX_ROW_BYTES)
-            .getTaskBytes(stage, splits),
+  /** The event loop calls the result, so what is equal for all page sizes is computed here. */
+  private static IntToLongFunction createMinimumFunction(
+      Stage stage, Function<PlanNode.Scan, List<ScanSplit>> splits) {
+    long lowerBoundBytes =
         Math.max(
             HeapEstimate.getEquivalentMinimumBytes(stage),
-            WideRowMinimum.getTaskBytes(stage, splits)));
+            WideRowMinimum.getTaskBytes(stage, splits));
+    Map<Integer, Long> minimumsByPageSize = new HashMap<>();
+    return pageBytes ->
+        minimumsByPageSize.computeIfAbsent(
+            pageBytes,
+            _ ->
+                Math.max(
+                    lowerBoundBytes,
+                    new MemoryMinimums(pageBytes, MemoryMinimums.DEFAULT_MAX_ROW_BYTES)
+                        .getTaskBytes(stage, splits)));
   }
 
   private static SplitList sampleSplits(SplitList splits) {

@@ -53,7 +53,7 @@ record StatementCheck(JobSpec job, DryRunContext context, DryRunCatalog catalog)
       case PlannedStatement.CreateDatabase create -> {
         if (!context.getAuthorizer().getPrivileges().user().isAdministrator()
             && !catalog.getDatabases().containsKey(create.name())
-            && !context.getCatalogs().hasOutsideDatabase(create.name())) {
+            && !context.getCatalogs().hasExternalDatabase(create.name())) {
           catalog.claimDatabase(create.name());
         }
         catalog.createDatabase(create.name());
@@ -76,7 +76,7 @@ record StatementCheck(JobSpec job, DryRunContext context, DryRunCatalog catalog)
       }
       // The managed tables of a metastore are directories that can be truncated.
       case PlannedStatement.DeletePartitions _
-          when context.getCatalogs().isOutsideName(getTarget()) -> {}
+          when context.getCatalogs().isExternalName(getTarget()) -> {}
       case PlannedStatement.DeletePartitions _,
           PlannedStatement.InsertUnmatched _,
           PlannedStatement.CompactTable _ ->
@@ -115,7 +115,7 @@ record StatementCheck(JobSpec job, DryRunContext context, DryRunCatalog catalog)
     CatalogManager catalogs = context.getCatalogs();
     if (spec.location() == null
         && catalogs.findConnector(spec) != null
-        && !catalogs.isOutsideName(getTarget())) {
+        && !catalogs.isExternalName(getTarget())) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY,
           "A table USING " + spec.format() + " needs a LOCATION, or a name in an outside catalog");

@@ -174,7 +174,7 @@ final class TableStatements {
             ErrorCode.TABLE_ALREADY_EXISTS, "Table " + rename.name() + " already exists");
       }
       if (request.tables().containsKey(getTargetName())) {
-        if (context.getCatalogs().isOutsideName(rename.name())
+        if (context.getCatalogs().isExternalName(rename.name())
             && !isInDefaultCatalog(rename.name())) {
           throw new WillowException(
               ErrorCode.UNSUPPORTED,

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.willow.filesystem.DirectoryIdentity;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -101,6 +102,7 @@ public final class RaftNode implements AutoCloseable {
 
   private final Supplier<Options> currentOptions;
   private final Options options;
+  private final RollbackDetector rollbackDetector;
   private final PeerTransport transport;
   private final LogConsumer consumer;
   private final AtomicLong consumedIndex = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
@@ -122,11 +124,19 @@ public final class RaftNode implements AutoCloseable {
       throws IOException {
     this.currentOptions = currentOptions;
     options = currentOptions.get();
+    rollbackDetector = new RollbackDetector(currentOptions);
     this.transport = transport;
     this.consumer = consumer;
     attachments = new AttachmentStore(options);
     member =
-        new RatisMember(options, transport, consumer, attachments, consumedIndex, peerIncarnations);
+        new RatisMember(
+            options,
+            rollbackDetector,
+            transport,
+            consumer,
+            attachments,
+            consumedIndex,
+            peerIncarnations);
     supervisor =
         Thread.ofPlatform().name("raft-supervisor").daemon().unstarted(this::superviseMember);
   }
@@ -151,6 +161,10 @@ public final class RaftNode implements AutoCloseable {
           failure = member.findFailure();
           member.checkWriteProgress();
         }
+        if (rollbackDetector.findReason() != null) {
+          stopAfterRollback();
+          return;
+        }
         LOG.error("{} reopens its log once its disk accepts writes: {}", options.nodeId(), failure);
         consumer.onLeaderChanged();
         member.close();
@@ -168,6 +182,13 @@ public final class RaftNode implements AutoCloseable {
       // The process halts on a failure, which would interrupt a clean shutdown.
       hasStopped = closed.getCount() > 0;
     }
+  }
+
+  /** A volume snapshot does not look like a copy, but its next start must wait like one. */
+  private void stopAfterRollback() throws IOException {
+    consumer.onLeaderChanged();
+    member.close();
+    new DirectoryIdentity(options.directory()).markCopy();
   }
 
   /** Returns whether the disk refused a write first. */
@@ -201,7 +222,14 @@ public final class RaftNode implements AutoCloseable {
   private void reopenMember() throws IOException {
     Options rejoin = currentOptions.get().withStartMode(StartMode.REJOIN);
     member =
-        new RatisMember(rejoin, transport, consumer, attachments, consumedIndex, peerIncarnations);
+        new RatisMember(
+            rejoin,
+            rollbackDetector,
+            transport,
+            consumer,
+            attachments,
+            consumedIndex,
+            peerIncarnations);
     try {
       member.start();
       failure = null;
@@ -212,6 +240,9 @@ public final class RaftNode implements AutoCloseable {
 
   /** Returns why this node takes no part in Raft, or null if it does. */
   public @Nullable String getRejoinWaitReason() {
+    if (rollbackDetector.findReason() instanceof String reason) {
+      return reason;
+    }
     return failure instanceof String cause
         ? "Cannot write its log: " + cause
         : member.getRejoinWaitReason();

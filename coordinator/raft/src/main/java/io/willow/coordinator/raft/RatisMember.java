@@ -71,7 +71,7 @@ final class RatisMember implements AutoCloseable {
   private static final Duration FIRST_ELECTION_TIMEOUT = Duration.ofSeconds(4);
 
   private final Options options;
-
+  private final RollbackDetector rollbackDetector;
   private final PeerTransport transport;
   private final LogConsumer consumer;
   private final AtomicLong consumedIndex;
@@ -117,6 +117,7 @@ final class RatisMember implements AutoCloseable {
   /** {@code consumedIndex} is the last index that {@code consumer} has from any member. */
   RatisMember(
       Options options,
+      RollbackDetector rollbackDetector,
       PeerTransport transport,
       LogConsumer consumer,
       AttachmentStore attachments,
@@ -124,6 +125,7 @@ final class RatisMember implements AutoCloseable {
       PeerIncarnations peerIncarnations)
       throws IOException {
     this.options = options;
+    this.rollbackDetector = rollbackDetector;
     this.transport = transport;
     this.consumer = consumer;
     this.consumedIndex = consumedIndex;
@@ -175,6 +177,9 @@ final class RatisMember implements AutoCloseable {
     RaftServer.Division started = server.getDivision(GROUP_ID);
     lastProgressTerm.set(started.getInfo().getCurrentTerm());
     electionBackoff = new ElectionBackoff(started);
+    if (options.isOnlyMember() && directory.isCopy()) {
+      rollbackDetector.delayAppends();
+    }
     division = started;
     executor.execute(this::recover);
   }
@@ -302,7 +307,11 @@ final class RatisMember implements AutoCloseable {
     RaftRequest request =
         new RaftRequest(
             RaftRequest.Kind.GET_STATUS,
-            new StatusExchange.Request(incarnation, options.nodeId()).encode());
+            new StatusExchange.Request(
+                    incarnation,
+                    getVoters().getAllIds().contains(options.nodeId()),
+                    options.nodeId())
+                .encode());
     StatusExchange.Reply reply = StatusExchange.Reply.decode(transport.call(peerId, request));
     peerIncarnations.recordReply(peerId, reply.incarnation());
     return reply;
@@ -382,6 +391,7 @@ final class RatisMember implements AutoCloseable {
     return switch (request.kind()) {
       case REQUEST_VOTE -> {
         RequestVoteRequestProto vote = RequestVoteRequestProto.parseFrom(payload);
+        checkCallingVoter(vote.getServerRequest().getRequestorId().toStringUtf8());
         guard.checkVote(
             vote.getCandidateTerm(),
             TermIndex.valueOf(vote.getCandidateLastEntry()),
@@ -392,6 +402,7 @@ final class RatisMember implements AutoCloseable {
       }
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto append = AppendEntriesRequestProto.parseFrom(payload);
+        checkCallingVoter(append.getServerRequest().getRequestorId().toStringUtf8());
         guard.checkLeader(append.getLeaderTerm());
         yield appendEntries(append);
       }
@@ -399,6 +410,7 @@ final class RatisMember implements AutoCloseable {
         SnapshotTransfer transfer = SnapshotTransfer.decode(payload);
         InstallSnapshotRequestProto install =
             InstallSnapshotRequestProto.parseFrom(transfer.request());
+        checkCallingVoter(install.getServerRequest().getRequestorId().toStringUtf8());
         guard.checkLeader(install.getLeaderTerm());
         // Ratis would drop the second request to reload, and never apply an entry again.
         if (server.getDivision(GROUP_ID).getStateMachine().getLifeCycleState()
@@ -414,6 +426,9 @@ final class RatisMember implements AutoCloseable {
               .toByteArray();
       case GET_STATUS -> {
         StatusExchange.Request caller = StatusExchange.Request.decode(payload);
+        if (caller.isVoter()) {
+          checkCallingVoter(caller.nodeId());
+        }
         long previous = peerIncarnations.recordRequest(caller.nodeId(), caller.incarnation());
         // The voters are read last, so that they are at least as recent as the reported log.
         PeerStatus status = getStatus();
@@ -429,6 +444,13 @@ final class RatisMember implements AutoCloseable {
         yield new byte[0];
       }
     };
+  }
+
+  /** Until the log is loaded, the voters are unknown and the guard refuses the request. */
+  private void checkCallingVoter(String callerId) throws IOException {
+    if (division != null) {
+      rollbackDetector.checkCaller(callerId, getVoters());
+    }
   }
 
   private byte[] appendEntries(AppendEntriesRequestProto request) throws IOException {
@@ -478,7 +500,7 @@ final class RatisMember implements AutoCloseable {
 
   void append(Supplier<byte[]> encoder) {
     String leaderId = getLeaderId();
-    if (leaderId == null || isJvmShuttingDown()) {
+    if (leaderId == null || !rollbackDetector.mayAppend() || isJvmShuttingDown()) {
       return;
     }
     executeUnlessClosed(
@@ -582,6 +604,9 @@ final class RatisMember implements AutoCloseable {
 
   /** Returns why this server will never write again, or null. */
   @Nullable String findFailure() {
+    if (rollbackDetector.findReason() instanceof String reason) {
+      return reason;
+    }
     if (stateMachine.getLogFailure() instanceof Throwable failure) {
       return failure.toString();
     }

@@ -132,6 +132,7 @@ class RaftNodeTest {
   private volatile Runnable beforeRestore = () -> {};
   private volatile RaftRequest lastSnapshotRequest;
   private final AtomicInteger attachmentPutCount = new AtomicInteger();
+  private final Set<String> electionRequestTargetIds = ConcurrentHashMap.newKeySet();
   private volatile String isolatedId = "";
   private volatile String onlyCandidateId;
 
@@ -263,6 +264,73 @@ class RaftNodeTest {
     assertThat(members.values())
         .allMatch(
             member -> member.state().values.equals(Set.of("first", "second", "third", "fourth")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoryOfASingleMemberStopsWhenALaterVoterCalls(boolean restartsPeers) throws Exception {
+    listedIds = List.of("a");
+    startMember("a", "a");
+    commitValue("first", 0);
+    stopMember("a");
+    copyDisk("a", "old-a");
+    startMember("a", "a");
+    joinMember("b", "a", "b");
+    joinMember("c", "a", "b", "c");
+    listedIds = MEMBER_IDS;
+    stopMember("a");
+    commitValue("second", 0);
+    if (restartsPeers) {
+      // They then have no leader, and only ask for the status of a.
+      stopMembers();
+      startMember("b", "b");
+      startMember("c", "c");
+    }
+
+    listedIds = List.of("a");
+    startMember("a", "old-a");
+    Member rolledBack = members.get("a");
+    waitUntil(rolledBack.node()::hasStopped);
+    assertThat(rolledBack.node().getRejoinWaitReason())
+        .startsWith("The directory of a is from before");
+
+    stopMember("a");
+    listedIds = MEMBER_IDS;
+    startMember("a", "old-a");
+    commitValue("third", 0);
+    assertThat(members.values())
+        .allMatch(member -> member.state().values.equals(Set.of("first", "second", "third")));
+  }
+
+  @Test
+  void copyOfASingleMemberWaitsForLaterVotersBeforeItCommits() throws Exception {
+    listedIds = List.of("a");
+    startMember("a", "a");
+    commitValue("first", 0);
+    stopMember("a");
+    copyDisk("a", "copy");
+    long startNanos = System.nanoTime();
+    startMember("a", "copy");
+    commitValue("second", 0);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(RollbackDetector.CONTACT_TIMEOUT);
+  }
+
+  @Test
+  void memberThatMissedItsRemovalDoesNotStopTheOnlyVoter() {
+    RollbackDetector detector =
+        new RollbackDetector(
+            () ->
+                new RaftNode.Options(
+                    "a", List.of("a"), List.of("b"), directory, 8, RaftNode.StartMode.REJOIN));
+    Voters voters = new Voters(Set.of("a"), Set.of());
+
+    assertThat(catchThrowable(() -> detector.checkCaller("b", voters))).isNull();
+    assertThat(detector.mayAppend()).isTrue();
+    assertThat(catchThrowable(() -> detector.checkCaller("c", voters)))
+        .hasMessageContaining("before c was added");
+    assertThat(detector.mayAppend()).isFalse();
   }
 
   @Test
@@ -824,9 +892,11 @@ class RaftNodeTest {
   @Test
   void leadershipGoesToTheNamedSuccessor() throws Exception {
     startAllMembers();
+    Set<String> namedIds = new HashSet<>();
     for (int round = 0; round < 3; round++) {
       commitValue("value-" + round, 0);
       String successorId = findFollowers().getLast();
+      namedIds.add(successorId);
       // If the successor's election fails, a third member can win. It then hands over in turn.
       waitUntil(
           () -> {
@@ -839,7 +909,10 @@ class RaftNodeTest {
             return members.values().stream()
                 .allMatch(member -> successorId.equals(member.node().getLeaderId()));
           });
+      // Transfers to arbitrary members would also reach the successor in the end.
+      assertThat(electionRequestTargetIds).isSubsetOf(namedIds);
     }
+    assertThat(electionRequestTargetIds).isNotEmpty();
   }
 
   private void startSingleMember(Path disk, RaftNode.StartMode startMode) throws IOException {
@@ -1087,7 +1160,7 @@ class RaftNodeTest {
   }
 
   private static PeerStatus getStatus(RaftNode node) throws IOException {
-    byte[] request = new StatusExchange.Request(1, "observer").encode();
+    byte[] request = new StatusExchange.Request(1, false, "observer").encode();
     return StatusExchange.Reply.decode(
             node.handleRequest(new RaftRequest(RaftRequest.Kind.GET_STATUS, request)))
         .status();
@@ -1127,6 +1200,9 @@ class RaftNodeTest {
               || ((id.equals(isolatedId) || peerId.equals(isolatedId))
                   && isBlockedFromIsolated.test(request))) {
             throw new IOException(peerId + " is unreachable");
+          }
+          if (request.kind() == RaftRequest.Kind.START_ELECTION) {
+            electionRequestTargetIds.add(peerId);
           }
           if (request.kind() == RaftRequest.Kind.INSTALL_SNAPSHOT) {
             lastSnapshotRequest = request;

@@ -6,7 +6,6 @@ import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.rpc.BlockId;
-import io.willow.rpc.control.CatalogHistory;
 import io.willow.rpc.data.BackupFile;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -52,20 +51,20 @@ final class BackupExpiry {
 
   private final OperationAttempt attempt;
   private final BackupRepository repository;
-  private final CatalogHistory history;
+  private final BackupOwner owner;
   private final FileStore files;
   private final ClusterState state;
 
-  BackupExpiry(OperationAttempt attempt, BackupRepository repository, CatalogHistory history) {
+  BackupExpiry(OperationAttempt attempt, BackupRepository repository, BackupOwner owner) {
     this.attempt = attempt;
     this.repository = repository;
-    this.history = history;
+    this.owner = owner;
     files = attempt.getEnvironment().files();
     state = attempt.getEnvironment().state();
   }
 
   void expireBackups() throws IOException {
-    repository.checkOwner(history);
+    repository.checkOwner(owner);
     List<Long> catalogIds = repository.listCatalogIds();
     List<BackupInfo> backups = repository.listBackups();
     attempt.confirmCurrent();

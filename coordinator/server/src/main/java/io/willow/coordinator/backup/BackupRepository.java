@@ -7,6 +7,7 @@ import io.willow.api.BackupInfo;
 import io.willow.coordinator.runtime.StateCodec;
 import io.willow.coordinator.state.BackupPart;
 import io.willow.coordinator.state.ClusterState;
+import io.willow.filesystem.BackupLocations;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
@@ -18,7 +19,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * {@link BackupPart.Summary} after all other files, or as a {@link BackupPart.Tombstone}.
  */
 final class BackupRepository {
-  private static final String OWNER_FILE = FileStore.BACKUP_MARKER;
+  private static final String OWNER_FILE = BackupLocations.MARKER;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,18}");
 
   private final FileStore files;
@@ -73,7 +73,7 @@ final class BackupRepository {
   }
 
   /** Makes an empty directory the cluster's, and throws unless the location then belongs to it. */
-  void claimLocation(CatalogHistory history) throws IOException {
+  void claimLocation(BackupOwner owner) throws IOException {
     FileEntry root = files.findEntry(location);
     if (root != null && !root.isDirectory()) {
       throw new BackupException(location + " is a file, and not a directory");
@@ -94,19 +94,25 @@ final class BackupRepository {
             "%s contains %s, but no backups. The first backup needs an empty or a new directory"
                 .formatted(location, other.get()));
       }
-      files.writeIfAbsent(getOwnerLocation(), formatOwner(history));
+      files.writeIfAbsent(getOwnerLocation(), owner.formatMarker().getBytes(UTF_8));
     }
-    checkOwner(history);
+    checkOwner(owner);
   }
 
-  void checkOwner(CatalogHistory history) throws IOException {
+  void checkOwner(BackupOwner owner) throws IOException {
     checkExists();
-    if (!Arrays.equals(files.findContent(getOwnerLocation()), formatOwner(history))) {
+    String marker = new String(readFile(getOwnerLocation()), UTF_8);
+    if (!owner.hasClusterId(marker)) {
       throw new BackupException(
           location
               + " has the backups of another cluster. Each cluster needs a directory of its own, and a restored cluster is a new one");
     }
-    checkContinuesNewestBackup(history);
+    checkContinuesNewestBackup(owner.history());
+    if (owner.unconfirmedRestoreMillis() != 0 && !marker.equals(owner.formatMarker())) {
+      throw new BackupException(
+          location
+              + " has the backups of the cluster from whose directories this one was copied, and that cluster may still use them. Use a new location or, if the original will never run again, run 'willow cluster confirm-restore'");
+    }
   }
 
   /** A copy of the coordinators' disks has the original's id, but not its later commits. */
@@ -121,15 +127,6 @@ final class BackupRepository {
         return;
       }
     }
-  }
-
-  /** Only copies of the coordinators' disks share the first epoch. */
-  static long getClusterId(CatalogHistory history) {
-    return history.epochs().getFirst().id();
-  }
-
-  private static byte[] formatOwner(CatalogHistory history) {
-    return ("cluster " + HexFormat.of().toHexDigits(getClusterId(history)) + "\n").getBytes(UTF_8);
   }
 
   /** Returns the entries of {@code directory} whose name is a number, in ascending order. */

@@ -28,6 +28,9 @@ public final class BackupService implements BackupApi {
   static final String CLUSTER_IS_USED =
       "This cluster has run jobs or queries, and a restore never replaces anything. Start a cluster in a new directory, and restore into that";
 
+  private static final String RESTORE_IS_INCOMPLETE =
+      "The cluster's restore is incomplete. Repeat 'willow cluster restore' first";
+
   private final EventLoopClient access;
   private final BackupTable table;
   private final FileStore files;
@@ -137,8 +140,7 @@ public final class BackupService implements BackupApi {
     }
     boolean isRestoring = table.findRestore() != null;
     if (request.kind() != BackupRequest.Kind.RESTORE && isRestoring) {
-      throw createConflict(
-          "The cluster's restore is incomplete. Repeat 'willow cluster restore' first");
+      throw createConflict(RESTORE_IS_INCOMPLETE);
     }
     if (request.kind() == BackupRequest.Kind.RESTORE && !isRestoring && !table.isClusterUnused()) {
       throw createConflict(CLUSTER_IS_USED);
@@ -169,6 +171,14 @@ public final class BackupService implements BackupApi {
   public BackupOperation cancelOperation(String id) {
     access.commit(new Command.ChangeBackups(new BackupCommand.Cancel(id)));
     return getOperation(id);
+  }
+
+  @Override
+  public void confirmRestore() {
+    if (access.readLatest(() -> table.findRestore() != null)) {
+      throw createConflict(RESTORE_IS_INCOMPLETE);
+    }
+    access.commit(new Command.ChangeBackups(new BackupCommand.ConfirmRestore()));
   }
 
   @Override

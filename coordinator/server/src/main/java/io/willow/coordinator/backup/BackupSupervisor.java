@@ -8,7 +8,6 @@ import io.willow.coordinator.state.BackupTable;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.filesystem.ConcurrentIo;
-import io.willow.rpc.control.CatalogHistory;
 import java.io.IOException;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
@@ -86,13 +85,14 @@ public final class BackupSupervisor {
     running = new Running(attempt, transfers);
     BackupRepository repository =
         new BackupRepository(environment.files(), attempt.getRequest().location());
-    CatalogHistory history = environment.state().getHistory();
-    BackupExpiry expiry = new BackupExpiry(attempt, repository, history);
+    BackupOwner owner =
+        new BackupOwner(environment.state().getHistory(), table.getUnconfirmedRestoreMillis());
+    BackupExpiry expiry = new BackupExpiry(attempt, repository, owner);
     ConcurrentIo.Step work =
         switch (attempt.getRequest().kind()) {
           case BACKUP -> {
             BackupWriter writer =
-                new BackupWriter(attempt, repository, transfers, history, writesOutsideCluster);
+                new BackupWriter(attempt, repository, transfers, owner, writesOutsideCluster);
             yield () -> {
               writer.writeBackup();
               if (attempt.getRequest().keepCount() > 0) {

@@ -12,7 +12,6 @@ import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.rpc.BlockId;
-import io.willow.rpc.control.CatalogHistory;
 import io.willow.rpc.data.BackupFile;
 import io.willow.rpc.data.BackupReply;
 import io.willow.rpc.data.DataRequest;
@@ -36,7 +35,7 @@ final class BackupWriter {
   private final OperationAttempt attempt;
   private final BackupRepository repository;
   private final WorkerTransfers transfers;
-  private final CatalogHistory history;
+  private final BackupOwner owner;
   private final long snapshotAtMillis;
   private final BackupSource source;
   private final BackupPart.UnfinishedJobs unfinishedJobs;
@@ -50,12 +49,12 @@ final class BackupWriter {
       OperationAttempt attempt,
       BackupRepository repository,
       WorkerTransfers transfers,
-      CatalogHistory history,
+      BackupOwner owner,
       Predicate<JobSpec> writesOutsideCluster) {
     this.attempt = attempt;
     this.repository = repository;
     this.transfers = transfers;
-    this.history = history;
+    this.owner = owner;
     ClusterState state = attempt.getEnvironment().state();
     snapshotAtMillis = state.getLastEntryMillis();
     long lastKeptJobId = SnapshotInputs.findLastKeptJobId(state);
@@ -82,7 +81,7 @@ final class BackupWriter {
   }
 
   void writeBackup() throws IOException {
-    repository.claimLocation(history);
+    repository.claimLocation(owner);
     if (adoptCompleteBackup()) {
       return;
     }
@@ -105,8 +104,8 @@ final class BackupWriter {
     repository.writeState(backupId, source.createSnapshot());
     BackupPart.Summary summary =
         new BackupPart.Summary(
-            BackupRepository.getClusterId(history),
-            history.getLatestEpochId(),
+            owner.getClusterId(),
+            owner.history().getLatestEpochId(),
             backupId,
             attempt.getRequest().id(),
             snapshotAtMillis,

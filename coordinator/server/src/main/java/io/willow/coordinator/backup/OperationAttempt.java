@@ -65,7 +65,8 @@ final class OperationAttempt {
         copiedBytes.get(),
         damagedFileCount.get(),
         expiredBackupCount.get(),
-        deletedFileCount.get());
+        deletedFileCount.get(),
+        /* unfinishedJobCount= */ 0);
   }
 
   /** Postpones the stall timeout. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -118,6 +119,11 @@ final class WorkerTransfers {
     Set<String> failedWorkerIds = new HashSet<>();
     Long firstFailureMillis = null;
     while (true) {
+      // After another file's failure, mapConcurrently interrupts this thread and waits for it.
+      // Every further request would fail at once, and be repeated until the stall timeout.
+      if (Thread.currentThread().isInterrupted()) {
+        throw new CancellationException("Another transfer has failed");
+      }
       Assignment assignment = attempt.callOnLoop(() -> assignTransfer(transfer, failedWorkerIds));
       String reason;
       if (assignment == null) {

@@ -187,6 +187,7 @@ final class Routes {
     addJson("GET /api/v1/backup-operations/(.+)", (_, id) -> api.getBackupApi().getOperation(id));
     addJson(
         "DELETE /api/v1/backup-operations/(.+)", (_, id) -> api.getBackupApi().cancelOperation(id));
+    addAction("PUT /api/v1/restore-confirmation", (_, _) -> api.getBackupApi().confirmRestore());
     addJson(
         "GET /api/v1/backups",
         (call, _) -> api.getBackupApi().listBackups(call.readParameter("location", "")));

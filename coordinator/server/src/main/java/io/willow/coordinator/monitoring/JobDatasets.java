@@ -16,7 +16,10 @@ public final class JobDatasets {
         : selectDatasets(job.listTargets());
   }
 
-  /** Keeps the hidden tables of cached views, which connect a script's statements. */
+  /**
+   * Keeps the hidden tables of checkpoints, which alone connect their readers with their inputs.
+   * The reader of a cache also names that cache's inputs.
+   */
   public static List<String> selectDatasets(Collection<String> names) {
     return names.stream()
         .filter(name -> !Definition.isFunctionKey(name) && !isInternal(name))
@@ -26,7 +29,7 @@ public final class JobDatasets {
 
   private static boolean isInternal(String name) {
     return !isPath(name)
-        && !CacheOwner.isCacheTable(name)
+        && !CacheOwner.CHECKPOINT.ownsTable(name)
         && (name.startsWith("$") || name.contains(".$"));
   }
 

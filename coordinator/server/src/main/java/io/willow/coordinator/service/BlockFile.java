@@ -38,7 +38,7 @@ public final class BlockFile implements InputFile {
     }
   }
 
-  /** Each read opens a connection, so a usual footer is fetched together with its length. */
+  /** Each read takes a round trip, so a usual footer is fetched together with its length. */
   private static final int TAIL_BYTES = 32 << 10;
 
   private final EventLoopClient access;
@@ -91,7 +91,7 @@ public final class BlockFile implements InputFile {
               return locator.findReplicas(blockId);
             });
     IOException lastFailure = null;
-    for (WorkerSession replica : replicas) {
+    for (WorkerSession replica : sortConnectedFirst(replicas)) {
       List<Runnable> cancellations = new ArrayList<>();
       try {
         dataClient.readBlock(
@@ -100,8 +100,8 @@ public final class BlockFile implements InputFile {
             position + target.writtenBytes,
             length - target.writtenBytes,
             target,
-            connection -> {
-              cancellations.add(connection::close);
+            cancellation -> {
+              cancellations.add(cancellation);
               replica.getReadCancellations().addAll(cancellations);
             });
         return;
@@ -113,6 +113,15 @@ public final class BlockFile implements InputFile {
     }
     throw new JobPreparer.InputUnavailableException(
         "No worker with a copy of file " + blockId + " is reachable", lastFailure);
+  }
+
+  private List<WorkerSession> sortConnectedFirst(List<WorkerSession> replicas) {
+    List<WorkerSession> sorted = new ArrayList<>();
+    for (WorkerSession replica : replicas) {
+      boolean isConnected = dataClient.hasIdleConnection(replica.getInfo().address());
+      sorted.add(isConnected ? 0 : sorted.size(), replica);
+    }
+    return sorted;
   }
 
   @Override

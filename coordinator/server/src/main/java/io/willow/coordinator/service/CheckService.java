@@ -7,6 +7,7 @@ import io.willow.api.CheckReport.State;
 import io.willow.api.CheckRequest;
 import io.willow.api.RunRequest;
 import io.willow.api.RunRequest.JobSource;
+import io.willow.columnar.Schema;
 import io.willow.coordinator.catalog.CatalogManager;
 import io.willow.coordinator.planning.JobOrdering;
 import io.willow.coordinator.planning.JobTextLimit;
@@ -82,8 +83,7 @@ public record CheckService(
   }
 
   /** Binds a query against the local state. */
-  RunChecker.QueryDescription describeQuery(
-      Identity user, JobSpec query, Map<String, String> parameters) {
+  Schema describeQuery(Identity user, JobSpec query, Map<String, String> parameters) {
     JobSpec expanded = definitions.addQueryLocks(query);
     return access
         .callOnLoop(

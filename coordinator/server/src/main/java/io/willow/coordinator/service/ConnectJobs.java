@@ -7,7 +7,6 @@ import io.willow.connect.plan.ConnectFormat;
 import io.willow.connect.service.ConnectBackend;
 import io.willow.coordinator.leader.CacheExpiry;
 import io.willow.coordinator.planning.EncodedStatements;
-import io.willow.coordinator.planning.RunChecker;
 import io.willow.coordinator.request.Caller;
 import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.state.ClientSessions;
@@ -20,6 +19,7 @@ import io.willow.coordinator.submission.RunSubmitter;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.ParsedStatement;
+import io.willow.sql.script.CacheScope;
 import io.willow.sql.statement.SqlPlanner;
 import java.time.Duration;
 import java.util.HashMap;
@@ -75,17 +75,13 @@ record ConnectJobs(
 
   @Override
   public Schema describeQuery(Payload query) {
-    return bindQuery(query).schema();
+    return checks.describeQuery(
+        user, decodeQuery(query).job(), variables.mergeVariables(Map.of(), Map.of()));
   }
 
   @Override
-  public boolean isNondeterministic(Payload query) {
-    return bindQuery(query).isNondeterministic();
-  }
-
-  private RunChecker.QueryDescription bindQuery(Payload query) {
-    return checks.describeQuery(
-        user, decodeQuery(query).job(), variables.mergeVariables(Map.of(), Map.of()));
+  public CacheScope.NameKind findNameKind(String name) {
+    return submitter.findNameKind(name);
   }
 
   @Override

@@ -77,7 +77,7 @@ public final class RequestDeduplicator {
   long submitJobs(RequestFence fence, RunSpec spec, int jobCount, Supplier<PendingJobs> jobs) {
     Supplier<Optional<Run>> lookup = () -> findRun(spec, jobCount);
     try {
-      authorizer.checkQueue(spec);
+      authorizer.checkRun(spec);
       Optional<Run> run =
           access
               .callOnLoop(lookup)

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -37,6 +38,15 @@ final class RunFiles {
 
   /** Tells an upload from the other blobs, whose ids a request could name too. */
   private static final int UPLOAD_MARKER = 0x55504C31;
+
+  /** Uploads are decoded ahead, with up to a quarter of the cores and about 3% of the heap. */
+  private static final int CONCURRENT_READ_COUNT =
+      Math.clamp(
+          Math.min(
+              Runtime.getRuntime().availableProcessors() / 4,
+              Runtime.getRuntime().maxMemory() >> 28),
+          1,
+          8);
 
   private final RunRequest request;
   private final BlobReader reader;
@@ -108,7 +118,9 @@ final class RunFiles {
 
   private Stream<List<JobSource>> streamParts() {
     return Stream.concat(
-        Stream.of(request.jobs()), request.uploadIds().stream().map(this::readUpload));
+        Stream.of(request.jobs()),
+        request.uploadIds().stream()
+            .gather(Gatherers.mapConcurrent(CONCURRENT_READ_COUNT, this::readUpload)));
   }
 
   static byte[] encodeUpload(JobUpload upload) {

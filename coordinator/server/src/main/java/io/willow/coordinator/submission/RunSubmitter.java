@@ -158,7 +158,7 @@ public final class RunSubmitter {
   }
 
   private void submitOrRetryRun(RequestFence fence, RunSpec spec, RunFiles files) {
-    requests.getAuthorizer().checkQueue(spec);
+    requests.getAuthorizer().checkRun(spec);
     PendingRun run = splitRun(files);
     List<Attempt> attempts =
         JobTextLimit.callWithReservation(
@@ -270,6 +270,10 @@ public final class RunSubmitter {
   /** A cancellation ends all runs of the request, and keeps its id from being used. */
   private void checkOwnsRequest(String requestId) {
     Identity user = Caller.getUser();
+    // A user who has left a role can still cancel its runs.
+    if (!hasRunOfRequest(requestId)) {
+      requests.getAuthorizer().checkIdPrefix(user, requestId);
+    }
     if (!user.isAdministrator()
         && access.readLatest(state.getJobs()::getRuns).stream()
             .map(Run::spec)

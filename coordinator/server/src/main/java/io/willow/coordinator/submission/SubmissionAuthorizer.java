@@ -2,12 +2,14 @@ package io.willow.coordinator.submission;
 
 import io.willow.api.ApiException;
 import io.willow.api.QueueStatus;
+import io.willow.api.UserInfo;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.access.LocationAuthorizer;
 import io.willow.coordinator.access.Privileges;
 import io.willow.coordinator.catalog.CatalogManager;
 import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.request.JobErrors;
+import io.willow.coordinator.state.AccessControl;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Identity;
@@ -40,7 +42,9 @@ public record SubmissionAuthorizer(
 
   private record Requirement(String target, Privilege privilege, Securable securable) {}
 
-  void checkQueue(RunSpec run) {
+  /** Checks the run's id and queue. */
+  void checkRun(RunSpec run) {
+    checkIdPrefix(run.owner(), run.id());
     String queue = run.scheduling().queue();
     if (!run.owner().isAdministrator() && !queue.equals(QueueStatus.DEFAULT_NAME)) {
       access.commit(new Command.Barrier());
@@ -49,6 +53,25 @@ public record SubmissionAuthorizer(
       } catch (WillowException e) {
         throw JobErrors.toException(e);
       }
+    }
+  }
+
+  /**
+   * An id of the form {@code NAME:...} belongs to that user or role, so nobody else can take it.
+   */
+  void checkIdPrefix(Identity user, String runId) {
+    int separatorIndex = runId.indexOf(':');
+    if (separatorIndex <= 0 || user.isAdministrator()) {
+      return;
+    }
+    String prefix = runId.substring(0, separatorIndex);
+    AccessControl control = access.readLatest(state::getAccessControl);
+    if ((prefix.equals(UserInfo.ADMINISTRATOR) || control.hasPrincipal(prefix))
+        && !control.isMember(user.userName(), prefix)) {
+      throw new ApiException(
+          ApiException.Kind.FORBIDDEN,
+          "Permission denied: run ids that start with '%1$s:' are reserved for %1$s"
+              .formatted(prefix));
     }
   }
 
@@ -107,14 +130,14 @@ public record SubmissionAuthorizer(
             .map(SubmissionAuthorizer::deriveRequirement)
             .filter(needed -> !privileges.hasPrivilege(needed.privilege, needed.securable))
             .toList();
-    Set<String> outsideTables = listOutsideTables(privileges, unmet);
+    Set<String> externalTables = listExternalTables(privileges, unmet);
     List<Boolean> existences =
         access.mapOnLoop(
             unmet,
             TARGETS_PER_TURN,
             needed ->
                 exists(needed)
-                    || (outsideTables.contains(needed.target) && !mayOwn(privileges, needed)));
+                    || (externalTables.contains(needed.target) && !mayOwn(privileges, needed)));
     for (int index = 0; index < unmet.size(); index++) {
       Requirement needed = unmet.get(index);
       // An earlier job of the user may create the object, whose owner the user then is.
@@ -153,7 +176,7 @@ public record SubmissionAuthorizer(
   }
 
   /** Lists the external databases in which the user could create a table of {@code unmet}. */
-  private Set<String> listOutsideTables(Privileges privileges, List<Requirement> unmet) {
+  private Set<String> listExternalTables(Privileges privileges, List<Requirement> unmet) {
     Map<String, ExternalCatalog> catalogsByDatabase = new HashMap<>();
     for (Requirement needed : unmet) {
       if (needed.securable.equals(Securable.ofTable(needed.target))

@@ -247,7 +247,7 @@ class ClusterSimulationTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"NONE", "SKIP_OUTSIDE_FENCE", "SKIP_STAGED_FILES"})
+      names = {"NONE", "SKIP_EXTERNAL_FENCE", "SKIP_STAGED_FILES"})
   void detectsProtocolBug(ProtocolBug bug) {
     assertThat(LongStream.range(0, 300).anyMatch(seed -> findViolation(seed, bug).isPresent()))
         .isTrue();

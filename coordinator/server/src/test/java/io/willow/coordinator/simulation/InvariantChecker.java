@@ -92,7 +92,7 @@ final class InvariantChecker implements StateListener {
     check(endedJobIds.add(job.id()), "job ended twice", job);
     check(allowsFailedJobs || job.getState() != JobState.FAILED, "a fault failed a job", job);
     if (ModelJobs.getOperation(job) == ModelJobs.Operation.PUBLISH) {
-      List<WrittenBlock> files = cluster.outsideCatalog.findCommit(job.id());
+      List<WrittenBlock> files = cluster.externalCatalog.findCommit(job.id());
       check(
           (files != null) == (job.getState() == JobState.COMMITTED),
           "a job's outcome differs from the outside catalog",

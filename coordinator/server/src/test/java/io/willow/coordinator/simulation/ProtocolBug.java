@@ -16,7 +16,7 @@ enum ProtocolBug {
   /** Parts of a task are combined although they numbered their rows differently. */
   IGNORE_ROW_ORDER,
   /** Recovery reads the outside catalog, but lets an earlier attempt still succeed. */
-  SKIP_OUTSIDE_FENCE,
+  SKIP_EXTERNAL_FENCE,
   /** Recovery finds the commit record of a directory, but does not apply it. */
   SKIP_STAGED_FILES
 }

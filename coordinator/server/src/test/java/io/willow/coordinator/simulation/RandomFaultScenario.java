@@ -28,7 +28,7 @@ final class RandomFaultScenario {
   private List<Long> jobsAtLastDiskLoss = List.of();
 
   /** Adds jobs that commit to the outside catalog concurrently. */
-  RandomFaultScenario addOutsideCommits() {
+  RandomFaultScenario addExternalCommits() {
     for (int index = 0; index < 2 * RUN_COUNT; index++) {
       JobSpec job =
           ModelJobs.createSpec(

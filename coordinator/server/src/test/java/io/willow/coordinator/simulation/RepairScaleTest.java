@@ -34,6 +34,21 @@ class RepairScaleTest {
   }
 
   @Test
+  void filesInOneRackAreRepairedBeforeThoseThatOnlyLackAThirdCopy() {
+    SimulatedCluster cluster = SimulatedCluster.createWithRacks(1, 16, 3);
+    cluster.copyMillis = 100;
+    List<BlockId> blockIds = commitFiles(cluster, LOST_FILE_COUNT);
+    cluster.workers.getFirst().crash(Integer.MAX_VALUE);
+    cluster.workers.getFirst().disk.clear();
+    assertThat(cluster.racks.areAllFilesSpread()).isFalse();
+
+    cluster.waitUntil(cluster.racks::areAllFilesSpread, "a file stayed in one rack");
+
+    assertThat(countCopies(cluster)).isLessThan(blockIds.size() * 3 - blockIds.size() / 4);
+    cluster.waitUntil(cluster.checker::isFullyReplicated, "repair did not finish");
+  }
+
+  @Test
   void reportListsOnlyTheRangesOfJobsThatDiffer() {
     SimulatedCluster cluster = SimulatedCluster.createLarge(1, 4);
     SimulatedWorker worker = cluster.workers.getFirst();

@@ -114,7 +114,7 @@ final class SimulatedCatalog {
             state ->
                 state.getValue() && cluster.bug != ProtocolBug.SKIP_STAGED_FILES
                     ? moveFiles(process, jobId)
-                    : state.getValue() || cluster.bug == ProtocolBug.SKIP_OUTSIDE_FENCE
+                    : state.getValue() || cluster.bug == ProtocolBug.SKIP_EXTERNAL_FENCE
                         ? CompletableFuture.completedFuture(state.getValue())
                         : call(process, () -> advanceVersion(state.getKey()))
                             .thenApply(_ -> false));

@@ -45,7 +45,7 @@ final class SimulatedCluster {
   final List<SimulatedNode> nodes = new ArrayList<>();
   final ModelContinuations continuations = new ModelContinuations(this);
   final InvariantChecker checker = new InvariantChecker(this);
-  final SimulatedCatalog outsideCatalog = new SimulatedCatalog(this);
+  final SimulatedCatalog externalCatalog = new SimulatedCatalog(this);
   final SimulatedConsensus consensus = new SimulatedConsensus(this);
   final SimulatedRacks racks = new SimulatedRacks(this);
   private final Map<String, SimulatedWorker> workersById = new HashMap<>();

@@ -77,7 +77,7 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog,
 
   @Override
   public CompletableFuture<Boolean> recoverCommit(Job job, PendingCommit commit, DriverLog log) {
-    return cluster.outsideCatalog.recoverCommit(process, job.id());
+    return cluster.externalCatalog.recoverCommit(process, job.id());
   }
 
   @Override
@@ -88,7 +88,7 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog,
           new UncheckedIOException(new IOException("Stale file handle")));
     }
     hasPlannedQuery |= request.job().spec().target() == null;
-    Committer committer = cluster.outsideCatalog.createCommitter(process, request.job().id());
+    Committer committer = cluster.externalCatalog.createCommitter(process, request.job().id());
     return CompletableFuture.supplyAsync(
         () ->
             cluster.planner == null

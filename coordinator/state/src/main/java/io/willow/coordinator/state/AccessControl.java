@@ -105,7 +105,7 @@ public final class AccessControl {
   }
 
   public Stream<Grant> streamGrants() {
-    return grants.values().stream().flatMap(List::stream);
+    return grants.values().stream().flatMap(List::stream).filter(grant -> !grant.isBinding());
   }
 
   /** Returns every location that a backup operation has named. Each may have all managed tables. */
@@ -157,7 +157,7 @@ public final class AccessControl {
     boolean isValid =
         securable.kind() == Securable.Kind.ROLE
             ? hasRole(securable.name()) && users.hasUser(grant.principal())
-            : hasPrincipal(grant.principal());
+            : hasPrincipal(grant.principal()) || grant.isBinding();
     if (isValid && !listGrants(securable).contains(grant)) {
       grants.put(
           securable, Stream.concat(listGrants(securable).stream(), Stream.of(grant)).toList());

@@ -5,7 +5,7 @@ import io.willow.api.BackupRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A change of the {@link BackupTable} that concerns one operation. */
+/** A change of the {@link BackupTable}. */
 public sealed interface BackupCommand {
   /** Has no effect while an operation runs, or if the request's id is known. */
   record Start(BackupRequest request) implements BackupCommand {}
@@ -20,6 +20,9 @@ public sealed interface BackupCommand {
 
   /** Applies {@code update} if {@code attempt} is the current one of a running operation. */
   record Apply(String operationId, int attempt, Update update) implements BackupCommand {}
+
+  /** Records that the original of this restored cluster will never run again. */
+  record ConfirmRestore() implements BackupCommand {}
 
   sealed interface Update {}
 

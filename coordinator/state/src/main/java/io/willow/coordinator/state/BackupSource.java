@@ -74,7 +74,7 @@ public final class BackupSource {
         && blocks.findNextManifest(lastKey) instanceof Manifest manifest
         && manifest.getJobId() < getNextJobId()) {
       lastKey = manifest.getKey();
-      cost += Manifest.COST + manifest.getFileCount();
+      cost += manifest.getCost();
       if (manifest.id < snapshot.catalog().blocks().nextManifestId()
           && !stagedManifestIds.contains(manifest.id)) {
         manifests.add(manifest.copyWithoutReplicas());

@@ -23,8 +23,9 @@ public final class BackupTable {
       List<BackupOperation> operations,
       long sessionId,
       List<Long> retainedVersionIds,
-      @Nullable Restore restore) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), 0, List.of(), null);
+      @Nullable Restore restore,
+      long unconfirmedRestoreMillis) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), 0, List.of(), null, 0);
   }
 
   private final ClusterState state;
@@ -39,6 +40,7 @@ public final class BackupTable {
 
   private List<Long> retainedVersionIds = List.of();
   private @Nullable Restore restore;
+  private long unconfirmedRestoreMillis;
 
   BackupTable(ClusterState state, ApplySteps steps, StateListener listener) {
     this.state = state;
@@ -81,6 +83,19 @@ public final class BackupTable {
     return restore;
   }
 
+  /**
+   * Returns when this cluster was restored from a backup or started from a copy of another's
+   * directories, or 0 if it was not, or after {@link BackupCommand.ConfirmRestore}. Until then the
+   * original may be running, and using the files outside the cluster that both catalogs name.
+   */
+  public long getUnconfirmedRestoreMillis() {
+    return unconfirmedRestoreMillis;
+  }
+
+  void markRestored(long timeMillis) {
+    unconfirmedRestoreMillis = timeMillis;
+  }
+
   /** Returns whether the cluster has never had a job, and so has neither tables nor blocks. */
   public boolean isClusterUnused() {
     return state.getJobs().getNextJobId() == 1 && restore == null;
@@ -113,6 +128,7 @@ public final class BackupTable {
               running, BackupOperation.State.CANCELLED, running.progress(), null, timeMillis);
         }
       }
+      case BackupCommand.ConfirmRestore _ -> unconfirmedRestoreMillis = 0;
       case BackupCommand.Apply apply -> {
         if (isCurrentAttempt(apply.operationId(), apply.attempt())) {
           applyUpdate(requireNonNull(findRunning()), apply.update(), timeMillis);
@@ -209,21 +225,25 @@ public final class BackupTable {
           restore = null;
           state.installBackup(
               blobs.readSnapshot(finish.blobIds()), finish.jobs().failure(), timeMillis);
+          // The steps that fail these jobs have not run yet.
+          BackupOperation.Progress progress =
+              finish.progress().withUnfinishedJobCount(state.getJobs().getUnfinishedJobCount());
           steps.deferStep(
               () ->
                   endOperation(
-                      running,
-                      BackupOperation.State.SUCCEEDED,
-                      finish.progress(),
-                      null,
-                      timeMillis));
+                      running, BackupOperation.State.SUCCEEDED, progress, null, timeMillis));
         }
       }
     }
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(List.copyOf(operations.values()), sessionId, retainedVersionIds, restore);
+    return new Snapshot(
+        List.copyOf(operations.values()),
+        sessionId,
+        retainedVersionIds,
+        restore,
+        unconfirmedRestoreMillis);
   }
 
   void restoreSnapshot(Snapshot snapshot) {
@@ -232,5 +252,6 @@ public final class BackupTable {
     sessionId = snapshot.sessionId();
     retainedVersionIds = snapshot.retainedVersionIds();
     restore = snapshot.restore();
+    unconfirmedRestoreMillis = snapshot.unconfirmedRestoreMillis();
   }
 }

@@ -106,6 +106,10 @@ public final class BlockCatalog {
     return manifests.isEmpty() ? -1 : nextManifestId - 1;
   }
 
+  List<Manifest> listJobManifests(long jobId) {
+    return manifests.listManifests(jobId);
+  }
+
   /** Returns the first manifest after {@code key}, or null. */
   @Nullable Manifest findNextManifest(Key key) {
     for (Manifest manifest : manifests.listManifests(key.jobId())) {

@@ -358,6 +358,7 @@ public final class ClusterState {
 
   private void failRestoredJobs(
       Command.FailRestoredJobs fail, String otherReason, long timeMillis) {
+    backups.markRestored(timeMillis);
     steps.deferForEach(fail.writerIds().iterator(), jobId -> failRestoredWriter(jobId, timeMillis));
     JobOutcome outcome = JobOutcome.ofError(JobState.FAILED, otherReason);
     steps.deferForEach(
@@ -400,7 +401,7 @@ public final class ClusterState {
     }
     spec.listTargets().stream()
         .filter(name -> catalog.findTable(name) == null)
-        .forEach(catalog.getLocations()::addOutsideChange);
+        .forEach(catalog.getLocations()::addExternalChange);
     catalog.removePendingCommit(command.jobId());
     jobs.endJob(command.jobId(), command.outcome(), timeMillis);
   }

@@ -18,8 +18,8 @@ public final class Manifest {
   /** Bounds a log entry, and a step of any walk over files on the event loop. */
   public static final int MAX_FILE_COUNT = 4096;
 
-  /** What reading or keeping a manifest costs, as a number of files. */
-  static final int COST = 32;
+  /** What reading or keeping a manifest costs besides its files, as a number of files. */
+  private static final int BASE_COST = 32;
 
   private static final int WORDS_PER_FILE = 4;
   private static final int INITIAL_REPLICA_SLOTS = 3;
@@ -137,6 +137,11 @@ public final class Manifest {
 
   public long getJobId() {
     return jobId;
+  }
+
+  /** Returns what reading or keeping this manifest costs, as a number of files. */
+  public int getCost() {
+    return BASE_COST + getFileCount();
   }
 
   public int getFileCount() {

@@ -45,7 +45,7 @@ public final class ManifestCursor {
         return false;
       }
       visitor.accept(next);
-      cost += Manifest.COST + next.getFileCount();
+      cost += next.getCost();
       last = next.getKey();
     }
     return true;

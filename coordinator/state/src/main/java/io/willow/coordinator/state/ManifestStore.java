@@ -96,8 +96,7 @@ final class ManifestStore {
       return cached.manifests();
     }
     List<Manifest> manifests = listManifestIds(jobId).stream().map(this::getManifest).toList();
-    int cost =
-        manifests.stream().mapToInt(manifest -> Manifest.COST + manifest.getFileCount()).sum();
+    int cost = manifests.stream().mapToInt(Manifest::getCost).sum();
     cachedJobs.put(jobId, new CachedJob(manifests, cost));
     for (cachedCost += cost; cachedCost > MAX_CACHED_FILES && cachedJobs.size() > 1; ) {
       cachedCost -= cachedJobs.pollFirstEntry().getValue().cost();

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * event loop only queues each change, and the next lookup indexes it. Thread-safe.
  */
 public final class TableLocations {
-  private static final int MAX_OUTSIDE_CHANGES = 100_000;
+  private static final int MAX_EXTERNAL_CHANGES = 100_000;
 
   private final Object queueLock = new Object();
 
@@ -30,7 +30,7 @@ public final class TableLocations {
 
   /** Null while nobody follows the changes. */
   @GuardedBy("queueLock")
-  private @Nullable Set<String> outsideChanges;
+  private @Nullable Set<String> externalChanges;
 
   @GuardedBy("this")
   private final TableLocationIndex index = new TableLocationIndex();
@@ -79,21 +79,21 @@ public final class TableLocations {
   }
 
   /** Records that a job may have changed {@code name} in an external catalog. */
-  void addOutsideChange(String name) {
+  void addExternalChange(String name) {
     synchronized (queueLock) {
-      if (outsideChanges != null
-          && outsideChanges.add(name)
-          && outsideChanges.size() > MAX_OUTSIDE_CHANGES) {
-        outsideChanges = null;
+      if (externalChanges != null
+          && externalChanges.add(name)
+          && externalChanges.size() > MAX_EXTERNAL_CHANGES) {
+        externalChanges = null;
       }
     }
   }
 
   /** Returns the names since the previous call, or null if any name may have changed. */
-  public @Nullable Set<String> takeOutsideChanges() {
+  public @Nullable Set<String> takeExternalChanges() {
     synchronized (queueLock) {
-      Set<String> names = outsideChanges;
-      outsideChanges = new HashSet<>();
+      Set<String> names = externalChanges;
+      externalChanges = new HashSet<>();
       return names;
     }
   }

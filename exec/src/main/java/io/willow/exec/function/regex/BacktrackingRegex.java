@@ -4,6 +4,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.exec.function.runtime.Invocation;
 import io.willow.exec.function.runtime.RowException;
 import io.willow.exec.function.runtime.Utf8;
+import io.willow.memory.NativeMemory;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -101,6 +102,12 @@ final class BacktrackingRegex implements Regex {
       offsets = new int[byteCount + 1];
       for (int offset = 0; offset < byteCount; ) {
         int next = Utf8.findNextCharacter(data, byteCount, offset);
+        if (NativeMemory.getByte(data + offset) >= 0) {
+          characters[length] = (char) NativeMemory.getByte(data + offset);
+          offsets[length++] = offset;
+          offset = next;
+          continue;
+        }
         int codePoint = Utf8.readCodePoint(data + offset, next - offset);
         boolean isValid =
             Character.isValidCodePoint(codePoint)

@@ -44,10 +44,23 @@ public final class Utf8 {
       return length;
     }
     int count = 0;
-    for (int offset = 0; offset < length; offset += getDeclaredLength(data + offset)) {
-      count++;
+    for (int offset = 0; offset < length; ) {
+      int asciiCount = countLeadingAscii(data, length, offset);
+      offset += asciiCount > 0 ? asciiCount : getDeclaredLength(data + offset);
+      count += Math.max(1, asciiCount);
     }
     return count;
+  }
+
+  /** Returns how many of the next bytes, up to 8, are ASCII. {@code offset} is in the string. */
+  private static int countLeadingAscii(long data, int length, int offset) {
+    if (length < Long.BYTES) {
+      return ~NativeMemory.getByte(data + offset) >>> 31;
+    }
+    int start = Math.min(offset, length - Long.BYTES);
+    long highBits =
+        (NativeMemory.getLong(data + start) & HIGH_BITS) >>> (Byte.SIZE * (offset - start));
+    return Math.min(Long.numberOfTrailingZeros(highBits) >>> 3, length - offset);
   }
 
   /**
@@ -66,8 +79,9 @@ public final class Utf8 {
       return true;
     }
     for (int offset = 0; offset < length; ) {
-      if (NativeMemory.getByte(data + offset) >= 0) {
-        offset++;
+      int asciiCount = countLeadingAscii(data, length, offset);
+      if (asciiCount > 0) {
+        offset += asciiCount;
         continue;
       }
       int byteCount = getDeclaredLength(data + offset);

@@ -32,8 +32,19 @@ public final class SelectKernels {
   /** Selects the rows whose comparison has one of the {@code outcomes}. */
   static int selectCompared(PhysicalType type, int outcomes, long leftValues, long leftIndexes,
       long rightValues, long rightIndexes, long rows, int count, long selected) {
+    // Two outcomes are the negation of the third, and GREATER is LESS with swapped operands.
+    int negation = Integer.bitCount(outcomes) - 1;
+    int outcome = negation == 0 ? outcomes : outcomes ^ ANY;
     return switch (type) {
-<#list keyTypes + wideTypes as type>
+<#list keyTypes as type>
+      case ${type.name} -> switch (outcome) {
+        case EQUAL -> selectEqual${type.name?capitalize}(negation, leftValues, leftIndexes, rightValues, rightIndexes, rows, count, selected);
+        case LESS -> selectLess${type.name?capitalize}(negation, leftValues, leftIndexes, rightValues, rightIndexes, rows, count, selected);
+        case GREATER -> selectLess${type.name?capitalize}(negation, rightValues, rightIndexes, leftValues, leftIndexes, rows, count, selected);
+        default -> throw new IllegalArgumentException("outcomes must have one or two bits, but is " + outcomes);
+      };
+</#list>
+<#list wideTypes as type>
       case ${type.name} -> compare${type.name?capitalize}(outcomes, leftValues, leftIndexes, rightValues, rightIndexes, rows, count, selected);
 </#list>
     };
@@ -83,7 +94,29 @@ public final class SelectKernels {
     long difference = left - right;
     return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >>> 63);
   }
-<#list keyTypes + wideTypes as type>
+<#list keyTypes as type>
+  <#list ["Equal", "Less"] as outcome>
+
+  private static int select${outcome}${type.name?capitalize}(int negation, long leftValues, long leftIndexes,
+      long rightValues, long rightIndexes, long rows, int count, long selected) {
+    int selectedCount = 0;
+    for (int i = 0; i < count; i++) {
+      long left = ${type.key}(leftValues + ${type.width}L * Selection.get(leftIndexes, i));
+      long right = ${type.key}(rightValues + ${type.width}L * Selection.get(rightIndexes, i));
+      Selection.set(selected, selectedCount, Selection.get(rows, i));
+    <#if outcome == "Equal">
+      selectedCount += (Long.numberOfLeadingZeros(left ^ right) >>> 6) ^ negation;
+    <#elseif type.name == "BOOLEAN" || type.name == "INT32">
+      selectedCount += (int) ((left - right) >>> 63) ^ negation;
+    <#else>
+      selectedCount += getLessBit(left, right) ^ negation;
+    </#if>
+    }
+    return selectedCount;
+  }
+  </#list>
+</#list>
+<#list wideTypes as type>
 
   private static int compare${type.name?capitalize}(int outcomes, long leftValues, long leftIndexes,
       long rightValues, long rightIndexes, long rows, int count, long selected) {
@@ -92,9 +125,9 @@ public final class SelectKernels {
   </#if>
     int selectedCount = 0;
     for (int i = 0; i < count; i++) {
-      long left = ${type.key!}(leftValues + ${type.width}L * Selection.get(leftIndexes, i));
-      long right = ${type.key!}(rightValues + ${type.width}L * Selection.get(rightIndexes, i));
-      int sign = ${type.compare!"getLessBit(right, left) - getLessBit(left, right)"};
+      long left = leftValues + ${type.width}L * Selection.get(leftIndexes, i);
+      long right = rightValues + ${type.width}L * Selection.get(rightIndexes, i);
+      int sign = ${type.compare};
       Selection.set(selected, selectedCount, Selection.get(rows, i));
       selectedCount += (outcomes >>> (sign + 1)) & 1;
     }

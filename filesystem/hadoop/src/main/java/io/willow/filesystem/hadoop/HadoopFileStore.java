@@ -195,21 +195,20 @@ public final class HadoopFileStore implements FileStore {
     finishPermits.acquireUninterruptibly();
     finishPermits.release();
     return clients.callWithRetries(
-        location, client -> new HdfsOutputFile(clients, client, location, finishPermits));
+        location, _ -> new HdfsOutputFile(clients, location, finishPermits));
   }
 
   @Override
   public boolean writeIfAbsent(String text, byte[] content) throws IOException {
     HdfsLocation location = namespaces.parseAllowedLocation(text);
     try (HdfsOutputFile file =
-        clients.callWithRetries(location, client -> writeContent(client, location, content))) {
+        clients.callWithRetries(location, _ -> writeContent(location, content))) {
       return file.publishIfAbsent();
     }
   }
 
-  private HdfsOutputFile writeContent(DFSClient client, HdfsLocation location, byte[] content)
-      throws IOException {
-    HdfsOutputFile file = new HdfsOutputFile(clients, client, location, finishPermits);
+  private HdfsOutputFile writeContent(HdfsLocation location, byte[] content) throws IOException {
+    HdfsOutputFile file = new HdfsOutputFile(clients, location, finishPermits);
     try {
       file.write(ByteBuffer.wrap(content), content.length);
       file.complete();

@@ -5,12 +5,14 @@ import io.willow.columnar.WillowException;
 import io.willow.memory.MemoryConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys.Failover;
 
 /** Builds the configuration of Hadoop's client from a node's. */
 final class HadoopSettings {
@@ -19,6 +21,9 @@ final class HadoopSettings {
 
   /** A task's open file, its file that waits to be finished, and one that is being finished. */
   private static final int STREAMS_PER_WRITER = 3;
+
+  /** After a longer outage a stream fails, and its task runs again. */
+  private static final long MAX_STREAM_FAILOVER_SECONDS = 120;
 
   private HadoopSettings() {}
 
@@ -58,6 +63,20 @@ final class HadoopSettings {
       // An observer NameNode would otherwise answer without other processes' commits.
       configuration.set("dfs.client.failover.observer.auto-msync-period." + nameservice, "0ms");
     }
+    return configuration;
+  }
+
+  /**
+   * Returns the configuration of output streams. Hadoop's own thread sends their requests, which
+   * Willow cannot repeat, so they try the NameNodes about once a second during a failover.
+   */
+  static Configuration createStreamConfiguration(Configuration base, Duration retryTimeout) {
+    Configuration configuration = new Configuration(base);
+    configuration.setLong(
+        Failover.MAX_ATTEMPTS_KEY,
+        base.getInt(Failover.MAX_ATTEMPTS_KEY, 0)
+            + Math.min(retryTimeout.toSeconds(), MAX_STREAM_FAILOVER_SECONDS));
+    configuration.setInt(Failover.SLEEPTIME_MAX_KEY, 1000);
     return configuration;
   }
 

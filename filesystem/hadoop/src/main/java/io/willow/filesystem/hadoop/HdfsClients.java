@@ -35,10 +35,12 @@ final class HdfsClients {
 
   private final StoreContext context;
   private final Configuration configuration;
+  private final Configuration streamConfiguration;
   private final HdfsNamespaces namespaces;
   private final KerberosLogin login;
   private final RetryPolicy retryPolicy;
   private final Map<String, DFSClient> clientsByAuthority = new HashMap<>();
+  private final Map<String, DFSClient> streamClientsByAuthority = new HashMap<>();
 
   HdfsClients(StoreContext context, Configuration configuration, HdfsNamespaces namespaces) {
     this.context = context;
@@ -46,6 +48,8 @@ final class HdfsClients {
     this.namespaces = namespaces;
     login = new KerberosLogin(context.getConfiguration(), configuration);
     retryPolicy = new RetryPolicy(context, "HDFS", "hdfs.retry-timeout-seconds");
+    streamConfiguration =
+        HadoopSettings.createStreamConfiguration(configuration, retryPolicy.getTimeout());
   }
 
   /** Hadoop finds its services and resources through the thread's class loader. */
@@ -85,13 +89,28 @@ final class HdfsClients {
     return callWithRetries(location, _ -> UserGroupInformation.getLoginUser().getShortUserName());
   }
 
-  private synchronized DFSClient getClient(HdfsLocation location) throws IOException {
+  /** Returns the client that creates output streams. Only within a {@link Call}. */
+  DFSClient getStreamClient(HdfsLocation location) throws IOException {
+    // The stream client would wait for a wrong address as for a failover.
+    if (!context.isEndpointVerified()) {
+      getClient(location).getFileInfo("/");
+    }
+    return getClient(location, streamClientsByAuthority, streamConfiguration);
+  }
+
+  private DFSClient getClient(HdfsLocation location) throws IOException {
+    return getClient(location, clientsByAuthority, configuration);
+  }
+
+  private synchronized DFSClient getClient(
+      HdfsLocation location, Map<String, DFSClient> clients, Configuration clientConfiguration)
+      throws IOException {
     String authority = namespaces.canonicalizeAuthority(location.authority());
     login.ensureLoggedIn();
-    if (!clientsByAuthority.containsKey(authority)) {
+    if (!clients.containsKey(authority)) {
       try {
-        clientsByAuthority.put(
-            authority, new DFSClient(URI.create("hdfs://" + authority), configuration));
+        clients.put(
+            authority, new DFSClient(URI.create("hdfs://" + authority), clientConfiguration));
       } catch (IllegalArgumentException e) {
         throw new IOException(
             "%s is neither a nameservice in HADOOP_CONF_DIR nor a known host: %s"
@@ -99,7 +118,7 @@ final class HdfsClients {
             e);
       }
     }
-    return requireNonNull(clientsByAuthority.get(authority));
+    return requireNonNull(clients.get(authority));
   }
 
   private @Nullable WillowException findPermanentError(HdfsLocation location, IOException failure) {

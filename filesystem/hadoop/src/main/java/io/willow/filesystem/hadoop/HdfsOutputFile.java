@@ -29,6 +29,7 @@ final class HdfsOutputFile implements OutputFile {
       EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK, CreateFlag.SHOULD_REPLICATE);
 
   private final HdfsClients clients;
+  private final DFSClient streamClient;
   private final HdfsLocation location;
   private final String temporaryPath;
   private final long inodeId;
@@ -39,28 +40,28 @@ final class HdfsOutputFile implements OutputFile {
   private boolean isComplete;
   private boolean isPublished;
 
-  /** Repeats no request, so the caller repeats the construction after an I/O error. */
-  HdfsOutputFile(
-      HdfsClients clients, DFSClient client, HdfsLocation location, Semaphore finishPermits)
+  /** Runs within a call of {@code clients}, which repeats the construction after an I/O error. */
+  HdfsOutputFile(HdfsClients clients, HdfsLocation location, Semaphore finishPermits)
       throws IOException {
     this.clients = clients;
     this.location = location;
     this.finishPermits = finishPermits;
     temporaryPath = location.getParent().resolveChild("." + UUID.randomUUID()).path();
+    streamClient = clients.getStreamClient(location);
     DFSOutputStream created;
     try {
-      created = createStream(client, temporaryPath, /* createsParent= */ false);
+      created = createStream(streamClient, temporaryPath, /* createsParent= */ false);
     } catch (FileNotFoundException _) {
       // A directory that a file's creation adds has its parent's mode instead of the umask's. That
       // suits only hidden ones, which whoever may replace a table's files must be able to delete.
-      client.mkdirs(
+      streamClient.mkdirs(
           location.getVisibleAncestor().getAbsolutePath(),
           /* permission= */ null,
           /* createParent= */ true);
-      created = createStream(client, temporaryPath, /* createsParent= */ true);
+      created = createStream(streamClient, temporaryPath, /* createsParent= */ true);
     }
     inodeId = created.getFileId();
-    stream = client.createWrappedOutputStream(created, /* statistics= */ null);
+    stream = streamClient.createWrappedOutputStream(created, /* statistics= */ null);
   }
 
   private static DFSOutputStream createStream(DFSClient client, String path, boolean createsParent)
@@ -106,11 +107,11 @@ final class HdfsOutputFile implements OutputFile {
     try {
       clients.callOnce(
           location,
-          client -> {
+          _ -> {
             stream.close();
             isComplete = true;
             // Closing ignores a ClosedChannelException, and can so return without the last bytes.
-            if (!(client.getFileInfo(temporaryPath) instanceof HdfsFileStatus status)
+            if (!(streamClient.getFileInfo(temporaryPath) instanceof HdfsFileStatus status)
                 || status.getLen() != length) {
               throw new IOException(location + " does not have the " + length + " written bytes");
             }

@@ -148,6 +148,8 @@ public final class HdfsServers {
   /** Returns the text after {@code ok}. */
   private String executeCommand(List<String> words) throws Exception {
     switch (words.getFirst()) {
+      case "deactivate" -> cluster.transitionToStandby(activeIndex);
+      case "activate" -> cluster.transitionToActive(activeIndex);
       case "failover" -> {
         cluster.transitionToStandby(activeIndex);
         activeIndex = 1 - activeIndex;

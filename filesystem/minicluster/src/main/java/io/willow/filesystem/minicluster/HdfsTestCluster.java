@@ -109,6 +109,15 @@ public final class HdfsTestCluster implements AutoCloseable {
     executeCommand("failover");
   }
 
+  /** Leaves both NameNodes in standby, until {@link #reactivateNameNode}. */
+  public void deactivateNameNode() {
+    executeCommand("deactivate");
+  }
+
+  public void reactivateNameNode() {
+    executeCommand("activate");
+  }
+
   /** Stops the active NameNode, activates the other, and starts the first again as the standby. */
   public void restartActiveNameNode() {
     executeCommand("restart-active");

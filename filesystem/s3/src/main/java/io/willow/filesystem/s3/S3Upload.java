@@ -48,8 +48,8 @@ final class S3Upload implements OutputFile {
   private final S3Client client;
   private final String location;
   private final String target;
-  private final Path spoolPath;
-  private final LocalOutputFile spool;
+  private final Path bufferPath;
+  private final LocalOutputFile spillableBuffer;
   private final ExecutorService uploads = Executors.newVirtualThreadPerTaskExecutor();
   private final CRC32C partChecksum = new CRC32C();
 
@@ -68,8 +68,8 @@ final class S3Upload implements OutputFile {
     this.target = target;
     this.client = client;
     this.location = location;
-    spoolPath = Path.of(System.getProperty("java.io.tmpdir"), "upload-" + UUID.randomUUID());
-    spool = new LocalOutputFile(spoolPath);
+    bufferPath = Path.of(System.getProperty("java.io.tmpdir"), "upload-" + UUID.randomUUID());
+    spillableBuffer = new LocalOutputFile(bufferPath);
   }
 
   @Override
@@ -78,7 +78,7 @@ final class S3Upload implements OutputFile {
       startPart();
     }
     partChecksum.update(buffer.slice(buffer.position(), byteCount));
-    spool.write(buffer, byteCount);
+    spillableBuffer.write(buffer, byteCount);
     length += byteCount;
   }
 
@@ -118,7 +118,7 @@ final class S3Upload implements OutputFile {
 
   private void copyRange(long start, long end, OutputStream output) throws IOException {
     byte[] buffer = new byte[COPY_BYTES];
-    try (InputStream input = Files.newInputStream(spoolPath)) {
+    try (InputStream input = Files.newInputStream(bufferPath)) {
       input.skipNBytes(start);
       for (long position = start; position < end; position += COPY_BYTES) {
         int count = input.readNBytes(buffer, 0, (int) Math.min(COPY_BYTES, end - position));
@@ -198,7 +198,7 @@ final class S3Upload implements OutputFile {
   @Override
   public void close() throws IOException {
     uploads.shutdownNow();
-    spool.close();
+    spillableBuffer.close();
     if (!isFinished && uploadId != null && uploadId.state() == Future.State.SUCCESS) {
       S3Request abortion = new PendingUpload(target, uploadId.resultNow(), "").createAbortion();
       // The cause may be an outage, which the task need not wait for.

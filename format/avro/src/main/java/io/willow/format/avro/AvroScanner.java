@@ -17,7 +17,7 @@ import io.willow.format.MalformedDataException;
 import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
 import io.willow.format.buffer.BufferAllocator;
-import io.willow.format.buffer.GrantRefusedException;
+import io.willow.format.buffer.GrantDeniedException;
 import io.willow.memory.Scratch;
 import io.willow.memory.ScratchExhaustedException;
 import io.willow.plan.file.FileFormat;
@@ -118,7 +118,7 @@ final class AvroScanner {
               .scanRows(filter);
         }
       }
-    } catch (GrantRefusedException _) {
+    } catch (GrantDeniedException _) {
       throw new MalformedDataException(
           "decompressing a block needs a window above the limit of 2 MB; write it with a lower level or smaller blocks");
     }

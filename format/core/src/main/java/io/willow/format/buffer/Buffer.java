@@ -64,7 +64,7 @@ public final class Buffer {
     try {
       ensureCapacity(bytes, retainedBytes);
       return true;
-    } catch (GrantRefusedException _) {
+    } catch (GrantDeniedException _) {
       return false;
     }
   }

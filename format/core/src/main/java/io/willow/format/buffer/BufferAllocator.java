@@ -26,7 +26,7 @@ public final class BufferAllocator implements AutoCloseable {
    * Creates an allocator of pool pages.
    *
    * @param overflow supplies the memory when a grant is refused; if null, the refusal is thrown as
-   *     {@link GrantRefusedException}
+   *     {@link GrantDeniedException}
    */
   public BufferAllocator(Reservation reservation, @Nullable Scratch overflow) {
     this(reservation, true, overflow, null);
@@ -89,7 +89,7 @@ public final class BufferAllocator implements AutoCloseable {
       return arena.allocate(bytes + PADDING_BYTES, Scratch.ALIGNMENT).address();
     }
     if (overflow == null) {
-      throw new GrantRefusedException();
+      throw new GrantDeniedException();
     }
     return overflow.allocate(bytes);
   }

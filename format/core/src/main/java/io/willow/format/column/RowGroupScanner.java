@@ -4,7 +4,7 @@ import io.willow.columnar.DataType;
 import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
 import io.willow.format.buffer.BufferAllocator;
-import io.willow.format.buffer.GrantRefusedException;
+import io.willow.format.buffer.GrantDeniedException;
 import io.willow.format.buffer.PagedBytes;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  *
  * <p>Normally all columns are decoded side by side, which takes a page and a dictionary of each. If
  * that memory is refused or revoked, the scan keeps only its row number. It tries again with large
- * pages streamed, and finally <em>spools</em> the next rows: it decodes one column at a time into
+ * pages streamed, and finally <em>buffers</em> the next rows: it decodes one column at a time into
  * spillable pages and forms batches from those.
  */
 public final class RowGroupScanner {
@@ -29,14 +29,14 @@ public final class RowGroupScanner {
   /** Up to this size, a page is no larger than the state for streaming it. */
   private static final int SMALL_WHOLE_PAGE_BYTES = 2 << 20;
 
-  /** A spool of about this size usually stays in the pool. */
-  private static final int MIN_SPOOL_BYTES = 12 << 20;
+  /** A buffer of about this size usually stays in the pool. */
+  private static final int MIN_BUFFER_BYTES = 12 << 20;
 
   /** Each range decodes its way to its first row, so their number is bounded. */
-  private static final int MAX_SPOOL_RANGES = 32;
+  private static final int MAX_BUFFER_RANGES = 32;
 
   /** The storage for one range of rows, whose columns have {@code partCount} parts in all. */
-  private record Spool(
+  private record Buffer(
       PagedBytes values,
       PagedBytes dictionaries,
       BufferAllocator windows,
@@ -72,13 +72,14 @@ public final class RowGroupScanner {
     while (assembler.nextRow() < assembler.getEndRow()) {
       // An attempt that decoded and evicted much in vain is repeated only with more memory.
       boolean mayFit =
-          refusedAtBytes <= MIN_SPOOL_BYTES
+          refusedAtBytes <= MIN_BUFFER_BYTES
               || context.task().estimateGrantableBytes() > 2 * refusedAtBytes;
       if (!mayFit
           || (!tryScanDirectly(getPreferredWholePageBytes())
               && !(rowGroup.mayHavePagesAbove(SMALL_WHOLE_PAGE_BYTES)
                   && tryScanDirectly(SMALL_WHOLE_PAGE_BYTES)))) {
-        scanThroughSpool(Math.min(assembler.getEndRow() - assembler.nextRow(), getSpoolRowCount()));
+        scanThroughBuffer(
+            Math.min(assembler.getEndRow() - assembler.nextRow(), getBufferRowCount()));
       }
     }
   }
@@ -94,11 +95,11 @@ public final class RowGroupScanner {
         : Math.clamp(maxBytes, SMALL_WHOLE_PAGE_BYTES, FAST_WHOLE_PAGE_BYTES);
   }
 
-  private long getSpoolRowCount() {
+  private long getBufferRowCount() {
     long decodedBytes = rowGroup.estimateDecodedBytes();
-    long targetBytes = Math.max(MIN_SPOOL_BYTES, context.task().estimateGrantableBytes() / 3);
+    long targetBytes = Math.max(MIN_BUFFER_BYTES, context.task().estimateGrantableBytes() / 3);
     return Math.ceilDiv(
-        rowGroup.getRowCount(), Math.clamp(decodedBytes / targetBytes, 1, MAX_SPOOL_RANGES));
+        rowGroup.getRowCount(), Math.clamp(decodedBytes / targetBytes, 1, MAX_BUFFER_RANGES));
   }
 
   /** Returns true at the end of the row group, and false when memory is refused or revoked. */
@@ -116,7 +117,7 @@ public final class RowGroupScanner {
         assembler.pushBatch(readers, rowGroup.getRowCount());
         context.task().safePoint();
       }
-    } catch (GrantRefusedException _) {
+    } catch (GrantDeniedException _) {
       // The assembler has counted exactly the rows that it pushed or filtered out.
     }
     if (assembler.nextRow() == assembler.getEndRow()) {
@@ -128,24 +129,24 @@ public final class RowGroupScanner {
     return false;
   }
 
-  private void scanThroughSpool(long rowCount) {
+  private void scanThroughBuffer(long rowCount) {
     long endRow = assembler.nextRow() + rowCount;
     List<List<DataType>> partTypes = rowGroup.splitColumnTypes();
     int partCount = partTypes.stream().mapToInt(List::size).sum();
     // Refilling a window may load a whole page, so wide tables get small pages.
     int pageBytes = Math.min(2 * getWindowBytes(partCount), context.task().pageBytes());
-    try (Reservation spoolReservation = context.task().newReservation("scan spool", pageBytes);
-        PagedBytes values = new PagedBytes(spoolReservation, pageBytes);
-        PagedBytes dictionaries = new PagedBytes(spoolReservation, pageBytes);
+    try (Reservation bufferReservation = context.task().newReservation("scan buffer", pageBytes);
+        PagedBytes values = new PagedBytes(bufferReservation, pageBytes);
+        PagedBytes dictionaries = new PagedBytes(bufferReservation, pageBytes);
         BufferAllocator windows = new BufferAllocator(reservation, null)) {
-      Spool spool = new Spool(values, dictionaries, windows, rowCount, partCount);
-      List<Supplier<ColumnReader>> spooledColumns = new ArrayList<>();
+      Buffer buffer = new Buffer(values, dictionaries, windows, rowCount, partCount);
+      List<Supplier<ColumnReader>> bufferedColumns = new ArrayList<>();
       for (int column = 0; column < columnCount; column++) {
-        spooledColumns.add(spoolColumn(spool, column, partTypes.get(column)));
+        bufferedColumns.add(bufferColumn(buffer, column, partTypes.get(column)));
       }
       // The readers' windows take the memory that decoding no longer needs.
       ColumnReader[] readers =
-          spooledColumns.stream().map(Supplier::get).toArray(ColumnReader[]::new);
+          bufferedColumns.stream().map(Supplier::get).toArray(ColumnReader[]::new);
       while (assembler.nextRow() < Math.min(endRow, assembler.getEndRow())) {
         assembler.pushBatch(readers, endRow);
         context.task().safePoint();
@@ -153,11 +154,11 @@ public final class RowGroupScanner {
     }
   }
 
-  private Supplier<ColumnReader> spoolColumn(Spool spool, int column, List<DataType> partTypes) {
+  private Supplier<ColumnReader> bufferColumn(Buffer buffer, int column, List<DataType> partTypes) {
     List<Supplier<ColumnReader>> parts = new ArrayList<>();
     for (DataType type : partTypes) {
-      parts.add(spoolPart(spool, column, type));
-      spool.dictionaries.close();
+      parts.add(bufferPart(buffer, column, type));
+      buffer.dictionaries.close();
       reservation.releaseUnused();
       context.task().safePoint();
     }
@@ -170,33 +171,33 @@ public final class RowGroupScanner {
    * Buffers that are refused here come from scratch. If that overflows too, the worker reruns the
    * task with a larger one.
    */
-  private Supplier<ColumnReader> spoolPart(Spool spool, int column, DataType type) {
+  private Supplier<ColumnReader> bufferPart(Buffer buffer, int column, DataType type) {
     long columnMark = scratch.mark();
     long overflowBytes = scratch.availableBytes() - context.getBatchBytes();
     Scratch overflow = new Scratch(scratch.allocate(overflowBytes), overflowBytes);
     try (BufferAllocator allocator = new BufferAllocator(reservation, overflow)) {
       ColumnReader reader =
           openColumn(
-              rowGroup.createOpener(allocator, 1, SMALL_WHOLE_PAGE_BYTES, spool.dictionaries),
+              rowGroup.createOpener(allocator, 1, SMALL_WHOLE_PAGE_BYTES, buffer.dictionaries),
               column,
               type);
       if (reader instanceof ConstantReader) {
         return () -> reader;
       }
-      long maxBatchBytes = 2 * context.getBatchBytes() / spool.partCount;
-      SpooledColumn spooled = new SpooledColumn(spool.values, type, spool.rowCount);
-      for (long remainingRows = spool.rowCount; remainingRows > 0; ) {
+      long maxBatchBytes = 2 * context.getBatchBytes() / buffer.partCount;
+      BufferedColumn buffered = new BufferedColumn(buffer.values, type, buffer.rowCount);
+      for (long remainingRows = buffer.rowCount; remainingRows > 0; ) {
         int count =
             reader.prepare((int) Math.min(remainingRows, ColumnReader.STEP_VALUES), scratch);
         long mark = scratch.mark();
-        spooled.appendRows(reader.read(count, scratch), count, scratch);
+        buffered.appendRows(reader.read(count, scratch), count, scratch);
         scratch.release(mark);
         remainingRows -= count;
         context.task().safePoint();
       }
 
       return () ->
-          spooled.openReader(spool.windows, getWindowBytes(spool.partCount), maxBatchBytes);
+          buffered.openReader(buffer.windows, getWindowBytes(buffer.partCount), maxBatchBytes);
     } catch (ScratchExhaustedException failure) {
       throw failure.withSubject("a value of column " + context.columns().field(column).name());
     } finally {
@@ -204,7 +205,7 @@ public final class RowGroupScanner {
     }
   }
 
-  /** Divides the minimum reservation among the windows of the spooled columns. */
+  /** Divides the minimum reservation among the windows of the buffered columns. */
   private int getWindowBytes(int partCount) {
     long bytes = Long.highestOneBit(reservation.minimumBytes() / (2L * partCount));
     return Math.clamp(bytes, Page.MIN_BYTES, context.task().pageBytes());

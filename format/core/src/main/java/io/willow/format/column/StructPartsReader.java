@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * concatenation of its fields' encodings, and so also of the encodings of such parts.
  */
 public record StructPartsReader(DataType type, List<ColumnReader> parts) implements ColumnReader {
-  /** A wide struct is spooled in parts of at least this many leaves. */
+  /** A wide struct is buffered in parts of at least this many leaves. */
   private static final int MIN_PART_LEAVES = 8;
 
   /** The windows of this many parts fit in the workspace of a struct that has several. */

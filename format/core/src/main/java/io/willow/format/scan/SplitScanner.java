@@ -55,7 +55,7 @@ public final class SplitScanner {
       InputCursor cursor,
       int firstSegment,
       Consumer<Batch> sink) {
-    // The spool reserves its page separately.
+    // The buffer reserves its page separately.
     long minimumBytes =
         FileMinimums.getScanBytes(columns.size(), 0) + ScanSplit.getMinimumBytes(splits);
     try (Reservation reservation = task.newReservation("scan", minimumBytes)) {

@@ -1,5 +1,7 @@
 package io.willow.format.table;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
@@ -28,16 +30,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A coordinator's view of table files: schemas and splits. Thread-safe, and needs no pool. */
 public final class FileCatalog {
 
   private static final int MAX_PROFILED_FILES = 32;
+
+  /** The footers of more files are also processed concurrently if they are cached. */
+  private static final int MAX_SEQUENTIAL_FILES = 64;
 
   /** Jobs replace stored files constantly, and the footers of deleted ones would fill the cache. */
   private static final Duration STORED_FOOTER_IDLE_TIMEOUT = Duration.ofMinutes(5);
@@ -49,6 +59,10 @@ public final class FileCatalog {
    * inode and the change time are not part of it, because hosts can disagree on them.
    */
   private record FooterKey(SelfDescribingFormat format, DataFile file, Map<String, Object> inode) {
+    static FooterKey of(TableFile file) {
+      return of((SelfDescribingFormat) Formats.getFormat(file.format()), file.file());
+    }
+
     static FooterKey of(SelfDescribingFormat format, DataFile file) {
       if (file.version().isEmpty() || !file.location().startsWith("/")) {
         return new FooterKey(format, file, Map.of());
@@ -76,6 +90,10 @@ public final class FileCatalog {
                           ? STORED_FOOTER_IDLE_TIMEOUT
                           : ATTACHED_FOOTER_IDLE_TIMEOUT))
           .build();
+
+  /** Jobs that are planned together often scan the same files. A failed read has no result. */
+  private final Map<FooterKey, CompletableFuture<Optional<FileMetadata>>> pendingReads =
+      new ConcurrentHashMap<>();
 
   /** Creates a catalog that reads footers through {@code opener} and caches them by version. */
   public FileCatalog(FileOpener opener) {
@@ -115,7 +133,8 @@ public final class FileCatalog {
   public InferredSchema inspectFile(DataFile file, FileOptions options) {
     return switch (options.getFileFormat()) {
       case SampledFormat format -> getSampler(format).sampleFile(file, options);
-      case SelfDescribingFormat format -> getFooter(format, file).inferSchema(options);
+      case SelfDescribingFormat format ->
+          getFooter(FooterKey.of(format, file)).inferSchema(options);
     };
   }
 
@@ -144,13 +163,13 @@ public final class FileCatalog {
       Schema columns,
       Predicate<List<ColumnStatistics>> mayMatch,
       long targetBytes) {
-    return ConcurrentIo.map(
-            files.stream()
-                .filter(
-                    file ->
-                        mayMatch.test(
-                            HivePartitions.getStatistics(file.partitionValues(), columns))),
-            file -> getFooter(file).splitFile(file, columns, mayMatch))
+    List<TableFile> matching =
+        files.stream()
+            .filter(
+                file ->
+                    mayMatch.test(HivePartitions.getStatistics(file.partitionValues(), columns)))
+            .toList();
+    return mapFooters(matching, (file, footer) -> footer.splitFile(file, columns, mayMatch))
         .flatMap(splits -> mergeAdjacentSplits(splits, targetBytes).stream())
         .toList();
   }
@@ -161,11 +180,11 @@ public final class FileCatalog {
   ColumnProfile profileColumn(List<TableFile> files, Field column, long rowCount) {
     ColumnProfiler profiler = new ColumnProfiler(column.type());
     int sampleCount = Math.min(files.size(), MAX_PROFILED_FILES);
-    ConcurrentIo.map(
-            IntStream.range(0, sampleCount)
-                .mapToObj(
-                    index -> files.get(index * (files.size() - 1) / Math.max(1, sampleCount - 1))),
-            file -> Map.entry(file, getFooter(file)))
+    List<TableFile> sample =
+        IntStream.range(0, sampleCount)
+            .mapToObj(index -> files.get(index * (files.size() - 1) / Math.max(1, sampleCount - 1)))
+            .toList();
+    mapFooters(sample, Map::entry)
         .forEachOrdered(entry -> entry.getValue().profileColumn(entry.getKey(), column, profiler));
     return profiler.createProfile(rowCount);
   }
@@ -197,19 +216,48 @@ public final class FileCatalog {
     return merged;
   }
 
-  private FileMetadata getFooter(TableFile file) {
-    return getFooter((SelfDescribingFormat) Formats.getFormat(file.format()), file.file());
+  /** Maps in order. Using a cached footer costs far less than handing it to another thread. */
+  private <R> Stream<R> mapFooters(
+      List<TableFile> files, BiFunction<TableFile, FileMetadata, R> mapper) {
+    if (files.size() > MAX_SEQUENTIAL_FILES) {
+      return ConcurrentIo.map(files.stream(), file -> mapper.apply(file, getFooter(file)));
+    }
+    List<FooterKey> keys = files.stream().map(FooterKey::of).toList();
+    Map<FooterKey, FileMetadata> found = new HashMap<>(footers.getAllPresent(keys));
+    List<FooterKey> missing = keys.stream().filter(key -> !found.containsKey(key)).toList();
+    if (!missing.isEmpty()) {
+      ConcurrentIo.map(missing.stream(), key -> Map.entry(key, getFooter(key)))
+          .forEachOrdered(entry -> found.put(entry.getKey(), entry.getValue()));
+    }
+    return IntStream.range(0, files.size())
+        .mapToObj(
+            index -> mapper.apply(files.get(index), requireNonNull(found.get(keys.get(index)))));
   }
 
-  private FileMetadata getFooter(SelfDescribingFormat format, DataFile file) {
-    // Loading inside the cache would block the readers of other files in the same hash bucket.
-    FooterKey key = FooterKey.of(format, file);
+  private FileMetadata getFooter(TableFile file) {
+    return getFooter(FooterKey.of(file));
+  }
+
+  /** Loading inside the cache would block the readers of other files in the same hash bucket. */
+  private FileMetadata getFooter(FooterKey key) {
     FileMetadata footer = footers.getIfPresent(key);
-    if (footer == null) {
-      footer = readFooter(format, file);
-      footers.put(key, footer);
+    if (footer != null) {
+      return footer;
     }
-    return footer;
+    CompletableFuture<Optional<FileMetadata>> read = new CompletableFuture<>();
+    if (pendingReads.putIfAbsent(key, read)
+        instanceof CompletableFuture<Optional<FileMetadata>> earlier) {
+      // The earlier read may have failed only because its job was cancelled.
+      return earlier.join().orElseGet(() -> readFooter(key.format, key.file));
+    }
+    try {
+      footer = readFooter(key.format, key.file);
+      footers.put(key, footer);
+      return footer;
+    } finally {
+      pendingReads.remove(key);
+      read.complete(Optional.ofNullable(footer));
+    }
   }
 
   private FileMetadata readFooter(SelfDescribingFormat format, DataFile file) {

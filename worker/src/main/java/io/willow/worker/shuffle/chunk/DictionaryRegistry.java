@@ -1,18 +1,16 @@
 package io.willow.worker.shuffle.chunk;
 
 import io.willow.memory.MemoryManager;
-import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
-import io.willow.memory.RangeChecksum;
 import io.willow.memory.Reservation;
 import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.Connection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class DictionaryRegistry implements AutoCloseable {
   /** The pages take 2% of a small pool. */
   private static final long POOL_BYTES_PER_PAGE = 50L * StageDictionary.PAGE_BYTES;
-
-  public static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private static final int MAX_PAGES = 256;
 
@@ -82,19 +78,11 @@ public final class DictionaryRegistry implements AutoCloseable {
       return false;
     }
     try {
-      int length = dictionary.getUsedBytes();
-      int checksum = new RangeChecksum().computeChecksum(dictionary.getAddress(), length);
-      ByteBuffer header =
-          ByteBuffer.allocate(HEADER_BYTES)
-              .order(ByteOrder.LITTLE_ENDIAN)
-              .putInt(length)
-              .putInt(checksum);
-      ChunkStream.writeChunk(
-          connection, header.position(Math.clamp(request.skipBytes(), 0, HEADER_BYTES)));
-      int skipped = Math.clamp(request.skipBytes() - HEADER_BYTES, 0, length);
-      ChunkStream.writeChunk(
-          connection,
-          NativeMemory.asByteBuffer(dictionary.getAddress() + skipped, length - skipped));
+      List<ByteBuffer> response = DictionaryTransfer.createResponse(dictionary);
+      DictionaryTransfer.skipBytes(response, request.skipBytes());
+      for (ByteBuffer part : response) {
+        ChunkStream.writeChunk(connection, part);
+      }
       ChunkStream.writeEnd(connection);
       return true;
     } finally {

@@ -51,6 +51,15 @@ public final class StageDictionary {
   /** A smaller dictionary is not worth a request by each reader. */
   private static final int MIN_ENTRY_BYTES = 4096;
 
+  /**
+   * All fetches together carry at most this part of the offered strings. A symbol table leaves
+   * about a sixth of them, so a code saves no more than that. See journal/where-the-time-goes.md.
+   */
+  private static final int OFFERED_BYTES_PER_FETCHED_BYTE = 16;
+
+  /** A column has this many entries beyond that limit, so that others cannot crowd out its few. */
+  private static final int MIN_COLUMN_ENTRY_COUNT = 16;
+
   private final DictionaryRegistry registry;
   private final StageKey key;
 
@@ -58,6 +67,8 @@ public final class StageDictionary {
   private final int id = ThreadLocalRandom.current().nextInt() | 1;
 
   private final AtomicLong budgetBytes = new AtomicLong();
+  private final AtomicLong offeredBytes = new AtomicLong();
+  private volatile int fetchCount;
   private volatile @Nullable Page page;
   private volatile int usedBytes = ALIGNMENT;
   private final StageSymbolTables symbolTables = new StageSymbolTables(this);
@@ -100,9 +111,21 @@ public final class StageDictionary {
     return usedBytes;
   }
 
-  /** Lets the dictionary grow by {@code bytes}: the size of offered strings per partition. */
-  public void addBudget(long bytes) {
-    budgetBytes.addAndGet(bytes);
+  /** Lets the dictionary grow by {@code growthBytes} for strings of {@code totalBytes}. */
+  public void addBudget(long totalBytes, long growthBytes) {
+    offeredBytes.addAndGet(totalBytes);
+    budgetBytes.addAndGet(growthBytes);
+  }
+
+  /** Sets how often the dictionary is expected to cross the network. */
+  public void setFetchCount(int count) {
+    fetchCount = count;
+  }
+
+  private boolean exceedsFetchLimit(int column) {
+    return !isEmbedded
+        && (long) stringBytes * fetchCount > offeredBytes.get() / OFFERED_BYTES_PER_FETCHED_BYTE
+        && entryCountsByColumn.getOrDefault(column, 0) >= MIN_COLUMN_ENTRY_COUNT;
   }
 
   public boolean isWorthFetching() {
@@ -192,7 +215,7 @@ public final class StageDictionary {
     }
     int end = usedBytes + alignStringBytes(LENGTH_OFFSET + length);
     isFull |= end > MAX_STRING_ENTRY_BYTES || entryCount >= SLOT_COUNT * 3 / 4;
-    if (isFull || stringBytes > budgetBytes.get()) {
+    if (isFull || stringBytes > budgetBytes.get() || exceedsFetchLimit(column)) {
       return NO_CODE;
     }
     int code = usedBytes / ALIGNMENT;

@@ -1,6 +1,5 @@
 package io.willow.worker.shuffle.read;
 
-import io.willow.memory.NativeMemory;
 import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
 import io.willow.worker.shuffle.InputLostException;
@@ -44,14 +43,7 @@ final class LocalStream implements SourceStream {
   public int read(long address, int maxBytes) {
     int total = 0;
     while (total < maxBytes && cursor.fillLookahead() > 0) {
-      int offset = total;
-      total +=
-          cursor.consumeSlice(
-              (slice, length) -> {
-                int count = Math.min(length, maxBytes - offset);
-                NativeMemory.copy(slice, address + offset, count);
-                return count;
-              });
+      total += cursor.copySlice(address + total, maxBytes - total);
     }
     return total == 0 ? -1 : total;
   }

@@ -5,12 +5,12 @@ import io.willow.memory.Page;
 import io.willow.memory.RangeChecksum;
 import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
-import io.willow.worker.network.ConnectionPool;
+import io.willow.rpc.data.ConnectionPool;
 import io.willow.worker.network.ResponseStream;
 import io.willow.worker.shuffle.DictionaryCache;
 import io.willow.worker.shuffle.InputLostException;
 import io.willow.worker.shuffle.ShuffleSource;
-import io.willow.worker.shuffle.chunk.DictionaryRegistry;
+import io.willow.worker.shuffle.chunk.DictionaryTransfer;
 import io.willow.worker.shuffle.chunk.DictionaryVectors;
 import io.willow.worker.shuffle.chunk.StageDictionary;
 import io.willow.worker.shuffle.chunk.StageKey;
@@ -39,20 +39,27 @@ final class RemoteDictionary implements AutoCloseable {
     this.reservation = reservation;
   }
 
+  private StageKey getStage() {
+    return new StageKey(source.request().jobId(), source.request().stageId());
+  }
+
+  private DictionaryCache.Key getKey(int dictionaryId) {
+    return new DictionaryCache.Key(source.worker().id(), getStage(), dictionaryId);
+  }
+
+  boolean isCached() {
+    return dictionaries.hasCopy(source.worker().id(), getStage());
+  }
+
   /** See {@link SourceStream#loadDictionary}. */
   DictionaryVectors.Entries load(int dictionaryId, int minBytes) {
     DictionaryCache.Copy copy = dictionary;
     if (copy == null || loadedId != dictionaryId || copy.usedBytes() < minBytes) {
       close();
-      DictionaryCache.Key key =
-          new DictionaryCache.Key(
-              source.worker().id(),
-              new StageKey(source.request().jobId(), source.request().stageId()),
-              dictionaryId);
-      copy = dictionaries.tryPinCopy(key, minBytes, reservation);
+      copy = dictionaries.tryPinCopy(getKey(dictionaryId), minBytes, reservation);
       if (copy == null) {
         copy = fetchDictionary(dictionaryId, minBytes);
-        dictionaries.addCopy(key, copy);
+        dictionaries.addCopy(getKey(dictionaryId), copy);
       }
       dictionary = copy;
       loadedId = dictionaryId;
@@ -60,39 +67,83 @@ final class RemoteDictionary implements AutoCloseable {
     return new DictionaryVectors.Entries(copy.page().address(), copy.usedBytes());
   }
 
+  /** Reads the preamble of {@code stream}, pins its dictionary, and returns the preamble's size. */
+  int readPreamble(ResponseStream stream) {
+    close();
+    int dictionaryId = readInt(stream);
+    if (dictionaryId == DictionaryTransfer.NO_ID) {
+      return Integer.BYTES;
+    }
+    DictionaryCache.Copy copy = readCopy(stream);
+    dictionaries.addCopy(getKey(dictionaryId), copy);
+    dictionary = copy;
+    loadedId = dictionaryId;
+    return Integer.BYTES + DictionaryTransfer.HEADER_BYTES + copy.usedBytes();
+  }
+
   private DictionaryCache.Copy fetchDictionary(int dictionaryId, int minBytes) {
-    Page page = reservation.allocate(DictionaryRegistry.HEADER_BYTES);
     try (ResponseStream stream =
         new ResponseStream(
             connections,
             source.worker(),
             skipBytes -> source.createDictionaryRequest(dictionaryId, skipBytes),
             task::await)) {
-      readFully(stream, page.address(), DictionaryRegistry.HEADER_BYTES);
-      int length =
-          Math.clamp(NativeMemory.getInt(page.address()), 1, StageDictionary.MAX_ENTRY_BYTES);
-      int checksum = NativeMemory.getInt(page.address() + Integer.BYTES);
-      reservation.free(page);
-      page = reservation.allocate(length + 1);
+      DictionaryCache.Copy copy = readCopy(stream);
+      try {
+        if (source.readResponse(stream, copy.page().address() + copy.usedBytes(), 1) > 0) {
+          throw source.createLostException(true, "the dictionary exceeds its length");
+        }
+        if (copy.usedBytes() < minBytes) {
+          throw source.createLostException(
+              false, "the dictionary has %d of %d bytes".formatted(copy.usedBytes(), minBytes));
+        }
+        return copy;
+      } catch (RuntimeException | Error e) {
+        freeTarget(stream, copy.page());
+        throw e;
+      }
+    } catch (InputLostException e) {
+      // A copied dictionary is an output that the driver does not know, and so cannot replace.
+      throw source.createLostException(e.getFailure().isUnreachable(), e.getFailure().message());
+    }
+  }
+
+  /** The copy's page has a spare byte. */
+  private DictionaryCache.Copy readCopy(ResponseStream stream) {
+    int length = Math.clamp(readInt(stream), 1, StageDictionary.MAX_ENTRY_BYTES);
+    int checksum = readInt(stream);
+    Page page = reservation.allocate(length + 1);
+    try {
       readFully(stream, page.address(), length);
-      if (source.readResponse(stream, page.address() + length, 1) > 0
-          || new RangeChecksum().computeChecksum(page.address(), length) != checksum) {
+      if (new RangeChecksum().computeChecksum(page.address(), length) != checksum) {
         // The source computed the checksum for this transfer, so its copy is not at fault.
         throw source.createLostException(true, "the dictionary fails its checksum");
       }
-      if (length < minBytes) {
-        throw source.createLostException(
-            false, "the dictionary has %d of %d bytes".formatted(length, minBytes));
-      }
       return new DictionaryCache.Copy(page, length);
-    } catch (InputLostException e) {
-      reservation.free(page);
-      // A copied dictionary is an output that the driver does not know, and so cannot replace.
-      throw source.createLostException(e.getFailure().isUnreachable(), e.getFailure().message());
     } catch (RuntimeException | Error e) {
-      reservation.free(page);
+      freeTarget(stream, page);
       throw e;
     }
+  }
+
+  /** A cancelled task leaves a read pending, which must end before its target is freed. */
+  private void freeTarget(ResponseStream stream, Page page) {
+    stream.close();
+    reservation.free(page);
+  }
+
+  private int readInt(ResponseStream stream) {
+    Page page = reservation.allocate(Integer.BYTES);
+    int value;
+    try {
+      readFully(stream, page.address(), Integer.BYTES);
+      value = NativeMemory.getInt(page.address());
+    } catch (RuntimeException | Error e) {
+      freeTarget(stream, page);
+      throw e;
+    }
+    reservation.free(page);
+    return value;
   }
 
   private void readFully(ResponseStream stream, long address, int length) {

@@ -12,7 +12,7 @@ import io.willow.plan.sizing.ShuffleMinimums;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskInput;
-import io.willow.worker.network.ConnectionPool;
+import io.willow.rpc.data.ConnectionPool;
 import io.willow.worker.shuffle.ForwardedCopies;
 import io.willow.worker.shuffle.ShuffleSource;
 import io.willow.worker.shuffle.ShuffleStore;
@@ -145,7 +145,11 @@ public final class ShuffleReader implements Operator {
               reservation));
     }
     if (division.remaining() != null) {
-      streams.add(new RemoteStream(division.remaining(), dictionary, connections, task));
+      boolean requestsDictionary =
+          store.spansHosts() && division.copied() == null && !dictionary.isCached();
+      streams.add(
+          new RemoteStream(
+              division.remaining(), dictionary, requestsDictionary, connections, task));
     }
   }
 }

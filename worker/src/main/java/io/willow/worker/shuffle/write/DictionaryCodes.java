@@ -30,7 +30,7 @@ final class DictionaryCodes {
    */
   private static final int LITERAL_COST_FACTOR = 8;
 
-  /** A worker fetches a dictionary once, and a shuffle among more workers embeds it instead. */
+  /** A worker fetches a dictionary once. {@link StageDictionary} limits it among more hosts. */
   private static final int MAX_FETCH_COUNT = 64;
 
   private static final int LENGTH_SAMPLE_SIZE = 64;
@@ -86,7 +86,8 @@ final class DictionaryCodes {
 
   /** Lets the dictionary grow for {@code bytes} of strings, and returns whether it is in use. */
   boolean offerStrings(long bytes) {
-    dictionary.addBudget(bytes * LITERAL_COST_FACTOR / Math.min(partitionCount, MAX_FETCH_COUNT));
+    dictionary.addBudget(
+        bytes, bytes * LITERAL_COST_FACTOR / Math.min(partitionCount, MAX_FETCH_COUNT));
     return dictionary.isWorthFetching();
   }
 

@@ -99,6 +99,7 @@ public final class ShuffleWriter implements OutputWriter {
             MAX_STAGING_BYTES);
     this.targetStagingBytes = maxStagingBytes;
     this.dictionary = store.getDictionaries().retainOrCreate(stage);
+    dictionary.setFetchCount(Math.min(partitionCount, store.countRemoteReaderHosts(stage)));
     Scratch scratch = task.scratch();
     this.strings = new StringAppender(layout, dictionary, partitionCount, compresses, scratch);
     this.appender = new RowAppender(layout, strings, scratch);
@@ -189,6 +190,11 @@ public final class ShuffleWriter implements OutputWriter {
       // The next rows find no groups, which is when runs are merged and the group count changes.
       targetStagingBytes = Math.min(2 * targetStagingBytes, maxStagingBytes);
       flushAndFreeGroups(/* isUrgent= */ false);
+    } else if (!endsRun
+        && groups.size() > 1
+        && !reservation.tryEnsureAvailable(group.sizeBytes())) {
+      // Without memory for its chunks, each group would become a short run with a whole index.
+      flushGroups(groups, /* endsRun= */ true, /* isUrgent= */ false);
     } else {
       flushGroups(List.of(group), endsRun, /* isUrgent= */ false);
     }

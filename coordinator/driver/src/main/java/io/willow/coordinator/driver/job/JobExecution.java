@@ -42,7 +42,7 @@ public final class JobExecution {
   private final RunningAttempts attempts;
   private final AttemptLauncher launcher;
   private final TaskOutputs outputs;
-  private final JobAdoption adoption;
+  private final JobReattachment adoption;
   private final ShuffleRetention retention;
   private final @Nullable TableFileRelease tableFiles;
   private final Runnable changeListener;
@@ -60,7 +60,7 @@ public final class JobExecution {
       RunningAttempts attempts,
       AttemptLauncher launcher,
       TaskOutputs outputs,
-      JobAdoption adoption,
+      JobReattachment adoption,
       ShuffleRetention retention,
       @Nullable TableFileRelease tableFiles,
       Runnable changeListener) {
@@ -151,6 +151,10 @@ public final class JobExecution {
 
   public boolean acceptsWorker(StageExecution stage, WorkerSlots worker) {
     return launcher.acceptsWorker(stage, worker);
+  }
+
+  public boolean isDelayed(StageExecution stage) {
+    return launcher.isDelayed(stage);
   }
 
   public void startNextTask(StageExecution stage, boolean mayExceedSlots, long inheritedRank) {

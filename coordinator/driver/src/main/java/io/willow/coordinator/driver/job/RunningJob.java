@@ -14,7 +14,7 @@ public record RunningJob(
     JobExecution execution,
     StageSequencer sequencer,
     SharedStages.Job sharedStages,
-    AdoptionBarrier adoption,
+    ReattachmentBarrier adoption,
     RetryPolicy retryPolicy) {
   /** {@code changeListener} runs when a timer has changed the job. */
   public interface Factory {

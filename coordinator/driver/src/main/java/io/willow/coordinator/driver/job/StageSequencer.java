@@ -91,7 +91,7 @@ public final class StageSequencer {
 
   /** Returns the stages that have a task to start now. */
   public List<StageExecution> advanceStages() {
-    ClusterCapacity capacity = workers.getCapacity().getJobShare(countCompetingJobs());
+    ClusterCapacity capacity = workers.getCapacity().getTaskShare(countCompetingJobs());
     for (StageExecution stage : graph.findStagesWithNewHotKey()) {
       if (capacity.workerCount() > 0 && trySwitchPlan(stage)) {
         break;
@@ -183,16 +183,22 @@ public final class StageSequencer {
   /** Returns null if the stage cannot take the slices of the stage that it was to copy. */
   private @Nullable Supplier<StageShape> prepareShape(
       StageExecution stage, ClusterCapacity capacity) {
-    StageSizing sizing =
-        stage.createSizing(sizingOptions, workers.getShuffleBudget().getShare(capacity));
+    // The partitions of the larger share reveal a hot key, and let later stages use more cores.
     int partitionCount =
-        graph.choosePartitionCount(stage, sizing, sharedStages::alignPartitionCount);
+        graph.choosePartitionCount(
+            stage,
+            createSizing(stage, workers.getCapacity().getJobShare(countCompetingJobs())),
+            sharedStages::alignPartitionCount);
     if (!stage.sharing.isCopying()) {
-      return graph.prepareShape(stage, sizing, partitionCount);
+      return graph.prepareShape(stage, createSizing(stage, capacity), partitionCount);
     }
     return stage.sharing.findCopiedShape(partitionCount) instanceof StageShape shape
         ? () -> shape
         : null;
+  }
+
+  private StageSizing createSizing(StageExecution stage, ClusterCapacity capacity) {
+    return stage.createSizing(sizingOptions, workers.getShuffleBudget().getShare(capacity));
   }
 
   private CompletableFuture<ComputedLayout> computeLayout(
@@ -215,11 +221,13 @@ public final class StageSequencer {
     stage.setLayout(computed.layout(), computed.tasks());
     stage.isOutputLarge =
         workers.getShuffleBudget().getShare(capacity).shouldCompress(stage.predictOutputBytes());
+    int workerCount = execution.getAffinity().getWorkerCount();
+    stage.readerHostCount = Math.min(workerCount, workers.getTopology().getHostCount());
     // A merge could outlive the evaluation that it was made of.
     stage.mayBePushed =
         !stage.plan.isNondeterministic()
             && pushMergePolicy.mayPush(
-                stage.getLayout().shape(), execution.getAffinity().getWorkerCount(), capacity);
+                stage.getLayout().shape(), workerCount, workers.getCapacity());
     // Among several jobs, some use the network while others use the cores.
     if (capacity.equals(workers.getCapacity())) {
       stage.forwardTargets = execution.getForwarding().chooseTargets(stage);

@@ -102,6 +102,11 @@ public final class DriverLog {
         loop);
   }
 
+  public CompletableFuture<Boolean> hasUnconfirmedRestore() {
+    return propose(
+        new Command.Barrier(), () -> state.getBackups().getUnconfirmedRestoreMillis() != 0);
+  }
+
   public CompletableFuture<List<TableRecord>> listOtherRecords() {
     return propose(
         new Command.Barrier(),
@@ -286,13 +291,13 @@ public final class DriverLog {
                 .getAccessSet()
                 .conflictsWith(job.spec().getAccessSet(), Conflict.READS_LOCATION)
             || hasPinnedLocation(other, target)
-            || mayReadOutsideTable(other, target));
+            || mayReadExternalTable(other, target));
   }
 
   /**
    * Like {@link #hasPinnedLocation}, for the outside catalog's table of this job's pending commit.
    */
-  private boolean mayReadOutsideTable(Job other, String target) {
+  private boolean mayReadExternalTable(Job other, String target) {
     if (!(findPendingCommit() instanceof PendingCommit commit
         && commit.intent().get(CommitLog.TABLE_UUID) instanceof String uuid)) {
       return false;

@@ -128,6 +128,13 @@ public final class PreparationAttempts {
 
   /** Returns why no worker can run the job, or null if one can. */
   public @Nullable String findRefusal(List<PreparedStage> stages) {
+    // Usually any worker fits, which saves listing them all.
+    if (workers.getTopology().getRing().stream()
+        .limit(1)
+        .anyMatch(
+            worker -> stages.stream().allMatch(stage -> stage.fitsWorker(worker.getInfo())))) {
+      return null;
+    }
     // A job that may have started waits for a drained worker, which may only be restarting.
     boolean isFirstDriver = requireNonNull(job.execution()).epoch() == 1;
     return findRefusal(

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,12 @@ public record PreparedStage(
     boolean callsUserCode,
     boolean isNondeterministic,
     boolean needsWholeKeys,
-    @Nullable String sharingKey) {
+    @Nullable String sharingKey,
+    String descriptionWithoutLiterals) {
+
+  /** Matches the literals in a plan's text, and the digits in table names, but no column index. */
+  private static final Pattern LITERAL = Pattern.compile("'[^']*'|(?<![#\\d])\\d+");
+
   /** Bounds the splits in a task's message and on its worker's heap. */
   private static final long MAX_ASSIGNMENT_BYTES = 48 << 10;
 
@@ -54,6 +60,36 @@ public record PreparedStage(
   /** A leaf that reads the output of stage {@code stageId}. */
   public record Exchange(
       int nodeId, int stageId, boolean isBroadcast, AdaptiveSlicing.Divisibility divisibility) {}
+
+  /** Removes the literals here, on a planner's thread, because it would delay the event loop. */
+  public PreparedStage(
+      int id,
+      byte[] encodedStage,
+      String description,
+      Output output,
+      List<Scan> scans,
+      List<Exchange> exchanges,
+      List<List<Integer>> phaseInputs,
+      IntToLongFunction minimumBytes,
+      boolean callsUserCode,
+      boolean isNondeterministic,
+      boolean needsWholeKeys,
+      @Nullable String sharingKey) {
+    this(
+        id,
+        encodedStage,
+        description,
+        output,
+        scans,
+        exchanges,
+        phaseInputs,
+        minimumBytes,
+        callsUserCode,
+        isNondeterministic,
+        needsWholeKeys,
+        sharingKey,
+        LITERAL.matcher(description).replaceAll(""));
+  }
 
   public long getMinimumBytes(WorkerInfo worker) {
     return minimumBytes.applyAsLong(worker.pageBytes());

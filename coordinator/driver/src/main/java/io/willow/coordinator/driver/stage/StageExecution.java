@@ -25,13 +25,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +40,12 @@ import org.jspecify.annotations.Nullable;
 /** The tasks of one stage and which of them have an output. It sends no messages. */
 public final class StageExecution implements ShuffleClaim.Stage {
 
-  /** Matches the literals in a plan's text, and the digits in table names, but no column index. */
-  private static final Pattern LITERAL = Pattern.compile("'[^']*'|(?<![#\\d])\\d+");
-
   private static final int SMALL_PAGE_BYTES = 64 << 10;
   private static final int MAX_SAMPLED_TASKS = 512;
 
   public final PreparedStage plan;
   final long scanCostBytes;
+  public final boolean scansStoredFiles;
 
   /** Equal for this stage on another night, whose statement differs only in its literals. */
   public final long profileKey;
@@ -72,6 +71,7 @@ public final class StageExecution implements ShuffleClaim.Stage {
   /** By task index. The parts of a task share a counter, which keeps their attempt IDs apart. */
   private int[] attemptCounts = new int[0];
 
+  private final Set<String> outputWorkerIds = new HashSet<>();
   private @Nullable StageLayout layout;
   private @Nullable OutputLocations locations;
   private WorkEstimate work = WorkEstimate.ZERO;
@@ -119,6 +119,9 @@ public final class StageExecution implements ShuffleClaim.Stage {
   /** Whether workers compress the output from its first row on. Set with the layout. */
   public boolean isOutputLarge;
 
+  /** About how many hosts will fetch each worker's dictionary. Set with the layout. */
+  public int readerHostCount;
+
   /** Where {@link Forwarding} sends the output. Set before the first task starts. */
   public List<ForwardTarget> forwardTargets = List.of();
 
@@ -134,6 +137,7 @@ public final class StageExecution implements ShuffleClaim.Stage {
             ? 1
             : 0;
     scanCostBytes = Arrays.stream(plan.listGroupCosts()).sum();
+    scansStoredFiles = plan.scans().stream().anyMatch(scan -> scan.splits().hasStoredFiles());
     estimatedInputBytes =
         scanCostBytes
             + producers.stream().mapToLong(producer -> producer.estimatedInputBytes / 2).sum();
@@ -142,7 +146,7 @@ public final class StageExecution implements ShuffleClaim.Stage {
     profileKey =
         Fingerprints.computeFingerprint(
             Stream.of(
-                (LITERAL.matcher(plan.description()).replaceAll("")
+                (plan.descriptionWithoutLiterals()
                         + producers.stream().map(producer -> producer.profileKey).toList()
                         + sizeClass)
                     .getBytes(UTF_8)));
@@ -416,6 +420,11 @@ public final class StageExecution implements ShuffleClaim.Stage {
     return outputCount;
   }
 
+  /** Returns the number of workers that have held an output. */
+  int getOutputWorkerCount() {
+    return outputWorkerIds.size();
+  }
+
   /** Returns a number that changes whenever {@link #encodeLocations()} does. */
   int getOutputVersion() {
     return outputVersion;
@@ -473,6 +482,9 @@ public final class StageExecution implements ShuffleClaim.Stage {
       outputCount += (output == null ? 0 : 1) - (task.output == null ? 0 : 1);
       locations = null;
       outputVersion++;
+      if (output != null) {
+        outputWorkerIds.add(output.worker().getId());
+      }
     }
     task.output = output;
     updateCurrentPhase(task.index);

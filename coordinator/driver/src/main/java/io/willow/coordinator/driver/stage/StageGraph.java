@@ -275,6 +275,7 @@ public final class StageGraph {
                     index,
                     stage.plan.exchanges().get(index).divisibility(),
                     stage.producers.get(index).getSliceCount(),
+                    stage.producers.get(index).getOutputWorkerCount(),
                     stage.producers.get(index).statistics.partitionBytes.clone()))
         .toList();
   }

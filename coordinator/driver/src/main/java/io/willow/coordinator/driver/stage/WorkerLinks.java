@@ -124,7 +124,8 @@ public final class WorkerLinks {
               stage.getPartitionCount(),
               stage.mayBePushed,
               stage.isOutputLarge,
-              encodeLayoutId(stage)));
+              encodeLayoutId(stage),
+              stage.readerHostCount));
       if (!stage.getDroppedPartitions().isEmpty()) {
         worker.send(
             new WorkerCommand.FreePartitions(

@@ -132,7 +132,7 @@ public final class AttemptLauncher {
     this.attempts = attempts;
     this.division = division;
     taskInputs = new TaskInputs(workers, locator);
-    locality = new TaskLocality(state, workers, taskInputs, forwarding, affinity);
+    locality = new TaskLocality(loop, state, workers, taskInputs, forwarding, affinity, share);
     exclusions = new WorkerExclusions(loop);
   }
 
@@ -194,10 +194,12 @@ public final class AttemptLauncher {
 
   /** Returns false if the next task of {@code stage} prefers to wait for another worker. */
   public boolean acceptsWorker(StageExecution stage, WorkerSlots worker) {
-    return affinity.acceptsWorker(worker)
-        && (!affinity.mayWaitForWorker()
-            || stage.sharing.isCopying()
-            || locality.acceptsWorker(stage, worker));
+    return locality.acceptsWorker(stage, worker);
+  }
+
+  /** Returns whether {@code stage} waits for a slot on a worker that stores its input. */
+  public boolean isDelayed(StageExecution stage) {
+    return locality.isDelayed(stage);
   }
 
   /**

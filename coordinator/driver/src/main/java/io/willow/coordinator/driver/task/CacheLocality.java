@@ -48,14 +48,18 @@ final class CacheLocality {
         && affinity.getWorkerCount() == workers.getCapacity().workerCount();
   }
 
+  /** Returns whether the stage may wait for the workers that cache its input. */
+  boolean isDelaying(StageExecution stage) {
+    return workers.getCapacity().workerCount() <= MAX_DELAYING_WORKER_COUNT && isEnabled(stage);
+  }
+
   /**
    * Returns false if the slot of {@code freeWorker} should go to another job, while the stage waits
    * for the workers that cache its input. This is delay scheduling.
    */
   boolean acceptsWorker(StageExecution stage, WorkerSlots freeWorker) {
     int workerCount = workers.getCapacity().workerCount();
-    return workerCount > MAX_DELAYING_WORKER_COUNT
-        || !isEnabled(stage)
+    return !isDelaying(stage)
         || freeWorker.hasIdleCore()
         || stage.getNextPendingTask().startCount > 0
         || findChoice(stage, freeWorker, _ -> true) != null
@@ -78,7 +82,8 @@ final class CacheLocality {
     LocalTasks tasks =
         tasksByStage.computeIfAbsent(
             stage, _ -> new LocalTasks(stage, task -> findOwner(stage, task)));
-    if (tasks.peekTask(freeWorker.getWorkerId()) instanceof Task task) {
+    tasks.extendIndex();
+    if (tasks.findTask(freeWorker.getWorkerId()) instanceof Task task) {
       return new TaskLocality.Choice(task, freeWorker);
     }
     if (freeWorker.hasIdleCore()) {

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +31,9 @@ final class LocalTasks {
     this.holderFinder = holderFinder;
   }
 
-  /** Removes and returns the first pending task that is local to the worker or rack, or null. */
-  @Nullable Task pollTask(String holderKey) {
-    return peekTask(holderKey) == null ? null : getQueue(holderKey).poll();
-  }
-
-  /** Like {@link #pollTask}, but keeps the task until it has started. */
-  @Nullable Task peekTask(String holderKey) {
+  /** Indexes the next few pending tasks. */
+  void extendIndex() {
     PendingTasks pendingTasks = stage.getPendingTasks();
-    ArrayDeque<Task> queue = getQueue(holderKey);
     // If the first tasks have no holder, the stage reads outside files or pulls.
     boolean isIndexing = lastIndexed == null || hasHolders;
     for (int count = 0; isIndexing && count < MAX_INDEXED_PER_CALL; count++) {
@@ -49,23 +44,29 @@ final class LocalTasks {
       }
       lastIndexed = task;
       for (String key : holderFinder.apply(task)) {
-        getQueue(key).add(task);
+        tasksByHolder.computeIfAbsent(key, _ -> new ArrayDeque<>()).add(task);
         hasHolders = true;
       }
     }
-    for (Task task; (task = queue.peek()) != null; queue.poll()) {
-      if (task.startCount == 0 && pendingTasks.contains(task)) {
+  }
+
+  /** Returns the first indexed task that is pending and local to the worker or rack, or null. */
+  @Nullable Task findTask(String holderKey) {
+    ArrayDeque<Task> queue = tasksByHolder.get(holderKey);
+    for (Task task; queue != null && (task = queue.peek()) != null; queue.poll()) {
+      if (task.startCount == 0 && stage.getPendingTasks().contains(task)) {
         return task;
       }
     }
     return null;
   }
 
-  boolean hasHolders() {
-    return hasHolders;
+  /** Returns a view of the keys of all indexed tasks, including those that have started. */
+  Set<String> getHolderKeys() {
+    return tasksByHolder.keySet();
   }
 
-  private ArrayDeque<Task> getQueue(String holderKey) {
-    return tasksByHolder.computeIfAbsent(holderKey, _ -> new ArrayDeque<>());
+  boolean hasHolders() {
+    return hasHolders;
   }
 }

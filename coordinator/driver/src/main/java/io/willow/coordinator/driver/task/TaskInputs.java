@@ -19,7 +19,9 @@ import io.willow.rpc.control.SplitPages;
 import io.willow.rpc.control.TaskInput;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkerSlots;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -162,9 +164,12 @@ final class TaskInputs {
     return replicas;
   }
 
-  /** Lists the replicas in the rack of {@code reader} first. It tries them in that order. */
+  /**
+   * Lists the replicas in the order in which {@code reader} should try them: those in its rack
+   * first. Otherwise the order depends on the reader, so that every copy of a hot file serves some.
+   */
   TaskInput orderReplicas(TaskInput input, WorkerSession reader) {
-    if (reader.getInfo().rack() == null || !(input instanceof TaskInput.Scan scan)) {
+    if (!(input instanceof TaskInput.Scan scan)) {
       return input;
     }
     Comparator<WorkerAddress> rackOrder =
@@ -173,7 +178,13 @@ final class TaskInputs {
                 !(workers.findAvailable(address.id()) instanceof WorkerSession holder
                     && PlacementPolicy.isSameRack(holder, reader)));
     Map<BlockId, List<WorkerAddress>> replicas = new LinkedHashMap<>(scan.replicas());
-    replicas.replaceAll((_, holders) -> holders.stream().sorted(rackOrder).toList());
+    replicas.replaceAll(
+        (_, holders) -> {
+          List<WorkerAddress> ordered = new ArrayList<>(holders);
+          Collections.rotate(ordered, reader.getId().hashCode());
+          ordered.sort(rackOrder);
+          return ordered;
+        });
     return new TaskInput.Scan(scan.splits(), replicas);
   }
 

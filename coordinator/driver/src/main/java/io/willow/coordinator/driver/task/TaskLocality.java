@@ -3,18 +3,18 @@ package io.willow.coordinator.driver.task;
 import io.willow.coordinator.driver.shuffle.Forwarding;
 import io.willow.coordinator.driver.stage.StageExecution;
 import io.willow.coordinator.driver.stage.Task;
+import io.willow.coordinator.membership.PlacementPolicy;
 import io.willow.coordinator.membership.WorkerRegistry;
-import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.scheduler.ClusterCapacity;
+import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.WorkerSlots;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs free workers with the pending tasks of a job whose input they store or cache. */
@@ -24,34 +24,68 @@ final class TaskLocality {
 
   record Choice(Task task, WorkerSlots worker) {}
 
+  private final EventLoop loop;
   private final ClusterState state;
   private final WorkerRegistry workers;
   private final TaskInputs inputs;
   private final Forwarding forwarding;
+  private final JobAffinity affinity;
+  private final QueueShares.Share<?> share;
   private final CacheLocality caches;
-  private final Map<StageExecution, LocalTasks> localTasks = new HashMap<>();
+  private final Map<StageExecution, HolderLocality> holdersByStage = new HashMap<>();
 
   TaskLocality(
+      EventLoop loop,
       ClusterState state,
       WorkerRegistry workers,
       TaskInputs inputs,
       Forwarding forwarding,
-      JobAffinity affinity) {
+      JobAffinity affinity,
+      QueueShares.Share<?> share) {
+    this.loop = loop;
     this.state = state;
     this.workers = workers;
     this.inputs = inputs;
     this.forwarding = forwarding;
     this.caches = new CacheLocality(workers, inputs, affinity);
+    this.affinity = affinity;
+    this.share = share;
   }
 
   /**
-   * Chooses the worker first, by its load alone, so that locality never leaves a core idle. Returns
-   * null if the next task in order should be placed instead.
+   * Returns whether the stage may wait for the workers that store its input. Within one host a
+   * remote read crosses no network, and a guaranteed task would wait for its siblings on the same
+   * workers.
+   */
+  private boolean mayDelay(StageExecution stage) {
+    return stage.scansStoredFiles
+        && affinity.mayWaitForWorker()
+        && !share.isNextTaskGuaranteed()
+        && !state.getMembers().isSingleHost()
+        && workers.getCapacity().workerCount() > PlacementPolicy.MAX_COPY_COUNT
+        && (stage.getTasks().size() < workers.getCapacity().coreCount()
+            || state.getJobs().getRunningJobCount() > 1)
+        && !stage.sharing.isCopying()
+        && !caches.isDelaying(stage)
+        && stage.getNextPendingTask().startCount == 0;
+  }
+
+  /** See {@link HolderLocality#isDelayed}. */
+  boolean isDelayed(StageExecution stage) {
+    return mayDelay(stage) && getHolders(stage).isDelayed();
+  }
+
+  /**
+   * Unless the stage may wait, chooses the worker first, by its load alone, so that locality never
+   * leaves a core idle. Returns null if the next task in order should be placed instead.
    */
   @Nullable Choice chooseTask(
       StageExecution stage,
       Supplier<@Nullable WorkerSlots> workerChooser,
       Predicate<WorkerSlots> eligible) {
+    if (mayDelay(stage)) {
+      return getHolders(stage).chooseTask(eligible);
+    }
     ClusterCapacity capacity = workers.getCapacity();
     // Two workers both hold every table file.
     boolean prefersHolders =
@@ -67,41 +101,31 @@ final class TaskLocality {
     if (prefersCaches && caches.chooseTask(stage, worker, eligible) instanceof Choice choice) {
       return choice;
     }
-    Task task = prefersHolders ? pollStoredTask(stage, worker.getWorkerId()) : null;
+    Task task = prefersHolders ? getHolders(stage).chooseTaskFor(worker) : null;
     return task == null ? null : new Choice(task, worker);
   }
 
-  /** See {@link CacheLocality#acceptsWorker}. */
+  /** Returns false if the next task of {@code stage} prefers to wait for another worker. */
   boolean acceptsWorker(StageExecution stage, WorkerSlots freeWorker) {
-    return caches.acceptsWorker(stage, freeWorker);
+    if (mayDelay(stage)) {
+      return !getHolders(stage).isDelayed();
+    }
+    return affinity.acceptsWorker(freeWorker)
+        && (!affinity.mayWaitForWorker()
+            || stage.sharing.isCopying()
+            || caches.acceptsWorker(stage, freeWorker));
   }
 
-  private @Nullable Task pollStoredTask(StageExecution stage, String workerId) {
-    LocalTasks tasks =
-        localTasks.computeIfAbsent(
-            stage, _ -> new LocalTasks(stage, task -> listQueueKeys(stage, task)));
-    Task task = tasks.pollTask(workerId);
-    return task == null && findRackQueueKey(workerId) instanceof String rackKey
-        ? tasks.pollTask(rackKey)
-        : task;
-  }
-
-  /**
-   * Returns a key of {@link LocalTasks} that is no worker ID, or null in a cluster without racks.
-   */
-  private @Nullable String findRackQueueKey(String workerId) {
-    return state.getMembers().hasSeveralRacks()
-            && workers.findAvailable(workerId) instanceof WorkerSession worker
-        ? "rack " + worker.getInfo().getRackKey()
-        : null;
-  }
-
-  private List<String> listQueueKeys(StageExecution stage, Task task) {
-    List<String> holderIds = findHolders(stage, task);
-    return Stream.concat(
-            holderIds.stream(),
-            holderIds.stream().map(this::findRackQueueKey).filter(Objects::nonNull).distinct())
-        .toList();
+  private HolderLocality getHolders(StageExecution stage) {
+    return holdersByStage.computeIfAbsent(
+        stage,
+        _ ->
+            new HolderLocality(
+                loop,
+                workers,
+                stage,
+                state.getMembers().hasSeveralRacks(),
+                task -> findHolders(stage, task)));
   }
 
   /**
@@ -109,10 +133,10 @@ final class TaskLocality {
    * slot. They rarely wait for their local input, and would otherwise queue on the slowest workers.
    */
   boolean shouldHoldBack(StageExecution stage, int runningAttemptCount) {
-    LocalTasks tasks = localTasks.get(stage);
+    HolderLocality holders = holdersByStage.get(stage);
     int coreCount = workers.getCapacity().coreCount();
-    return tasks != null
-        && tasks.hasHolders()
+    return holders != null
+        && holders.hasHolders()
         && runningAttemptCount >= LAST_ATTEMPTS_PER_CORE * coreCount
         && stage.getPendingTasks().size() < LAST_TASKS_PER_CORE * coreCount
         && state.getJobs().getRunningJobCount() == 1;

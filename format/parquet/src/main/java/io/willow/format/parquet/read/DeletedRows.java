@@ -54,7 +54,7 @@ public final class DeletedRows implements RowMask, AutoCloseable {
     return Page.roundUpSize(rowCount / Byte.SIZE + 1);
   }
 
-  /** A spooling scan gives half of its minimum to windows, so the bitmap counts twice. */
+  /** A buffering scan gives half of its minimum to windows, so the bitmap counts twice. */
   public static long estimateWorkspaceBytes(ScanSplit split) {
     boolean readsDeleteFile =
         ((FileFormat.MappedParquet) split.format())

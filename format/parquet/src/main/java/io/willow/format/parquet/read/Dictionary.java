@@ -7,6 +7,7 @@ import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
+import io.willow.columnar.row.LongArrays;
 import io.willow.format.buffer.Buffer;
 import io.willow.format.column.ColumnReader;
 import io.willow.format.column.NullExpander;
@@ -122,6 +123,17 @@ final class Dictionary {
 
   private Vector scatterRows(
       long stored, int rowCount, long validity, SelectedValues selected, Scratch scratch) {
+    int width = entries.physicalType().byteWidth();
+    if (width == Integer.BYTES || width == Long.BYTES) {
+      long values = Vector.allocate(entries.type(), rowCount, scratch).values();
+      int count =
+          width == Integer.BYTES
+              ? scatterInts(entries.values(), size, stored, selected, values)
+              : scatterLongs(entries.values(), size, stored, selected, values);
+      if (count == selected.count()) {
+        return Vector.flat(entries.type(), values, validity);
+      }
+    }
     long indices = selected.gatherValues(stored, Integer.BYTES, scratch);
     PagedDictionary.checkIndices(indices, selected.count(), size);
     if (entries.physicalType() != PhysicalType.VIEW) {
@@ -142,6 +154,37 @@ final class Dictionary {
         rowIndices,
         selected.rows());
     return createStringVector(rowIndices, validity);
+  }
+
+  /** Looks up the selected rows in one pass. Stops at an invalid index, and returns the count. */
+  private static int scatterInts(
+      long entries, int size, long stored, SelectedValues selected, long target) {
+    long positions = selected.positions();
+    long rows = selected.rows();
+    int count = selected.count();
+    for (int i = 0; i < count; i++) {
+      int index = Selection.get(stored, Selection.get(positions, i));
+      if (Integer.compareUnsigned(index, size) >= 0) {
+        return i;
+      }
+      Selection.set(target, Selection.get(rows, i), Selection.get(entries, index));
+    }
+    return count;
+  }
+
+  private static int scatterLongs(
+      long entries, int size, long stored, SelectedValues selected, long target) {
+    long positions = selected.positions();
+    long rows = selected.rows();
+    int count = selected.count();
+    for (int i = 0; i < count; i++) {
+      int index = Selection.get(stored, Selection.get(positions, i));
+      if (Integer.compareUnsigned(index, size) >= 0) {
+        return i;
+      }
+      LongArrays.set(target, Selection.get(rows, i), LongArrays.get(entries, index));
+    }
+    return count;
   }
 
   private Vector createStringVector(long indices, long validity) {

@@ -183,16 +183,50 @@ final class RleDecoder {
   /** Returns the next {@code count} values, whose width must be 1, as a bitmap. */
   long readBitmap(int count, Scratch scratch) {
     long bitmap = Validity.allocateAllNull(count + Long.SIZE, scratch);
-    for (int done = 0; done < count; ) {
+    for (int done = copyShortBitRuns(bitmap, 0, count);
+        done < count;
+        done = copyShortBitRuns(bitmap, done, count)) {
       int stepCount = prepareRun(Math.min(BITS_PER_STEP, count - done));
       long bits =
           packedAddress == 0 ? -repeatedValue : BitUnpacker.loadBits(packedAddress, packedIndex);
-      long address = bitmap + (done >>> 3);
-      long word = (bits & ((1L << stepCount) - 1)) << (done & 7);
-      NativeMemory.putLong(address, word | (NativeMemory.getByte(address) & 0xFF));
+      appendBits(bitmap, done, bits, stepCount);
       advance(stepCount);
       done += stepCount;
     }
     return bitmap;
+  }
+
+  /**
+   * Appends whole runs with one-byte headers to the {@code start} bits of {@code bitmap}, up to
+   * {@code end}, and returns the new bit count. Scattered NULLs give a few such runs for each NULL.
+   */
+  private int copyShortBitRuns(long bitmap, int start, int end) {
+    long position = input.getPosition();
+    long limit = runRemaining > 0 ? 0 : position + input.getBufferedBytes();
+    int done = start;
+    while (position < limit) {
+      int header = NativeMemory.getByte(position);
+      int isPacked = header & 1;
+      int length = (header >> 1) << (3 * isPacked);
+      int dataBytes = isPacked == 0 ? 1 : header >> 1;
+      if (header < 0 || length > end - done || position + 1 + dataBytes > limit) {
+        break;
+      }
+      long repeatedBits = -(NativeMemory.getByte(position + 1) & 1L);
+      for (int bit = 0; Loops.continuesShortLoop(bit, length); bit += BITS_PER_STEP) {
+        long bits = isPacked == 0 ? repeatedBits : NativeMemory.getLong(position + 1 + (bit >>> 3));
+        appendBits(bitmap, done + bit, bits, Math.min(BITS_PER_STEP, length - bit));
+      }
+      position += 1 + dataBytes;
+      done += length;
+    }
+    input.take(position - input.getPosition());
+    return done;
+  }
+
+  private static void appendBits(long bitmap, int start, long bits, int count) {
+    long address = bitmap + (start >>> 3);
+    long word = (bits & ((1L << count) - 1)) << (start & 7);
+    NativeMemory.putLong(address, word | (NativeMemory.getByte(address) & 0xFF));
   }
 }

@@ -38,7 +38,7 @@ final class FixedWidthEncoder implements ValueEncoder {
   public int append(long values, long indexes, int count) {
     long usedBytes = valueCount * bufferedWidth;
     long requiredBytes = usedBytes + count * bufferedWidth;
-    if (requiredBytes > PageSpool.MAX_VALUE_BYTES
+    if (requiredBytes > CompressedPageBuffer.MAX_VALUE_BYTES
         || !buffer.tryEnsureCapacity(requiredBytes, usedBytes)) {
       return 0;
     }

@@ -8,7 +8,7 @@ import io.willow.format.buffer.Buffer;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.FileSink;
 import io.willow.format.parquet.ColumnNode.Leaf;
-import io.willow.format.parquet.write.PageSpool.SpooledPage;
+import io.willow.format.parquet.write.CompressedPageBuffer.BufferedPage;
 import io.willow.memory.NativeMemory;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -30,7 +30,7 @@ import org.apache.parquet.format.Statistics;
  */
 final class LeafWriter {
   private final Leaf leaf;
-  private final PageSpool spool;
+  private final CompressedPageBuffer buffer;
   private final Runnable memoryReclaimer;
   private final ValueEncoder encoder;
   private final DictionaryEncoder dictionary;
@@ -39,7 +39,7 @@ final class LeafWriter {
   private final Buffer definitionLevels;
   private final Buffer repetitionLevels;
 
-  private final List<SpooledPage> pages = new ArrayList<>();
+  private final List<BufferedPage> pages = new ArrayList<>();
   private final Set<Encoding> encodings = EnumSet.noneOf(Encoding.class);
   private boolean isDictionaryOpen;
   private int pageEntryCount;
@@ -52,9 +52,10 @@ final class LeafWriter {
   private int prefetchedBits;
 
   /** Creates a writer; {@code memoryReclaimer} calls {@link #releaseMemory} on every column. */
-  LeafWriter(Leaf leaf, PageSpool spool, BufferAllocator allocator, Runnable memoryReclaimer) {
+  LeafWriter(
+      Leaf leaf, CompressedPageBuffer buffer, BufferAllocator allocator, Runnable memoryReclaimer) {
     this.leaf = leaf;
-    this.spool = spool;
+    this.buffer = buffer;
     this.memoryReclaimer = memoryReclaimer;
     PhysicalType type = leaf.type().physicalType();
     isDictionaryOpen = type == PhysicalType.VIEW;
@@ -94,7 +95,8 @@ final class LeafWriter {
               && pageEntryCount == 0
               && !isDictionaryOpen
               && encoder instanceof PlainStringEncoder
-              && StringView.length(getView(vector, nextIndexes)) > PageSpool.MAX_VALUE_BYTES / 4;
+              && StringView.length(getView(vector, nextIndexes))
+                  > CompressedPageBuffer.MAX_VALUE_BYTES / 4;
       if (isUnbuffered) {
         taken = 1;
         takenValues = 1;
@@ -143,7 +145,7 @@ final class LeafWriter {
   }
 
   private void reserveLevels(int count) {
-    if (pageEntryCount + count > PageSpool.MAX_ENTRIES || !tryReserveLevels(count)) {
+    if (pageEntryCount + count > CompressedPageBuffer.MAX_ENTRIES || !tryReserveLevels(count)) {
       flushPage();
       while (!tryReserveLevels(count)) {
         memoryReclaimer.run();
@@ -187,23 +189,23 @@ final class LeafWriter {
     long end =
         hasIndices
             ? dictionary.encodePage(values)
-            : encoder.encodePage(values, spool.getTemporaryAddress());
-    spool.appendBody(spool.getBodyAddress(), end - spool.getBodyAddress());
+            : encoder.encodePage(values, buffer.getTemporaryAddress());
+    buffer.appendBody(buffer.getBodyAddress(), end - buffer.getBodyAddress());
     finishDataPage(encoding);
   }
 
   private void writeSingleStringPage(long view) {
     long length = encodePageLevels();
     NativeMemory.putInt(length, StringView.length(view));
-    spool.appendBody(spool.getBodyAddress(), length + Integer.BYTES - spool.getBodyAddress());
-    spool.appendBody(StringView.dataAddress(view), StringView.length(view));
+    buffer.appendBody(buffer.getBodyAddress(), length + Integer.BYTES - buffer.getBodyAddress());
+    buffer.appendBody(StringView.dataAddress(view), StringView.length(view));
     ((PlainStringEncoder) encoder).discardBounds();
     finishDataPage(Encoding.PLAIN);
   }
 
   /** Starts the page's body, and returns the address for its values. */
   private long encodePageLevels() {
-    long position = spool.getBodyAddress();
+    long position = buffer.getBodyAddress();
     if (leaf.repetitionLevel() > 0) {
       position = encodeLevels(repetitionLevels, leaf.repetitionLevel(), false, position);
     }
@@ -223,7 +225,7 @@ final class LeafWriter {
   }
 
   private long widenLevels(long levels) {
-    long ints = spool.getTemporaryAddress();
+    long ints = buffer.getTemporaryAddress();
     int count = pageEntryCount;
     for (int index = 0; index < count; index++) {
       Selection.set(ints, index, NativeMemory.getByte(levels + index));
@@ -235,7 +237,7 @@ final class LeafWriter {
     PageHeader header = new PageHeader().setType(PageType.DATA_PAGE);
     header.setData_page_header(
         new DataPageHeader(pageEntryCount, encoding, Encoding.RLE, Encoding.RLE));
-    pages.add(spool.finishPage(header));
+    pages.add(buffer.finishPage(header));
     encodings.add(encoding);
     encodings.add(Encoding.RLE);
     chunkEntryCount += pageEntryCount;
@@ -249,17 +251,20 @@ final class LeafWriter {
     if (dictionary.size() > 0) {
       long strings = dictionary.getStringsAddress();
       ((PlainStringEncoder) encoder).updateBounds(strings, dictionary.getStringBytes());
-      spool.appendBody(strings, dictionary.getStringBytes());
+      buffer.appendBody(strings, dictionary.getStringBytes());
       PageHeader header = new PageHeader().setType(PageType.DICTIONARY_PAGE);
       header.setDictionary_page_header(new DictionaryPageHeader(dictionary.size(), Encoding.PLAIN));
-      pages.addFirst(spool.finishPage(header));
+      pages.addFirst(buffer.finishPage(header));
       encodings.add(Encoding.PLAIN);
     }
     dictionary.clear();
     isDictionaryOpen = false;
   }
 
-  /** Moves everything to the spool and frees the buffers. The chunk can continue afterwards. */
+  /**
+   * Moves everything to the page buffer and frees the encoding buffers. The chunk can continue
+   * afterwards.
+   */
   void releaseMemory() {
     closeDictionary();
     dictionary.freeBuffers();
@@ -276,13 +281,13 @@ final class LeafWriter {
     long start = file.getPosition();
     metadata.setData_page_offset(start);
     if (encodings.contains(Encoding.RLE_DICTIONARY)) {
-      SpooledPage first = pages.getFirst();
+      BufferedPage first = pages.getFirst();
       metadata.setDictionary_page_offset(start);
       metadata.setData_page_offset(start + first.headerBytes() + first.bodyBytes());
     }
     long uncompressedBytes = 0;
-    for (SpooledPage page : pages) {
-      spool.copyPage(page, file);
+    for (BufferedPage page : pages) {
+      buffer.copyPage(page, file);
       uncompressedBytes += (long) page.headerBytes() + page.uncompressedBodyBytes();
     }
     Statistics statistics = new Statistics().setNull_count(chunkNullCount);

@@ -61,7 +61,7 @@ public final class ParquetWriter implements RowWriter {
   private final Reservation columnReservation;
   private final BufferAllocator allocator;
   private final Page outputBuffer;
-  private final PageSpool spool;
+  private final CompressedPageBuffer buffer;
   private final PagedBytes rowGroupMetadata;
   private final List<LeafWriter> leaves = new ArrayList<>();
   private final List<ColumnWriter> columns = new ArrayList<>();
@@ -90,14 +90,15 @@ public final class ParquetWriter implements RowWriter {
     FieldIds.assignIds(schema.getElements(), fields);
     List<ColumnNode> nodes = SchemaReader.readColumns(schema.getElements());
     metrics = new MetricsCollector(nodes, fields);
-    long fixedBytes = (long) PageSpool.WORKSPACE_BYTES + OUTPUT_BUFFER_BYTES + task.pageBytes();
+    long fixedBytes =
+        (long) CompressedPageBuffer.WORKSPACE_BYTES + OUTPUT_BUFFER_BYTES + task.pageBytes();
     long totalBytes = FileMinimums.getWriteBytes(tableSchema.types(), task.pageBytes());
     fixedReservation = task.newReservation("write workspace", fixedBytes);
     columnReservation = task.newReservation("write columns", totalBytes - fixedBytes);
     allocator = new BufferAllocator(columnReservation, null);
     outputBuffer = fixedReservation.allocate(OUTPUT_BUFFER_BYTES);
     try {
-      spool = new PageSpool(fixedReservation, task.pageBytes());
+      buffer = new CompressedPageBuffer(fixedReservation, task.pageBytes());
     } catch (RuntimeException e) {
       fixedReservation.free(outputBuffer);
       throw e;
@@ -105,7 +106,7 @@ public final class ParquetWriter implements RowWriter {
     rowGroupMetadata = new PagedBytes(fixedReservation, task.pageBytes());
     for (ColumnNode column : nodes) {
       for (Leaf leaf : column.streamLeaves().toList()) {
-        leaves.add(new LeafWriter(leaf, spool, allocator, this::releaseColumnMemory));
+        leaves.add(new LeafWriter(leaf, buffer, allocator, this::releaseColumnMemory));
       }
       columns.add(
           column instanceof Group group
@@ -150,8 +151,8 @@ public final class ParquetWriter implements RowWriter {
     }
     rowGroupRowCount += batch.rowCount();
     if (rowGroupRowCount >= MAX_ROW_GROUP_ROWS
-        || spool.getSpooledBytes() >= MAX_ROW_GROUP_BYTES
-        || spool.getPageCount() >= MAX_ROW_GROUP_PAGES) {
+        || buffer.getBufferedBytes() >= MAX_ROW_GROUP_BYTES
+        || buffer.getPageCount() >= MAX_ROW_GROUP_PAGES) {
       finishRowGroup();
       if (getOrCreateFile().getPosition() >= TARGET_FILE_BYTES) {
         finishFile();
@@ -175,7 +176,7 @@ public final class ParquetWriter implements RowWriter {
     FileSink sink = getOrCreateFile();
     long maxBytes =
         Math.min(MAX_OUTPUT_BUFFER_BYTES, task.getFairShareBytes() / OUTPUT_BUFFER_SHARE_DIVISOR);
-    long bytes = Long.highestOneBit(Math.min(2 * spool.getSpooledBytes(), maxBytes));
+    long bytes = Long.highestOneBit(Math.min(2 * buffer.getBufferedBytes(), maxBytes));
     Page largeBuffer = bytes > OUTPUT_BUFFER_BYTES ? columnReservation.tryAllocate(bytes) : null;
     if (largeBuffer == null) {
       writeRowGroup(sink);
@@ -201,7 +202,7 @@ public final class ParquetWriter implements RowWriter {
     RowGroup rowGroup = new RowGroup(chunks, uncompressedBytes, rowGroupRowCount);
     rowGroup.setFile_offset(start).setTotal_compressed_size(sink.getPosition() - start);
     rowGroupMetadata.append(Thrift.encode(rowGroup::write));
-    spool.clear();
+    buffer.clear();
     fileRowCount += rowGroupRowCount;
     rowGroupRowCount = 0;
     rowGroupCount++;
@@ -235,7 +236,7 @@ public final class ParquetWriter implements RowWriter {
   @Override
   public void close() {
     allocator.close();
-    spool.close();
+    buffer.close();
     rowGroupMetadata.close();
     fixedReservation.free(outputBuffer);
     columnReservation.close();

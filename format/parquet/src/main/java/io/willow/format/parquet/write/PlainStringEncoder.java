@@ -38,7 +38,7 @@ final class PlainStringEncoder implements ValueEncoder {
       long view = views + (long) StringView.BYTES * Selection.get(indexes, index);
       long requiredBytes = usedBytes + Integer.BYTES + StringView.length(view);
       if (requiredBytes > buffer.getCapacity()
-          && (requiredBytes > PageSpool.MAX_VALUE_BYTES
+          && (requiredBytes > CompressedPageBuffer.MAX_VALUE_BYTES
               || !buffer.tryEnsureCapacity(requiredBytes, usedBytes))) {
         return index;
       }

@@ -1,0 +1,100 @@
+package io.willow.connect.service;
+
+import io.willow.api.RunIds;
+import io.willow.connect.plan.SessionLog;
+import io.willow.connect.plan.SessionReplay;
+import io.willow.sql.session.CachedViews;
+import io.willow.sql.session.Session;
+import io.willow.sql.syntax.Statement;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.apache.spark.connect.proto.Plan;
+
+/** Keeps the caches of a session up to date around the jobs of one request. */
+record SessionCaches(ConnectSession session, String observedId, String requestId) {
+  /**
+   * Stores the rows of each stale cache that {@code plan} reads. Returns {@code log} with the
+   * caches that the job of {@code plan} is to use.
+   */
+  SessionLog storeCaches(SessionLog log, Plan plan, SessionQueries queries) {
+    if (log.getCachedViews().entries().isEmpty()) {
+      return log;
+    }
+    SessionLog latest = readLatestCaches(log);
+    if (listStaleViews(latest, plan).isEmpty()) {
+      return latest;
+    }
+    synchronized (session.cacheStorageLock) {
+      latest = readLatestCaches(log);
+      for (String view : listStaleViews(latest, plan)) {
+        CachedViews views = latest.getCachedViews();
+        if (views.findEntry(view) instanceof CachedViews.Entry entry) {
+          queries.submitWrite(
+              RunIds.deriveCacheId(requestId, hashTableName(entry.table())),
+              latest.withCachedViews(views.replaceEntry(entry.markTarget())),
+              plan);
+          session.freeCacheTables(
+              session.changeCaches(
+                  observedId,
+                  replay ->
+                      mapEntries(
+                          replay.getSession(),
+                          other ->
+                              other.table().equals(entry.table()) ? other.markStored() : other)));
+          latest = latest.withCachedViews(views.replaceEntry(entry.markStored()));
+        }
+      }
+      return latest;
+    }
+  }
+
+  private static void mapEntries(Session state, UnaryOperator<CachedViews.Entry> mapper) {
+    state.setCachedViews(state.getCachedViews().mapEntries(mapper));
+  }
+
+  private static long hashTableName(String table) {
+    return UUID.nameUUIDFromBytes(table.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+  }
+
+  private SessionLog readLatestCaches(SessionLog log) {
+    return log.withCachedViews(session.readLog(observedId).getCachedViews());
+  }
+
+  private List<String> listStaleViews(SessionLog log, Plan plan) {
+    SessionReplay replay = session.replayLog(log);
+    Statement statement = replay.translatePlan(plan);
+    return session.createCacheTracker(replay).listStaleViews(List.of(statement));
+  }
+
+  /**
+   * Runs {@code submission}, the job of {@code write}. Its effect on the caches is replicated
+   * first, because the job commits even if this coordinator dies.
+   */
+  void followWrite(SessionLog log, Plan write, Runnable submission) {
+    if (log.getCachedViews().entries().isEmpty()) {
+      submission.run();
+      return;
+    }
+    Statement statement = session.replayLog(log).translatePlan(write);
+    Consumer<SessionReplay> effect =
+        replay -> session.createCacheTracker(replay).followJob(statement);
+    ConnectSession.CacheChange change = session.changeCaches(observedId, effect);
+    try {
+      submission.run();
+    } catch (RuntimeException failure) {
+      // As in Spark, a write that has changed nothing keeps the caches.
+      if (RpcException.isStatementError(failure)) {
+        session.revertCacheChange(observedId, change);
+      }
+      throw failure;
+    }
+    // Another thread may have stored rows from before the commit.
+    synchronized (session.cacheStorageLock) {
+      session.freeCacheTables(session.changeCaches(observedId, effect));
+    }
+    session.freeCacheTables(change);
+  }
+}

@@ -1,0 +1,143 @@
+package io.willow.coordinator.driver.task;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.willow.coordinator.driver.stage.StageExecution;
+import io.willow.coordinator.driver.stage.Task;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.scheduler.WorkerSlots;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Places the tasks of one stage on the workers that hold their input. On a large cluster most
+ * workers hold none of it, so a scan may wait for a slot on one that does, while later jobs take
+ * the other slots. This is delay scheduling; see journal/placement.md.
+ */
+final class HolderLocality {
+  /** Bounds the wait for workers that are down, or whose slots do not free up. */
+  private static final long MAX_DELAY_MILLIS = 3_000;
+
+  /** No worker ID has a space. */
+  private static final String RACK_KEY_PREFIX = "rack ";
+
+  private final EventLoop loop;
+  private final WorkerRegistry workers;
+  private final StageExecution stage;
+  private final boolean hasRacks;
+  private final LocalTasks tasks;
+  private long delayEndMillis;
+
+  HolderLocality(
+      EventLoop loop,
+      WorkerRegistry workers,
+      StageExecution stage,
+      boolean hasRacks,
+      Function<Task, List<String>> holderFinder) {
+    this.loop = loop;
+    this.workers = workers;
+    this.stage = stage;
+    this.hasRacks = hasRacks;
+    tasks = new LocalTasks(stage, task -> addRackKeys(holderFinder.apply(task)));
+    tasks.extendIndex();
+    delayEndMillis = loop.getElapsedMillis() + MAX_DELAY_MILLIS;
+  }
+
+  private List<String> addRackKeys(List<String> holderIds) {
+    List<String> keys = new ArrayList<>(holderIds);
+    for (String holderId : holderIds) {
+      if (findRackKey(holderId) instanceof String key && !keys.contains(key)) {
+        keys.add(key);
+      }
+    }
+    return keys;
+  }
+
+  private @Nullable String findRackKey(String workerId) {
+    return hasRacks && workers.findAvailable(workerId) instanceof WorkerSession worker
+        ? RACK_KEY_PREFIX + worker.getInfo().getRackKey()
+        : null;
+  }
+
+  boolean hasHolders() {
+    return tasks.hasHolders();
+  }
+
+  /** Returns a task whose input is on {@code worker}, or else in its rack, or else null. */
+  @Nullable Task chooseTaskFor(WorkerSlots worker) {
+    tasks.extendIndex();
+    return findNearTask(worker);
+  }
+
+  private @Nullable Task findNearTask(WorkerSlots worker) {
+    Task task = tasks.findTask(worker.getWorkerId());
+    return task == null && findRackKey(worker.getWorkerId()) instanceof String key
+        ? tasks.findTask(key)
+        : task;
+  }
+
+  /** Returns whether the stage waits for a slot on a worker that holds its pending input. */
+  boolean isDelayed() {
+    return tasks.hasHolders()
+        && loop.getElapsedMillis() < delayEndMillis
+        && listFreeHolders(1).isEmpty();
+  }
+
+  /**
+   * Returns a task for the least loaded worker that holds its input, unless that would leave a core
+   * idle. Otherwise returns one for an underloaded worker, or else null.
+   */
+  TaskLocality.@Nullable Choice chooseTask(Predicate<WorkerSlots> eligible) {
+    tasks.extendIndex();
+    WorkerSlots holder =
+        listFreeHolders(Integer.MAX_VALUE).stream()
+            .filter(eligible)
+            .min(Comparator.comparingDouble(WorkerSlots::getTasksPerCore))
+            .orElse(null);
+    if ((holder == null || !holder.hasIdleCore())
+        && workers
+                .getPlacement()
+                .chooseUnderloadedWorker(eligible, worker -> findNearTask(worker) != null)
+            instanceof WorkerSlots other
+        && (holder == null || other.hasIdleCore())) {
+      return new TaskLocality.Choice(
+          requireNonNullElseGet(findNearTask(other), stage::getNextPendingTask), other);
+    }
+    if (holder == null) {
+      return null;
+    }
+    delayEndMillis = loop.getElapsedMillis() + MAX_DELAY_MILLIS;
+    return new TaskLocality.Choice(requireNonNull(tasks.findTask(holder.getWorkerId())), holder);
+  }
+
+  /** Returns at most {@code maxCount} workers with a free slot and a local task. */
+  private List<WorkerSlots> listFreeHolders(int maxCount) {
+    List<WorkerSlots> holders = new ArrayList<>();
+    // Every delayed job repeats this for each free slot, so it reads the smaller of the two sets.
+    List<WorkerSlots> freeWorkers = workers.getPlacement().getFreeWorkers();
+    if (freeWorkers.size() <= tasks.getHolderKeys().size()) {
+      for (WorkerSlots worker : freeWorkers) {
+        if (holders.size() < maxCount && tasks.findTask(worker.getWorkerId()) != null) {
+          holders.add(worker);
+        }
+      }
+    } else {
+      for (String key : tasks.getHolderKeys()) {
+        if (holders.size() < maxCount
+            && workers.findAvailable(key) instanceof WorkerSession worker
+            && worker.getSlots().hasFreeSlot()
+            && tasks.findTask(key) != null) {
+          holders.add(worker.getSlots());
+        }
+      }
+    }
+    return holders;
+  }
+}

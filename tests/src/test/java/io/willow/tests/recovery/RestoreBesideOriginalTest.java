@@ -1,0 +1,102 @@
+package io.willow.tests.recovery;
+
+import static io.willow.tests.BackupOperations.runOperation;
+import static io.willow.tests.recovery.SmallClusters.assertRefused;
+import static io.willow.tests.recovery.SmallClusters.startCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.BackupRequest;
+import io.willow.cli.launcher.ClusterDirectory;
+import io.willow.tests.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restored cluster, or a restored host, starts while the original cluster still runs. */
+class RestoreBesideOriginalTest {
+  private static final String EXPIRY =
+      "CALL system.expire_snapshots('ice', TIMESTAMP '2999-01-01 00:00:00')";
+  private static final String ORPHAN_REMOVAL = "CALL system.remove_orphan_files('ice')";
+
+  @TempDir Path directory;
+
+  @Test
+  void restoredClusterDeletesNoIcebergFileUntilItIsConfirmed() throws IOException {
+    String location = directory.resolve("backups").toString();
+    Path lake = directory.resolve("lake");
+    String[] options = {"--workers=1", "--allow-path=" + directory};
+    try (TestCluster restored = startCluster(options)) {
+      List<Path> files;
+      try (TestCluster original = startCluster(options)) {
+        original.queryRows(
+            """
+            CREATE TABLE ice USING iceberg LOCATION '%s' TBLPROPERTIES (
+              'write.metadata.delete-after-commit.enabled' = 'true',
+              'write.metadata.previous-versions-max' = '1') AS SELECT 1 AS id"""
+                .formatted(lake));
+        runOperation(original, BackupRequest.ofBackup(location, 0, false));
+        assertThat(restored.tryCommand("cluster", "restore", location).errors())
+            .contains("confirm-restore")
+            .doesNotContain("unfinished");
+        original.queryRows("INSERT INTO ice VALUES (2)");
+        files = BackupTest.listBackupFiles(lake);
+        for (Path file : files) {
+          Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        }
+
+        restored.queryRows("INSERT OVERWRITE ice VALUES (3); INSERT INTO ice VALUES (4)");
+        List<TestCluster.CommandResult> cleanups =
+            List.of(restored.tryCommand("sql", EXPIRY), restored.tryCommand("sql", ORPHAN_REMOVAL));
+        assertThat(original.queryRows("SELECT sum(id) FROM ice")).containsExactly(List.of("3"));
+        assertThat(files).allMatch(Files::exists);
+        cleanups.forEach(result -> assertRefused(result, "willow cluster confirm-restore"));
+      }
+
+      restored.runCommand("cluster", "confirm-restore");
+      restored.queryRows(EXPIRY + ";" + ORPHAN_REMOVAL);
+      assertThat(files)
+          .filteredOn(file -> file.toString().endsWith(".parquet"))
+          .isNotEmpty()
+          .noneMatch(Files::exists);
+      assertThat(restored.queryRows("SELECT sum(id) FROM ice")).containsExactly(List.of("7"));
+    }
+  }
+
+  @Test
+  void hostFromBeforeTheAdditionOfCoordinatorsDoesNotRunAlone() throws IOException {
+    try (TestCluster cluster = startCluster("--workers=1", "--coordinator-heap=256m")) {
+      Path first = cluster.getDirectory();
+      cluster.queryRows("CREATE TABLE t AS SELECT 1 AS id");
+      cluster.runCommand("cluster", "down");
+      Path copy = SmallClusters.copyDirectory(cluster, first, directory.resolve("copy"));
+      cluster.runCommand("cluster", "up");
+      cluster.runCommand("cluster", "add-coordinator", "coordinator-2");
+      cluster.runCommand("cluster", "add-coordinator", "coordinator-3");
+      cluster.runCommand("cluster", "stop-node", "coordinator-1");
+      cluster.queryRows("CREATE TABLE later AS SELECT 2 AS id");
+      cluster.runCommand("cluster", "stop-node", "worker-1");
+
+      // The running coordinators keep their lists in memory, as if they were on other hosts.
+      byte[] currentList = Files.readAllBytes(first.resolve("coordinators"));
+      Files.write(first.resolve("coordinators"), Files.readAllBytes(copy.resolve("coordinators")));
+      Path catalog = RestoreFixture.getCatalogDirectory(cluster);
+      ClusterDirectory.deleteTree(catalog);
+      SmallClusters.copyDirectory(cluster, copy.resolve(first.relativize(catalog)), catalog);
+      cluster.runCommand("cluster", "restart-node", "coordinator-1", "--no-wait");
+      TestCluster.waitUntil(
+          "coordinator-1 has stopped",
+          () -> SmallClusters.listNodeProcesses(first, "coordinator-1").isEmpty());
+      assertThat(first.resolve("nodes/coordinator-1/output.log"))
+          .content()
+          .contains("must not run as the only coordinator");
+
+      Files.write(first.resolve("coordinators"), currentList);
+      cluster.runCommand("cluster", "up");
+      assertThat(cluster.queryRows("SELECT * FROM t, later")).containsExactly(List.of("1", "2"));
+    }
+  }
+}

@@ -1,0 +1,175 @@
+"""Checks cache(), persist() and CACHE TABLE. Spark 4.1.2 passes all but the test of random values."""
+
+import unittest
+
+from pyspark.errors import PySparkException
+from pyspark.sql import DataFrame
+from pyspark.sql import functions as F
+from test_dataframes import SessionTest
+
+
+class CacheTest(SessionTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.source, self.target = self.table + "_source", self.table + "_target"
+        self.spark.range(4).write.saveAsTable(self.source)
+        self.spark.range(1).write.saveAsTable(self.target)
+        self.batch_sql = f"SELECT * FROM {self.source} WHERE id NOT IN (SELECT id FROM {self.target})"
+
+    def create_batch(self) -> DataFrame:
+        return self.spark.table(self.source).where(f"id NOT IN (SELECT id FROM {self.target})")
+
+    def create_clock(self) -> DataFrame:
+        return self.spark.table(self.source).select(F.current_timestamp().alias("time")).distinct()
+
+    def assert_batch_is_kept(self, batch: DataFrame) -> None:
+        batch.write.insertInto(self.target)
+        self.assert_rows(batch, [(1,), (2,), (3,)])
+        self.assertEqual(self.spark.table(self.target).count(), 4)
+
+    def test_cache_table_keeps_its_rows_until_uncache(self) -> None:
+        self.spark.sql(f"CACHE TABLE batch AS {self.batch_sql}")
+        self.spark.sql(f"INSERT INTO {self.target} VALUES (1)")
+        self.assertEqual(self.spark.table("batch").count(), 3)
+        self.assertTrue(self.spark.catalog.isCached("batch"))
+        self.spark.sql("UNCACHE TABLE batch")
+        self.assertEqual(self.spark.table("batch").count(), 2)
+        self.assertFalse(self.spark.catalog.isCached("batch"))
+
+    def test_dataframe_keeps_its_rows_until_unpersist(self) -> None:
+        batch = self.create_batch().persist()
+        self.assert_batch_is_kept(batch)
+        self.assertEqual(batch.join(batch.where("id > 1"), "id").count(), 2)
+        self.assertEqual(self.create_batch().count(), 3)
+        self.assertEqual(batch.unpersist().where("id > 0").count(), 0)
+
+    def test_result_of_sql_keeps_its_rows_until_clear_cache(self) -> None:
+        batch = self.spark.sql(f"WITH batch AS ({self.batch_sql}) SELECT a.id FROM batch a JOIN batch b USING (id)")
+        self.assert_batch_is_kept(batch.cache())
+        self.spark.catalog.clearCache()
+        self.assertEqual(batch.count(), 0)
+
+    def test_dataframe_in_a_subquery_does_not_refresh(self) -> None:
+        is_loaded = F.col("id").isin(self.spark.table(self.target))
+        self.assert_batch_is_kept(self.spark.table(self.source).where(~is_loaded).cache())
+
+    def test_table_in_a_subquery_and_a_join_refreshes(self) -> None:
+        target = self.spark.table(self.target)
+        rows = self.spark.range(1).where(target.exists()).union(target).cache()
+        self.assertEqual(rows.count(), 2)
+        self.spark.sql(f"INSERT INTO {self.target} VALUES (1)")
+        self.assertEqual(rows.count(), 3)
+
+    def test_view_and_its_dataframe_share_their_rows(self) -> None:
+        batch = self.create_batch()
+        batch.createTempView("earlier")
+        batch.cache().createTempView("later")
+        self.assert_batch_is_kept(self.spark.table("earlier"))
+        self.assertEqual(self.spark.sql("SELECT * FROM later").count(), 3)
+        self.assertEqual([table.name for table in self.spark.catalog.listTables(pattern="*frame*")], [])
+        self.spark.catalog.uncacheTable("later")
+        self.assertEqual(batch.count(), 0)
+
+    def test_cache_table_of_a_view_caches_its_dataframe(self) -> None:
+        batch = self.create_batch()
+        batch.createTempView("batch")
+        self.spark.catalog.cacheTable("batch")
+        self.assert_batch_is_kept(batch)
+        self.spark.catalog.dropTempView("batch")
+        self.assertEqual(batch.count(), 0)
+
+    def test_cache_of_a_stored_view(self) -> None:
+        self.spark.sql(f"CREATE VIEW {self.table} AS {self.batch_sql}")
+        self.spark.table(self.table).cache()
+        self.assert_batch_is_kept(self.spark.sql(f"SELECT id FROM {self.table}"))
+
+    def test_clock_changes_only_after_a_write_to_the_source(self) -> None:
+        clock = self.create_clock().cache()
+        times = clock.collect()
+        self.spark.range(1).write.insertInto(self.target)
+        with self.assertRaises(PySparkException):
+            self.spark.sql(f"INSERT INTO {self.source} SELECT raise_error(string(id)) FROM range(1)")
+        self.assertEqual(clock.collect(), times)
+        self.spark.range(1).write.insertInto(self.source)
+        self.assertNotEqual(clock.collect(), times)
+
+    def test_writes_refresh_nested_caches_and_paths(self) -> None:
+        self.spark.range(2).write.parquet(self.path)
+        inner = self.spark.table(self.source).union(self.spark.read.parquet(self.path)).cache()
+        outer = inner.agg(F.count("*")).cache()
+        self.assert_rows(outer, [(6,)])
+        self.spark.sql(f"INSERT INTO {self.source} VALUES (9)")
+        self.assert_rows(outer, [(7,)])
+        self.spark.range(5).write.mode("overwrite").saveAsTable(self.source)
+        self.assertEqual(self.spark.table(self.source).count(), 5)
+
+    def test_cache_is_lazy(self) -> None:
+        failing = self.spark.table(self.source).select(F.raise_error(F.col("id").cast("string"))).cache()
+        self.assertEqual(self.spark.table(self.source).count(), 4)
+        with self.assertRaises(PySparkException):
+            failing.collect()
+
+    def test_columns_of_inputs_are_found_through_a_cache(self) -> None:
+        teams = self.spark.createDataFrame([("x", 1), ("z", 2)], "team STRING, id INT")
+        joined = self.people.join(teams, "team", "left").cache()
+        columns = (self.people.id, teams.id, self.people.team, teams.team)
+        self.assert_rows(joined.select(*columns), [(1, 1, "x", "x"), (2, 1, "x", "x"), (3, None, "y", None)])
+        names = self.people.select("name").cache()
+        self.assertEqual([row.name for row in names.collect()], ["ann", "bob", "cy"])
+        self.assert_rows(names.where("pay > 10"), [("bob",)])
+        self.assertEqual(names.where("name > 'a'").orderBy(self.people.id.desc()).first().name, "cy")
+
+    def test_later_columns_do_not_bypass_a_cache(self) -> None:
+        clock = self.spark.table(self.source).withColumn("time", F.current_timestamp()).cache()
+        self.assertCountEqual(clock.withColumn("one", F.lit(1)).drop("one").collect(), clock.collect())
+
+    def test_equal_text_with_other_definitions_has_other_rows(self) -> None:
+        for value in (1, 2):
+            self.spark.range(value).createOrReplaceTempView("numbers")
+            self.assert_rows(self.spark.sql("SELECT count(*) FROM numbers").cache(), [(value,)])
+            self.spark.sql(f"CREATE OR REPLACE TEMPORARY FUNCTION get_value() RETURNS INT RETURN {value}")
+            self.assert_rows(self.spark.sql("SELECT get_value()").cache(), [(value,)])
+            self.spark.conf.set("value", str(value))
+            self.assert_rows(self.spark.sql("SELECT ${value}").cache(), [(value,)])
+            self.spark.conf.set("spark.sql.session.timeZone", f"+0{value}:00")
+            self.assert_rows(self.spark.sql("SELECT hour(timestamp_seconds(0))").cache(), [(value,)])
+
+    def test_replacing_a_view_uncaches_only_its_readers(self) -> None:
+        batch = self.create_batch()
+        batch.cache().createTempView("batch")
+        self.spark.table("batch").withColumn("time", F.current_timestamp()).cache().createTempView("reader")
+        self.spark.range(1).createOrReplaceTempView("batch")
+        self.assert_batch_is_kept(batch)
+        self.assertNotEqual(self.spark.table("reader").first().time, self.spark.table("reader").first().time)
+
+    def test_earlier_definition_does_not_read_the_cache_of_its_name(self) -> None:
+        self.spark.range(2).createTempView("numbers")
+        self.spark.table("numbers").where("id >= 0").createTempView("earlier")
+        self.spark.sql("CREATE OR REPLACE TEMPORARY VIEW numbers AS SELECT * FROM range(5)")
+        self.spark.sql("CACHE TABLE numbers")
+        self.assertEqual(self.spark.table("earlier").count(), 2)
+
+    def test_char_column_ignores_its_padding(self) -> None:
+        self.spark.sql(f"CREATE TABLE {self.table} (code CHAR(4))")
+        self.spark.sql(f"INSERT INTO {self.table} VALUES ('a')")
+        codes = self.spark.table(self.table).where("code IS NOT NULL").cache()
+        self.assert_rows(codes.where("code = 'a'"), [("a   ",)])
+
+    def test_file_metadata_is_read_from_the_files(self) -> None:
+        self.spark.range(1).write.parquet(self.path)
+        rows = self.spark.read.parquet(self.path).cache()
+        is_parquet = F.col("_metadata.file_name").endswith(".parquet")
+        self.assert_rows(rows.select(is_parquet), [(True,)])
+        self.assert_rows(rows.withColumn("is_parquet", is_parquet), [(0, True)])
+
+    def test_current_database_can_be_cached(self) -> None:
+        self.assert_rows(self.spark.range(1).select(F.current_database()).cache(), [("default",)])
+
+    def test_random_values_are_kept(self) -> None:
+        drawn = self.spark.range(3).select(F.expr("uuid()")).cache()
+        self.assertEqual(drawn.collect(), drawn.collect())
+        self.assertNotEqual(self.spark.range(3).select(F.expr("uuid()")).collect(), drawn.collect())
+
+
+if __name__ == "__main__":
+    unittest.main()

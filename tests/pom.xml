@@ -140,6 +140,9 @@
           <name>forkCount</name>
         </property>
       </activation>
+      <properties>
+        <willow.test.ports>${surefire.forkNumber}100-${surefire.forkNumber}999</willow.test.ports>
+      </properties>
       <build>
         <plugins>
           <plugin>
@@ -148,7 +151,7 @@
               <!-- Starts with the package recovery, whose classes take the longest. -->
               <runOrder>reversealphabetical</runOrder>
               <environmentVariables>
-                <WILLOW_PORT_RANGE>${surefire.forkNumber}100-${surefire.forkNumber}999</WILLOW_PORT_RANGE>
+                <WILLOW_PORT_RANGE>${willow.test.ports}</WILLOW_PORT_RANGE>
               </environmentVariables>
             </configuration>
           </plugin>

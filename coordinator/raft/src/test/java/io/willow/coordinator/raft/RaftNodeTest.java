@@ -61,7 +61,8 @@ class RaftNodeTest {
 
   /** The replicated state is the set of appended strings. */
   private final class StringSet implements LogConsumer {
-    final Set<String> values = ConcurrentHashMap.newKeySet();
+    /** A snapshot replaces the set, so that a test never reads a partly restored one. */
+    volatile Set<String> values = ConcurrentHashMap.newKeySet();
 
     /** The values with {@link #ATTACHED_PREFIX} are in attachments, instead of in the snapshot. */
     final Set<String> attachmentIds = new LinkedHashSet<>();
@@ -98,17 +99,18 @@ class RaftNodeTest {
     @Override
     public void restoreSnapshot(byte[] snapshot) {
       beforeRestore.run();
-      values.clear();
+      Set<String> restoredValues = ConcurrentHashMap.newKeySet();
       attachmentIds.clear();
       for (String line : new String(snapshot, StandardCharsets.UTF_8).lines().skip(1).toList()) {
         if (line.startsWith("#")) {
           attachmentIds.add(line.substring(1));
           Path file = attachments.getPath(line.substring(1));
-          values.add(assertDoesNotThrow(() -> Files.readString(file)).strip());
+          restoredValues.add(assertDoesNotThrow(() -> Files.readString(file)).strip());
         } else {
-          values.add(line);
+          restoredValues.add(line);
         }
       }
+      values = restoredValues;
     }
 
     @Override

@@ -30,7 +30,6 @@ public record BackupOperation(
    * @param fileCount the table files that are done, of {@code totalFileCount}
    * @param copiedFileCount those of them that were not present yet
    * @param damagedFileCount the files of the backup that were damaged, or for a restore missing
-   * @param unfinishedJobCount the jobs that a complete restore has failed or holds
    */
   public record Progress(
       long backupId,
@@ -40,21 +39,7 @@ public record BackupOperation(
       long copiedBytes,
       long damagedFileCount,
       long expiredBackupCount,
-      long deletedFileCount,
-      long unfinishedJobCount) {
-    public static final Progress NONE = new Progress(0, 0, 0, 0, 0, 0, 0, 0, 0);
-
-    public Progress withUnfinishedJobCount(long jobCount) {
-      return new Progress(
-          backupId,
-          totalFileCount,
-          fileCount,
-          copiedFileCount,
-          copiedBytes,
-          damagedFileCount,
-          expiredBackupCount,
-          deletedFileCount,
-          jobCount);
-    }
+      long deletedFileCount) {
+    public static final Progress NONE = new Progress(0, 0, 0, 0, 0, 0, 0, 0);
   }
 }

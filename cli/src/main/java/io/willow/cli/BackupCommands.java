@@ -46,7 +46,7 @@ final class BackupCommands {
 
     abstract BackupRequest createRequest(String resolvedLocation);
 
-    void printAdvice(BackupOperation.Progress progress) {}
+    void printAdvice() {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -68,7 +68,7 @@ final class BackupCommands {
               (hasFailed ? System.err : System.out)
                   .println((hasFailed ? "error: " : "") + describeOperation(status)));
       if (operation.state() == BackupOperation.State.SUCCEEDED) {
-        printAdvice(operation.progress());
+        printAdvice();
       }
       return hasFailed ? 1 : 0;
     }
@@ -137,12 +137,11 @@ final class BackupCommands {
     }
 
     @Override
-    void printAdvice(BackupOperation.Progress progress) {
-      if (progress.unfinishedJobCount() > 0) {
-        System.err.printf(
-            "Jobs that were unfinished in the backup (%d) have failed or are held; see 'willow job list' and docs/backups.md.%n",
-            progress.unfinishedJobCount());
-      }
+    void printAdvice() {
+      System.err.println(
+          "Jobs that were unfinished in the backup have failed or are held; see 'willow job list' and docs/backups.md.");
+      System.err.println(
+          "No user has a token. Review 'willow user list' and SHOW GRANTS, then run 'willow user new-token'.");
       System.err.println(
           "Once the original cluster is gone for good, run 'willow cluster confirm-restore'.");
     }

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
  * The job on whose behalf a connector is called. Every driver of the job has the same values.
  *
  * @param id unique among the jobs of all clusters, and usable in a file name
+ * @param isRestored the job came from a backup, or from a copy that the cluster has recognized
  * @param timeZone finds the session time zone of the job's statement, which takes a parse
  * @param readsHiveSubdirectories finds whether its settings ask for a Hive table's subdirectories
  */
@@ -18,18 +19,20 @@ public record JobContext(
     String id,
     Instant submissionTime,
     Instant startTime,
+    boolean isRestored,
     Supplier<ZoneId> timeZone,
     BooleanSupplier readsHiveSubdirectories) {
   public JobContext(String id, Instant startTime) {
-    this(id, startTime, startTime, () -> ZoneOffset.UTC, () -> false);
+    this(id, startTime, startTime, false, () -> ZoneOffset.UTC, () -> false);
   }
 
   /**
-   * Returns whether the job is older than this process, and so may be from a restored backup. The
-   * original cluster may have committed its files to an outside table, which can since have lost
-   * its name and all traces of that commit.
+   * Returns whether the job is restored, or is older than this process and so may be from a volume
+   * snapshot. The original cluster may have committed its files to an outside table, which can
+   * since have lost its name and all traces of that commit.
    */
   public boolean mayBeRestored() {
-    return submissionTime.toEpochMilli() < ManagementFactory.getRuntimeMXBean().getStartTime();
+    return isRestored
+        || submissionTime.toEpochMilli() < ManagementFactory.getRuntimeMXBean().getStartTime();
   }
 }

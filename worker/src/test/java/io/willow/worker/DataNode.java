@@ -5,6 +5,7 @@ import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.ConnectionPool;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.RpcServer;
@@ -57,6 +58,11 @@ public final class DataNode implements AutoCloseable {
                 .detectsSlowSeeks(seeksPerSecond > 0)
                 .build());
     shuffle = new ShuffleStore(id, memory, 2, stress ? 0 : 1 << 20, /* spansHosts= */ true);
+    // Tells the store that the other workers can send a dictionary with a fetch.
+    shuffle
+        .defineStage(
+            new WorkerCommand.DefineStage(0, 1, 0, new byte[0], 1, false, false, new byte[0], 1))
+        .run();
     disks = new DataDisks(List.of(directory));
     blocks = new BlockStore(id, HOST, disks, memory, 2, connections, corruptBlocks::add);
     DataService service =

@@ -10,6 +10,7 @@ import io.willow.format.table.SplitPlanner;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /** The only class that names connector implementations. */
@@ -21,7 +22,8 @@ public final class ConnectorWiring {
       ExternalStorage storage,
       FileCatalog files,
       Map<String, String> settings,
-      Supplier<Set<String>> loggedCatalogNames) {
+      Supplier<Set<String>> loggedCatalogNames,
+      LongPredicate isRestoredJob) {
     SplitPlanner splitPlanner = new SplitPlanner(files);
     return new CatalogManager(
         storage,
@@ -31,6 +33,7 @@ public final class ConnectorWiring {
             new IcebergConnectorFactory(storage, splitPlanner),
             new HiveConnectorFactory(storage, files)),
         settings,
-        loggedCatalogNames);
+        loggedCatalogNames,
+        isRestoredJob);
   }
 }

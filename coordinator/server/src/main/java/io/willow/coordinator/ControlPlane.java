@@ -147,6 +147,7 @@ public final class ControlPlane {
   private @Nullable LeaderRole leader;
   private boolean isCaughtUp;
   private boolean isRegistering;
+  private boolean isMarkingRestoredJobs;
 
   /** See {@link JobDispatcher} for {@code unshardedJobCount}. */
   public ControlPlane(
@@ -274,6 +275,7 @@ public final class ControlPlane {
             }
             admission.reviewCandidates();
             updateRole();
+            runIfLeader(role -> role.levelActivator().activateIfSupported());
           });
     }
     proposer.resendIfOverdue();
@@ -292,7 +294,9 @@ public final class ControlPlane {
           role.separation().onTick();
           role.levelActivator().onTick();
           role.voterReconciler().onTick();
-          role.timeLimits().cancelOverdueJobs(loop.getWallClockMillis());
+          if (!isMarkingRestoredJobs) {
+            role.timeLimits().cancelOverdueJobs(loop.getWallClockMillis());
+          }
         });
     cacheExpiry
         .listDueDrops(loop.getElapsedMillis())
@@ -320,7 +324,7 @@ public final class ControlPlane {
               new BlockInventory(loop, background, state, proposer, workers, environment.random()),
               new BlockRepairer(loop, state, proposer, workers, locator),
               new DiskSeparation(loop, state, proposer, workers, environment.random()),
-              new TimeLimits(state.getJobs(), proposer),
+              new TimeLimits(state.getJobs(), state.getBackups()::isRestoredJob, proposer::propose),
               new FeatureLevelActivator(
                   getOwnLevels().max(), state.getMembers(), workers, proposer),
               new VoterReconciler(self.id(), state.getMembers(), environment.log(), proposer));
@@ -405,8 +409,13 @@ public final class ControlPlane {
         heldIds);
     proposer.propose(new Command.SetJobsHeld(heldIds, /* isHeld= */ true));
     // Newest first, so that no writer is merely skipped, which would permit a blind retry.
+    isMarkingRestoredJobs = true;
     proposer.propose(
-        new Command.FailRestoredJobs(writerIds.reversed(), otherIds.reversed()), onApplied);
+        new Command.FailRestoredJobs(writerIds.reversed(), otherIds.reversed()),
+        () -> {
+          isMarkingRestoredJobs = false;
+          onApplied.run();
+        });
   }
 
   /** No job is planned here before this process's own registration has been applied. */
@@ -536,6 +545,8 @@ public final class ControlPlane {
     @Override
     public void onCoordinatorRegistered() {
       applyTimeZone();
+      // So that a new cluster has its level before it reports all coordinators as up.
+      runIfLeader(role -> role.levelActivator().activateIfSupported());
     }
 
     @Override

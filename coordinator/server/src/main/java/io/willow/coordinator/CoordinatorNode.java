@@ -172,7 +172,7 @@ public final class CoordinatorNode implements AutoCloseable {
     files = new FileCatalog(this::openFile);
     catalogs =
         ConnectorWiring.createCatalogManager(
-            storage, files, config.properties(), this::getLoggedCatalogNames);
+            storage, files, config.properties(), this::getLoggedCatalogNames, this::isRestoredJob);
 
     preparer =
         new SqlJobPreparer(
@@ -466,6 +466,10 @@ public final class CoordinatorNode implements AutoCloseable {
               : "Catching up with the leader's log";
     }
     return new PeerReply.Readiness(config.nodeId(), waitReason);
+  }
+
+  private boolean isRestoredJob(long jobId) {
+    return controlPlane.getState().getBackups().isRestoredJob(jobId);
   }
 
   private Set<String> getLoggedCatalogNames() {

@@ -8,7 +8,7 @@ import java.util.OptionalInt;
  */
 public record FeatureLevels(int min, int max) {
   /** The levels that this release can write. It also reads stored state of every lower level. */
-  public static final FeatureLevels SUPPORTED = new FeatureLevels(8, 8);
+  public static final FeatureLevels SUPPORTED = new FeatureLevels(8, 9);
 
   /** The first level whose nested bytes, which the stored state has too, start with their level. */
   static final int FIRST_PREFIXED_LEVEL = 8;

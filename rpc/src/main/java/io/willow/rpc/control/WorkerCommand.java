@@ -30,7 +30,8 @@ public sealed interface WorkerCommand {
    * @param mayBePushed whether blocks must be readable without the dictionary of their worker
    * @param isOutputLarge whether the output would crowd the pools unless it is compressed
    * @param driverState opaque to the worker, which returns it to a driver that adopts the job
-   * @param readerHostCount about how many hosts will read the output
+   * @param readerHostCount about how many hosts will read the output; 0 until feature level 9 is
+   *     active
    */
   record DefineStage(
       long jobId,
@@ -41,7 +42,7 @@ public sealed interface WorkerCommand {
       boolean mayBePushed,
       boolean isOutputLarge,
       byte[] driverState,
-      @Since(8) int readerHostCount)
+      @Since(9) int readerHostCount)
       implements JobCommand {}
 
   /**

@@ -179,7 +179,7 @@ public sealed interface DataRequest {
    * preamble, which its {@code skipBytes} count too: the 32-bit id of the stage's dictionary, and
    * the response to a fetch of that. The id is 0, with no entries, unless there is a small one.
    */
-  @Since(8)
+  @Since(9)
   record FetchShuffleWithDictionary(FetchShuffle fetch) implements DataRequest {
     public FetchShuffleWithDictionary {
       requireNonNull(fetch, "fetch");

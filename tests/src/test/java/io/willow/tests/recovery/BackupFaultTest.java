@@ -59,7 +59,7 @@ class BackupFaultTest {
     return cluster.listProcesses("worker").stream().map(ProcessHandle::pid).toList();
   }
 
-  private static void awaitProgress(TestCluster cluster, String id) {
+  static void awaitProgress(TestCluster cluster, String id) {
     TestCluster.waitUntil(
         "the operation has begun to copy",
         () -> getOperation(cluster, id).progress().totalFileCount() > 0);
@@ -158,10 +158,7 @@ class BackupFaultTest {
     }
 
     try (TestCluster cluster = startCluster("--workers=2", "--allow-path=" + directory)) {
-      assertThat(
-              runOperation(cluster, BackupRequest.ofRestore(location, 0, false))
-                  .unfinishedJobCount())
-          .isPositive();
+      runOperation(cluster, BackupRequest.ofRestore(location, 0, false));
       assertThat(cluster.awaitRun(outsideRunId).jobs().getFirst().error())
           .contains("may have committed outside the cluster");
       assertThat(RestoreFixture.awaitJobStates(cluster, managedRunId))

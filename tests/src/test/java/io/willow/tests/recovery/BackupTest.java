@@ -136,8 +136,14 @@ class BackupTest {
 
       String url =
           Files.readString(cluster.getDirectory().resolve(ClusterAddress.URLS_FILE)).strip();
-      WillowClient user =
+      WillowClient formerUser =
           new WillowClient(ClusterAddress.resolve(url, userToken), Duration.ofMinutes(2));
+      assertThatThrownBy(() -> TestCluster.queryRows(formerUser, SUM_QUERY))
+          .as("a token that may have been revoked after the backup")
+          .hasMessageContaining("token");
+      String newToken = cluster.getClient().createToken("ann").token();
+      WillowClient user =
+          new WillowClient(ClusterAddress.resolve(url, newToken), Duration.ofMinutes(2));
       assertThat(TestCluster.queryRows(user, SUM_QUERY)).isEqualTo(expectedRows.getFirst());
       assertThatThrownBy(() -> TestCluster.queryRows(user, "DROP TABLE t"))
           .hasMessageContaining("ann");

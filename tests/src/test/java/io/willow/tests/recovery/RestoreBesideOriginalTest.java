@@ -1,6 +1,8 @@
 package io.willow.tests.recovery;
 
+import static io.willow.tests.BackupOperations.awaitSuccess;
 import static io.willow.tests.BackupOperations.runOperation;
+import static io.willow.tests.BackupOperations.startOperation;
 import static io.willow.tests.recovery.SmallClusters.assertRefused;
 import static io.willow.tests.recovery.SmallClusters.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,8 +42,7 @@ class RestoreBesideOriginalTest {
                 .formatted(lake));
         runOperation(original, BackupRequest.ofBackup(location, 0, false));
         assertThat(restored.tryCommand("cluster", "restore", location).errors())
-            .contains("confirm-restore")
-            .doesNotContain("unfinished");
+            .contains("confirm-restore");
         original.queryRows("INSERT INTO ice VALUES (2)");
         files = BackupTest.listBackupFiles(lake);
         for (Path file : files) {
@@ -63,6 +64,32 @@ class RestoreBesideOriginalTest {
           .isNotEmpty()
           .noneMatch(Files::exists);
       assertThat(restored.queryRows("SELECT sum(id) FROM ice")).containsExactly(List.of("7"));
+    }
+  }
+
+  @Test
+  void resumedJobOfAStandbyClusterKeepsTheFilesThatTheOriginalCommitted() {
+    String location = directory.resolve("backups").toString();
+    String[] options = {"--workers=1", "--allow-path=" + directory};
+    try (TestCluster standby = startCluster(options);
+        TestCluster original = startCluster(options)) {
+      original.queryRows(
+          "CREATE TABLE staging AS SELECT 7 AS id; CREATE TABLE ice (id INT) USING iceberg LOCATION '%s'"
+              .formatted(directory.resolve("lake")));
+      String runId = RestoreFixture.submitWithoutWorker(original, "INSERT INTO ice TABLE staging");
+      original.queryRows("DROP TABLE staging");
+      String operationId = startOperation(original, BackupRequest.ofBackup(location, 0, false));
+      BackupFaultTest.awaitProgress(original, operationId);
+      original.runCommand("cluster", "up");
+      awaitSuccess(original, operationId);
+      original.awaitRun(runId);
+
+      runOperation(standby, BackupRequest.ofRestore(location, 0, false));
+      standby.runCommand("job", "resume", RestoreFixture.awaitHeldJobId(standby, runId));
+      standby.awaitRun(runId);
+
+      assertThat(standby.queryRows("TABLE ice")).containsExactly(List.of("7"));
+      assertThat(original.queryRows("TABLE ice")).containsExactly(List.of("7"));
     }
   }
 

@@ -49,6 +49,7 @@ public final class ShuffleStore implements AutoCloseable {
   private final long poolBytes;
   private volatile long spillLikelyUntilNanos = System.nanoTime();
   private final boolean spansHosts;
+  private volatile boolean isLevel9Active;
   private final DictionaryCache dictionaryCache = new DictionaryCache();
   private final Reservation reservation;
   private final PagePinner pinner;
@@ -107,6 +108,9 @@ public final class ShuffleStore implements AutoCloseable {
       largeStages.add(key);
     }
     readerHostCounts.put(key, definition.readerHostCount());
+    if (definition.readerHostCount() > 0) {
+      isLevel9Active = true;
+    }
     return () -> {
       largeStages.remove(key);
       readerHostCounts.remove(key);
@@ -126,8 +130,9 @@ public final class ShuffleStore implements AutoCloseable {
     return Math.max(0, readerHostCounts.getOrDefault(stage, 0) - 1);
   }
 
-  public boolean spansHosts() {
-    return spansHosts;
+  /** Returns whether a fetch gains from including the dictionary, and every worker can send it. */
+  public boolean shouldFetchWithDictionary() {
+    return spansHosts && isLevel9Active;
   }
 
   public OutputCopies getOutputCopies() {

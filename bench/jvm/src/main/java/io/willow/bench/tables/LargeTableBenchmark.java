@@ -86,7 +86,7 @@ public final class LargeTableBenchmark {
     FileCatalog footers = new FileCatalog(_ -> storage.open(sample));
     preparer =
         new SqlJobPreparer(
-            ConnectorWiring.createCatalogManager(storage, footers, Map.of(), Set::of),
+            ConnectorWiring.createCatalogManager(storage, footers, Map.of(), Set::of, _ -> false),
             _ -> Set.of(),
             new PlannerSettings(1, true, Map.of()),
             new PlanningCrashes());

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,6 +54,7 @@ public final class CatalogManager {
   private final Map<String, Connector> connectors = new LinkedHashMap<>();
   private final Map<String, ExternalCatalog> catalogs = new TreeMap<>();
   private final Supplier<Set<String>> loggedCatalogNames;
+  private final LongPredicate isRestoredJob;
   private final ClassInspector classInspector;
   private final ExternalTableLocations externalLocations = new ExternalTableLocations(this);
 
@@ -62,10 +64,12 @@ public final class CatalogManager {
       SplitPlanner splitPlanner,
       List<ConnectorFactory> factories,
       Map<String, String> settings,
-      Supplier<Set<String>> loggedCatalogNames) {
+      Supplier<Set<String>> loggedCatalogNames,
+      LongPredicate isRestoredJob) {
     this.storage = storage;
     this.splitPlanner = splitPlanner;
     this.loggedCatalogNames = loggedCatalogNames;
+    this.isRestoredJob = isRestoredJob;
     classInspector = new ClassInspector(FunctionConfig.read(settings), storage);
     Map<String, Map<String, String>> unassigned = groupCatalogSettings(settings);
     for (ConnectorFactory factory : factories) {
@@ -98,6 +102,10 @@ public final class CatalogManager {
           }
         });
     return grouped;
+  }
+
+  public JobContext createJobContext(Job job) {
+    return JobContexts.createContext(job, isRestoredJob.test(job.id()));
   }
 
   public ClassInspector getClassInspector() {
@@ -251,7 +259,7 @@ public final class CatalogManager {
     if (!(job.spec().target() instanceof String target)) {
       return false;
     }
-    JobContext context = JobContexts.createContext(job);
+    JobContext context = createJobContext(job);
     if (findCatalog(target) instanceof ExternalCatalog catalog) {
       return !catalog.isUncommitted(target, context, directory);
     }

@@ -13,7 +13,7 @@ import java.util.UUID;
 public final class JobContexts {
   private JobContexts() {}
 
-  public static JobContext createContext(Job job) {
+  public static JobContext createContext(Job job, boolean isRestored) {
     // A job that was queued in a backup starts at another time after each restore.
     long submittedAtMillis =
         job.spec().origin() instanceof JobSpec.Origin origin
@@ -31,6 +31,7 @@ public final class JobContexts {
         UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).toString(),
         Instant.ofEpochMilli(submittedAtMillis),
         Instant.ofEpochMilli(job.startedAtMillis()),
+        isRestored,
         () -> ZoneOffset.UTC,
         () -> false);
   }

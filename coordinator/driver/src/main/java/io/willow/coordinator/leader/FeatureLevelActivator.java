@@ -34,6 +34,10 @@ public final class FeatureLevelActivator {
         && ++tickCount % TICKS_PER_REGISTRATION_CHECK == 0) {
       renewRegistrations();
     }
+    activateIfSupported();
+  }
+
+  public void activateIfSupported() {
     // The command ignores draining workers, but one that is up may still have files to hand over.
     if (!isProposing
         && members.canActivateLevel(highestLevel)

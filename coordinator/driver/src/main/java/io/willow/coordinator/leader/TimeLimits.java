@@ -1,6 +1,5 @@
 package io.willow.coordinator.leader;
 
-import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobTable;
@@ -9,17 +8,25 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
-/** Cancels the runs that pass their deadline and the jobs that exceed their timeout. */
+/**
+ * Cancels the runs that pass their deadline and the jobs that exceed their timeout. Restored jobs
+ * have no limits: the time has passed in the backup, and they may have the last copy of their
+ * input.
+ */
 public final class TimeLimits {
-  private record Limit(long atMillis, Command cancellation) {}
+  private record Limit(long atMillis, long firstJobId, Command cancellation) {}
 
   private final JobTable jobs;
-  private final Proposer proposer;
+  private final LongPredicate isRestoredJob;
+  private final Consumer<Command> proposer;
   private final Map<String, Limit> deadlinesByRunId = new LinkedHashMap<>();
   private final Map<Long, Limit> timeoutsByJobId = new LinkedHashMap<>();
 
-  public TimeLimits(JobTable jobs, Proposer proposer) {
+  public TimeLimits(JobTable jobs, LongPredicate isRestoredJob, Consumer<Command> proposer) {
+    this.isRestoredJob = isRestoredJob;
     this.jobs = jobs;
     this.proposer = proposer;
     jobs.listUnfinishedRuns().forEach(this::onRunChanged);
@@ -36,6 +43,7 @@ public final class TimeLimits {
           run.spec().id(),
           new Limit(
               deadlineMillis,
+              run.firstJobId(),
               new Command.CancelRun(
                   run.spec().id(), run.attempt(), run.spec().scheduling().formatDeadlineError())));
     }
@@ -50,6 +58,7 @@ public final class TimeLimits {
           job.id(),
           new Limit(
               job.startedAtMillis() + Math.min(timeoutMillis, Long.MAX_VALUE / 2),
+              job.id(),
               new Command.CancelJob(
                   job.id(), "The job exceeded its timeout of " + timeoutMillis / 1e3 + " s")));
     }
@@ -58,8 +67,9 @@ public final class TimeLimits {
   public void cancelOverdueJobs(long wallClockMillis) {
     for (Collection<Limit> limits : List.of(deadlinesByRunId.values(), timeoutsByJobId.values())) {
       limits.stream()
-          .filter(limit -> limit.atMillis <= wallClockMillis)
-          .forEach(limit -> proposer.propose(limit.cancellation));
+          .filter(
+              limit -> limit.atMillis <= wallClockMillis && !isRestoredJob.test(limit.firstJobId))
+          .forEach(limit -> proposer.accept(limit.cancellation));
       limits.removeIf(limit -> limit.atMillis <= wallClockMillis);
     }
   }

@@ -201,6 +201,11 @@ public final class WorkerRegistry {
         .forEach(worker -> worker.send(command));
   }
 
+  /** Returns the active feature level, which every available worker supports. */
+  public int getFeatureLevel() {
+    return members.getFeatureLevel();
+  }
+
   public PlacementPolicy getPlacementPolicy() {
     return placementPolicy;
   }

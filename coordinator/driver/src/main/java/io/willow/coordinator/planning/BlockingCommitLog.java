@@ -56,7 +56,8 @@ record BlockingCommitLog(DriverLog log) implements CommitLog {
   public Set<String> selectSettledJobs(Set<String> jobIds) {
     Set<String> settled = new HashSet<>(jobIds);
     ThreadEventLoop.joinUnwrapped(log.listCommittingJobs())
-        .forEach(job -> settled.remove(JobContexts.createContext(job).id()));
+        .forEach(
+            job -> settled.remove(JobContexts.createContext(job, /* isRestored= */ false).id()));
     return settled;
   }
 

@@ -10,7 +10,6 @@ import io.willow.coordinator.access.GrantValidator;
 import io.willow.coordinator.access.Privileges;
 import io.willow.coordinator.access.StatementAuthorizer;
 import io.willow.coordinator.catalog.CatalogManager;
-import io.willow.coordinator.catalog.JobContexts;
 import io.willow.coordinator.driver.preparation.JobPreparer;
 import io.willow.coordinator.driver.preparation.SplitList;
 import io.willow.coordinator.runtime.ThreadEventLoop;
@@ -145,12 +144,13 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
             request.access().locations(),
             this::hasEntry,
             this::hasDatabase);
-    JobContext identity = JobContexts.createContext(request.job());
+    JobContext identity = catalogs.createJobContext(request.job());
     job =
         new JobContext(
             identity.id(),
             identity.submissionTime(),
             identity.startTime(),
+            identity.isRestored(),
             this::findTimeZone,
             this::readsHiveSubdirectories);
     if (request.job().execution() instanceof Job.Execution execution) {

@@ -3,7 +3,6 @@ package io.willow.coordinator.planning;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.catalog.CatalogManager;
-import io.willow.coordinator.catalog.JobContexts;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.driver.preparation.DriverLog;
 import io.willow.coordinator.driver.preparation.JobPreparer;
@@ -148,7 +147,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
           && execution.epoch() > 1
           && job.spec().target() instanceof String target
           && catalogs.findCatalog(target) instanceof ExternalCatalog catalog
-          && catalog.isCommitted(target, JobContexts.createContext(job))) {
+          && catalog.isCommitted(target, catalogs.createJobContext(job))) {
         return TableStatements.NO_EFFECT;
       }
       throw e;
@@ -174,7 +173,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
             catalogs
                 .getConnector(commit.connector())
                 .recoverCommit(
-                    commit.intent(), JobContexts.createContext(job), new BlockingCommitLog(log)),
+                    commit.intent(), catalogs.createJobContext(job), new BlockingCommitLog(log)),
         TransactionCommitter.EXECUTOR);
   }
 

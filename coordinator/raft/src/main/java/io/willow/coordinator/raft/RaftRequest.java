@@ -1,5 +1,7 @@
 package io.willow.coordinator.raft;
 
+import io.willow.columnar.Since;
+
 /** A request from one coordinator to another. The {@code payload} encoding depends on the kind. */
 public record RaftRequest(Kind kind, byte[] payload) {
   /** The first four kinds carry Ratis protocol buffers, one within a {@link SnapshotTransfer}. */
@@ -14,6 +16,9 @@ public record RaftRequest(Kind kind, byte[] payload) {
     FORWARD_ENTRY,
     /** Asks which attachments of a snapshot the follower lacks; see {@link AttachmentTransfer}. */
     RESERVE_ATTACHMENTS,
-    PUT_ATTACHMENT
+    PUT_ATTACHMENT,
+    /** Has the id of a voter that the peer does not list; see {@link RollbackDetector}. */
+    @Since(9)
+    ANNOUNCE_VOTER
   }
 }

@@ -1,5 +1,6 @@
 package io.willow.coordinator.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.raft.RaftNode.Options;
@@ -307,12 +308,14 @@ final class RatisMember implements AutoCloseable {
     RaftRequest request =
         new RaftRequest(
             RaftRequest.Kind.GET_STATUS,
-            new StatusExchange.Request(
-                    incarnation,
-                    getVoters().getAllIds().contains(options.nodeId()),
-                    options.nodeId())
-                .encode());
+            new StatusExchange.Request(incarnation, options.nodeId()).encode());
+    boolean wasVoter = getVoters().getAllIds().contains(options.nodeId());
     StatusExchange.Reply reply = StatusExchange.Reply.decode(transport.call(peerId, request));
+    if (wasVoter && reply.voters().getAllIds().equals(Set.of(peerId))) {
+      transport.call(
+          peerId,
+          new RaftRequest(RaftRequest.Kind.ANNOUNCE_VOTER, options.nodeId().getBytes(UTF_8)));
+    }
     peerIncarnations.recordReply(peerId, reply.incarnation());
     return reply;
   }
@@ -426,13 +429,14 @@ final class RatisMember implements AutoCloseable {
               .toByteArray();
       case GET_STATUS -> {
         StatusExchange.Request caller = StatusExchange.Request.decode(payload);
-        if (caller.isVoter()) {
-          checkCallingVoter(caller.nodeId());
-        }
         long previous = peerIncarnations.recordRequest(caller.nodeId(), caller.incarnation());
         // The voters are read last, so that they are at least as recent as the reported log.
         PeerStatus status = getStatus();
         yield new StatusExchange.Reply(incarnation, previous, getVoters(), status).encode();
+      }
+      case ANNOUNCE_VOTER -> {
+        checkCallingVoter(new String(payload, UTF_8));
+        yield new byte[0];
       }
       case RESERVE_ATTACHMENTS -> attachmentTransfer.handleReservation(payload);
       case PUT_ATTACHMENT -> {

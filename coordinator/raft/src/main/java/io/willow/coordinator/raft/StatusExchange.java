@@ -13,20 +13,15 @@ import java.nio.ByteBuffer;
 final class StatusExchange {
   private StatusExchange() {}
 
-  /** {@code isVoter} is false for a member that is still to be added. */
-  record Request(long incarnation, boolean isVoter, String nodeId) {
+  record Request(long incarnation, String nodeId) {
     byte[] encode() {
       byte[] id = nodeId.getBytes(UTF_8);
-      return ByteBuffer.allocate(Long.BYTES + 1 + id.length)
-          .putLong(incarnation)
-          .put((byte) (isVoter ? 1 : 0))
-          .put(id)
-          .array();
+      return ByteBuffer.allocate(Long.BYTES + id.length).putLong(incarnation).put(id).array();
     }
 
     static Request decode(byte[] bytes) {
       ByteBuffer buffer = ByteBuffer.wrap(bytes);
-      return new Request(buffer.getLong(), buffer.get() != 0, UTF_8.decode(buffer).toString());
+      return new Request(buffer.getLong(), UTF_8.decode(buffer).toString());
     }
   }
 

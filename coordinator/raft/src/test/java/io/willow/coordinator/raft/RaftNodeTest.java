@@ -1162,7 +1162,7 @@ class RaftNodeTest {
   }
 
   private static PeerStatus getStatus(RaftNode node) throws IOException {
-    byte[] request = new StatusExchange.Request(1, false, "observer").encode();
+    byte[] request = new StatusExchange.Request(1, "observer").encode();
     return StatusExchange.Reply.decode(
             node.handleRequest(new RaftRequest(RaftRequest.Kind.GET_STATUS, request)))
         .status();

@@ -12,6 +12,7 @@ import io.willow.coordinator.state.BackupCommand;
 import io.willow.coordinator.state.BackupTable;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Members;
 import io.willow.coordinator.submission.SubmissionLimits;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileStore;
@@ -33,12 +34,14 @@ public final class BackupService implements BackupApi {
 
   private final EventLoopClient access;
   private final BackupTable table;
+  private final Members members;
   private final FileStore files;
 
   public BackupService(EventLoopClient access, ClusterState state, FileStore files) {
     this.access = access;
     this.files = files;
     table = state.getBackups();
+    members = state.getMembers();
   }
 
   @Override
@@ -177,6 +180,10 @@ public final class BackupService implements BackupApi {
   public void confirmRestore() {
     if (access.readLatest(() -> table.findRestore() != null)) {
       throw createConflict(RESTORE_IS_INCOMPLETE);
+    }
+    if (access.readLatest(members::getFeatureLevel) < 9) {
+      throw createConflict(
+          "A restore can be confirmed once feature level 9 is active; see 'willow cluster upgrade --check'");
     }
     access.commit(new Command.ChangeBackups(new BackupCommand.ConfirmRestore()));
   }

@@ -65,8 +65,7 @@ final class OperationAttempt {
         copiedBytes.get(),
         damagedFileCount.get(),
         expiredBackupCount.get(),
-        deletedFileCount.get(),
-        /* unfinishedJobCount= */ 0);
+        deletedFileCount.get());
   }
 
   /** Postpones the stall timeout. */

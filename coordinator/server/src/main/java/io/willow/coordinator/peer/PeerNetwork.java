@@ -5,6 +5,7 @@ import io.willow.coordinator.raft.RaftRequest;
 import io.willow.rpc.CoordinatorAddress;
 import io.willow.rpc.CoordinatorMember.Phase;
 import io.willow.rpc.KnownCoordinators;
+import io.willow.rpc.codec.FeatureLevelException;
 import io.willow.rpc.codec.RecordCodec;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.RpcServer;
@@ -91,7 +92,11 @@ public final class PeerNetwork implements PeerTransport {
     if (!(peers.get(peerId) instanceof Peer peer)) {
       throw new IOException("The address of " + peerId + " is not known yet");
     }
-    return ((PeerReply.Raft) sendRequest(peer, new PeerRequest.Raft(request))).payload();
+    try {
+      return ((PeerReply.Raft) sendRequest(peer, new PeerRequest.Raft(request))).payload();
+    } catch (FeatureLevelException e) {
+      throw new IOException(peerId + " runs an earlier release: " + e.getMessage(), e);
+    }
   }
 
   /** Returns the replies of the other coordinators that answer promptly and successfully. */

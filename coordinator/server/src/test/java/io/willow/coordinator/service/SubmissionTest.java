@@ -76,7 +76,8 @@ class SubmissionTest {
               new ExternalStorage(new Properties()),
               new FileCatalog(new ExternalStorage(new Properties())),
               Map.of(),
-              Set::of);
+              Set::of,
+              _ -> false);
       DefinitionLoader definitions = new DefinitionLoader(access, state, catalogs);
       requests =
           new RequestDeduplicator(

@@ -131,10 +131,14 @@ public final class AccessControl {
   }
 
   /** Call when {@code job} commits, before its change of {@code catalog}. */
-  void applyChanges(Job job, Catalog catalog, JobTable jobs) {
+  void applyChanges(Job job, Catalog catalog, JobTable jobs, int featureLevel) {
     for (AccessChange change : requireNonNull(job.execution()).externalUse().accessChanges()) {
       switch (change) {
-        case AccessChange.AddGrant(Grant grant) -> addGrant(grant);
+        case AccessChange.AddGrant(Grant grant) -> {
+          if (featureLevel >= 9 || !grant.isBinding()) {
+            addGrant(grant);
+          }
+        }
         case AccessChange.RemoveGrant(Grant grant) ->
             removeGrants(grant.securable(), grant::equals);
         case AccessChange.Create(Securable securable) ->

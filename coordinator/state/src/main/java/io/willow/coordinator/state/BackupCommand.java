@@ -2,6 +2,7 @@ package io.willow.coordinator.state;
 
 import io.willow.api.BackupOperation;
 import io.willow.api.BackupRequest;
+import io.willow.columnar.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public sealed interface BackupCommand {
   record Apply(String operationId, int attempt, Update update) implements BackupCommand {}
 
   /** Records that the original of this restored cluster will never run again. */
+  @Since(9)
   record ConfirmRestore() implements BackupCommand {}
 
   sealed interface Update {}

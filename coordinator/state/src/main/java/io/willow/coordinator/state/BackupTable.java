@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.BackupOperation;
 import io.willow.api.BackupRequest;
+import io.willow.columnar.Since;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -24,8 +25,9 @@ public final class BackupTable {
       long sessionId,
       List<Long> retainedVersionIds,
       @Nullable Restore restore,
-      long unconfirmedRestoreMillis) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), 0, List.of(), null, 0);
+      @Since(9) long unconfirmedRestoreMillis,
+      @Since(9) long lastRestoredJobId) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), 0, List.of(), null, 0, 0);
   }
 
   private final ClusterState state;
@@ -40,7 +42,11 @@ public final class BackupTable {
 
   private List<Long> retainedVersionIds = List.of();
   private @Nullable Restore restore;
+
+  // No command's effect depends on these two, so they are set at feature level 8 too, although its
+  // snapshots omit them.
   private long unconfirmedRestoreMillis;
+  private volatile long lastRestoredJobId;
 
   BackupTable(ClusterState state, ApplySteps steps, StateListener listener) {
     this.state = state;
@@ -92,8 +98,14 @@ public final class BackupTable {
     return unconfirmedRestoreMillis;
   }
 
+  /** Returns whether the job came from a backup or a copy of a cluster. Thread-safe. */
+  public boolean isRestoredJob(long jobId) {
+    return jobId <= lastRestoredJobId;
+  }
+
   void markRestored(long timeMillis) {
     unconfirmedRestoreMillis = timeMillis;
+    lastRestoredJobId = state.getJobs().getNextJobId() - 1;
   }
 
   /** Returns whether the cluster has never had a job, and so has neither tables nor blocks. */
@@ -225,25 +237,28 @@ public final class BackupTable {
           restore = null;
           state.installBackup(
               blobs.readSnapshot(finish.blobIds()), finish.jobs().failure(), timeMillis);
-          // The steps that fail these jobs have not run yet.
-          BackupOperation.Progress progress =
-              finish.progress().withUnfinishedJobCount(state.getJobs().getUnfinishedJobCount());
           steps.deferStep(
               () ->
                   endOperation(
-                      running, BackupOperation.State.SUCCEEDED, progress, null, timeMillis));
+                      running,
+                      BackupOperation.State.SUCCEEDED,
+                      finish.progress(),
+                      null,
+                      timeMillis));
         }
       }
     }
   }
 
   Snapshot createSnapshot() {
+    boolean hasLevel9 = state.getMembers().getFeatureLevel() >= 9;
     return new Snapshot(
         List.copyOf(operations.values()),
         sessionId,
         retainedVersionIds,
         restore,
-        unconfirmedRestoreMillis);
+        hasLevel9 ? unconfirmedRestoreMillis : 0,
+        hasLevel9 ? lastRestoredJobId : 0);
   }
 
   void restoreSnapshot(Snapshot snapshot) {
@@ -253,5 +268,6 @@ public final class BackupTable {
     retainedVersionIds = snapshot.retainedVersionIds();
     restore = snapshot.restore();
     unconfirmedRestoreMillis = snapshot.unconfirmedRestoreMillis();
+    lastRestoredJobId = snapshot.lastRestoredJobId();
   }
 }

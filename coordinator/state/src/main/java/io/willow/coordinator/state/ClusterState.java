@@ -176,6 +176,10 @@ public final class ClusterState {
    */
   void installBackup(Snapshot snapshot, Command.FailRestoredJobs failure, long timeMillis) {
     restoreContents(snapshot);
+    if (members.getFeatureLevel() >= 9) {
+      // The backup cannot know which of them were revoked later.
+      accessControl.getUsers().removeAllTokens();
+    }
     listener.onBackupInstalled();
     failRestoredJobs(
         failure,
@@ -390,7 +394,8 @@ public final class ClusterState {
     }
     JobSpec spec = jobs.getJob(command.jobId()).spec();
     if (command.outcome().state() == JobState.COMMITTED) {
-      accessControl.applyChanges(jobs.getJob(command.jobId()), catalog, jobs);
+      accessControl.applyChanges(
+          jobs.getJob(command.jobId()), catalog, jobs, members.getFeatureLevel());
     }
     if (command.change() instanceof CatalogChange.CreateDatabase create) {
       catalog.createDatabase(create.name(), new Database(spec.owner(), create.properties()));

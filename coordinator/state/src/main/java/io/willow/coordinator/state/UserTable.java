@@ -82,6 +82,10 @@ public final class UserTable {
     tokensByHash.remove(hash);
   }
 
+  void removeAllTokens() {
+    tokensByHash.clear();
+  }
+
   Snapshot createSnapshot() {
     return new Snapshot(listNames(), List.copyOf(droppedNames), listTokens());
   }

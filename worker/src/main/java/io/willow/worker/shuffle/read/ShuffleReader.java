@@ -146,7 +146,7 @@ public final class ShuffleReader implements Operator {
     }
     if (division.remaining() != null) {
       boolean requestsDictionary =
-          store.spansHosts() && division.copied() == null && !dictionary.isCached();
+          store.shouldFetchWithDictionary() && division.copied() == null && !dictionary.isCached();
       streams.add(
           new RemoteStream(
               division.remaining(), dictionary, requestsDictionary, connections, task));

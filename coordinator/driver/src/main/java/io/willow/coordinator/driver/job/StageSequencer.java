@@ -222,7 +222,9 @@ public final class StageSequencer {
     stage.isOutputLarge =
         workers.getShuffleBudget().getShare(capacity).shouldCompress(stage.predictOutputBytes());
     int workerCount = execution.getAffinity().getWorkerCount();
-    stage.readerHostCount = Math.min(workerCount, workers.getTopology().getHostCount());
+    if (workers.getFeatureLevel() >= 9) {
+      stage.readerHostCount = Math.min(workerCount, workers.getTopology().getHostCount());
+    }
     // A merge could outlive the evaluation that it was made of.
     stage.mayBePushed =
         !stage.plan.isNondeterministic()

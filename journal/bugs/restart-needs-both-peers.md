@@ -26,6 +26,8 @@ A start with `--force-rejoin` can avoid one peer. If that peer later vouches for
 The fix then failed in 3 of 10 restarts on overloaded cores. Closing the log ended its supervisor, which the main thread took for a fatal error at its next check, once a second, and halted the process before the marker was written.
 The timeouts of the witness and of the close were the first suspects; they took at most 0.2 s.
 
+[Later fixes](clean-restart-loses-marker.md) cover a slow witness, an interrupted start and the forced start.
+
 **Cost.** A coordinator closes its log on SIGTERM, for at most 9 s.
 
 **Test.** `RaftNodeTest.majorityCommitsAfterOneOfItsMembersRestarts`, `cleanlyStoppedDiskIsNotTrustedOnceALaterIncarnationHasRun`, `peerThatMissedAnIncarnationDoesNotVouchForAnOlderDisk`, `RecoveryTest.coordinatorRestartsWhileAnotherIsDown`.

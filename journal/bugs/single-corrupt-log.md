@@ -12,7 +12,7 @@ Found by reading, in a review of the manual (K8).
 the entry would shift job ids in all later ones. A second copy of the log is what three coordinators are, also on one host.
 
 **Fix.** A single coordinator keeps a mirror in Ratis's file format: each entry is synced there before it is applied, and each snapshot before the log is purged.
-The mirror is therefore absent or has every confirmed entry; a failed write removes it. At the start, a damaged log is quarantined and replaced by the mirror, if that passes
+The mirror is therefore absent or has every confirmed entry; a failed write removes it until it is [rebuilt](mirrors-made-once.md). At the start, a damaged log is quarantined and replaced by the mirror, if that passes
 the same checks. Each start then copies the mirror anew from the intact log, which repairs damage to the mirror.
 
 | Option | Assessment |

@@ -63,8 +63,14 @@ public final class CoordinatorMain {
     APPENDER_LOG.setFilter(CoordinatorMain::isAppenderWarningDue);
     NodeConfig config = NodeConfig.load(Path.of(arguments[0]));
     CoordinatorNode node = new CoordinatorNode(config, CoordinatorMain::haltProcess);
-    node.start();
+    // The log takes part in Raft early in the start, so a start that ends must close it too.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeLog(node), "log-shutdown"));
+    try {
+      node.start();
+    } catch (IOException | RuntimeException e) {
+      closeLog(node);
+      throw e;
+    }
     LOG.info("{} is serving", config.nodeId());
     for (long seconds = 1; ; seconds++) {
       node.checkRaftServer();

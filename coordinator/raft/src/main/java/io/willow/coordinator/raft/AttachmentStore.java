@@ -22,7 +22,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +41,13 @@ public final class AttachmentStore {
   private final Path directory;
 
   /** A single member's second copy, like its {@link LogMirror}. */
-  private final @Nullable Path mirrorDirectory;
+  private final Path mirrorDirectory;
+
+  private volatile boolean isMirrored;
+
+  /** The files of the latest loaded or encoded snapshot. */
+  @GuardedBy("this")
+  private Set<String> snapshotIds = Set.of();
 
   /** Written since the latest capture of a snapshot, so the state may use them. */
   @GuardedBy("this")
@@ -61,7 +67,16 @@ public final class AttachmentStore {
   public AttachmentStore(RaftNode.Options options) {
     Path groupDirectory = options.directory().resolve(RatisMember.GROUP_ID.getUuid().toString());
     directory = groupDirectory.resolve("attachments");
-    mirrorDirectory = options.isOnlyMember() ? groupDirectory.resolve("attachments-mirror") : null;
+    mirrorDirectory = groupDirectory.resolve("attachments-mirror");
+    isMirrored = options.isOnlyMember();
+  }
+
+  void setMirrored(boolean isMirrored) {
+    this.isMirrored = isMirrored;
+  }
+
+  boolean isMirrored() {
+    return isMirrored;
   }
 
   public static String computeId(byte[] content) {
@@ -97,6 +112,7 @@ public final class AttachmentStore {
       syncedIds.remove(id);
       replaceFile(directory, id, content);
     }
+    mirrorNewFile(id);
     return id;
   }
 
@@ -110,8 +126,22 @@ public final class AttachmentStore {
         Files.move(
             Files.createLink(prepareTemporaryFile(directory), file), getPath(id), ATOMIC_MOVE);
       }
+      mirrorNewFile(id);
     }
     return id;
+  }
+
+  /** Without it, damage before the next snapshot would leave no intact copy to mirror. */
+  @GuardedBy("this")
+  private void mirrorNewFile(String id) {
+    try {
+      if (isMirrored && isDamaged(mirrorDirectory, id)) {
+        syncedIds.remove(id);
+        copyFile(getPath(id), mirrorDirectory);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot mirror {}; the next snapshot tries again: {}", getPath(id), e.toString());
+    }
   }
 
   public synchronized void setPinnedFiles(List<String> ids) {
@@ -125,7 +155,7 @@ public final class AttachmentStore {
     List<String> missingIds = new ArrayList<>();
     for (String id : ids) {
       if (isIntact(directory, id)) {
-        syncFiles(List.of(id));
+        syncDirectory(directory, List.of(id));
       } else {
         missingIds.add(id);
       }
@@ -159,25 +189,39 @@ public final class AttachmentStore {
 
   synchronized void onSnapshotLoaded(Collection<String> ids) {
     ids.forEach(reservedIds::remove);
+    snapshotIds = Set.copyOf(ids);
+  }
+
+  synchronized void onSnapshotEncoded(Collection<String> ids) {
+    snapshotIds = Set.copyOf(ids);
+  }
+
+  /** Returns the files that the state may use. */
+  synchronized List<String> listUsedIds() {
+    return Stream.of(snapshotIds, recentIds, pinnedIds).flatMap(Set::stream).distinct().toList();
   }
 
   synchronized void onSnapshotCaptured() {
+    snapshotIds = Set.copyOf(listUsedIds()); // Until the encoding tells which of them it needs.
     recentIds.clear();
   }
 
-  /** Makes the files durable, with their names. */
+  /**
+   * Makes the files durable, with their names. It throws if a new one is damaged or any is missing,
+   * since the snapshot would replace the log entries that can write it again.
+   */
   void syncFiles(List<String> ids) throws IOException {
-    List<String> unsyncedIds = ids.stream().filter(id -> !isSynced(id)).toList();
+    List<String> unsyncedIds =
+        ids.stream().filter(id -> !isSynced(id) || Files.notExists(getPath(id))).toList();
     if (unsyncedIds.isEmpty()) {
       return;
     }
+    boolean hasMirror = isMirrored;
+    for (String id : unsyncedIds) {
+      repairCopies(id, hasMirror);
+    }
     syncDirectory(directory, unsyncedIds);
-    if (mirrorDirectory != null) {
-      for (String id : unsyncedIds) {
-        if (!isIntact(mirrorDirectory, id)) {
-          copyFile(getPath(id), mirrorDirectory);
-        }
-      }
+    if (hasMirror) {
       syncDirectory(mirrorDirectory, unsyncedIds);
     }
     synchronized (this) {
@@ -189,34 +233,54 @@ public final class AttachmentStore {
     return syncedIds.contains(id);
   }
 
+  /** Replaces each damaged or missing copy of the file, or throws. */
+  public void repairFile(String id) throws IOException {
+    repairCopies(id, isMirrored);
+  }
+
+  private void repairCopies(String id, boolean hasMirror) throws IOException {
+    if (isDamaged(directory, id)) {
+      LOG.warn("{} is missing or corrupt", getPath(id));
+      if (isDamaged(mirrorDirectory, id)) {
+        throw new IOException(getPath(id) + " is missing or corrupt, and has no intact copy");
+      }
+      restoreFile(mirrorDirectory.resolve(id), directory);
+    } else if (hasMirror && isDamaged(mirrorDirectory, id)) {
+      restoreFile(getPath(id), mirrorDirectory);
+    }
+  }
+
+  private synchronized void restoreFile(Path file, Path parent) throws IOException {
+    copyFile(file, parent);
+    syncDirectory(parent, List.of(file.getFileName().toString()));
+  }
+
   /** Returns whether all files are intact, after restoring damaged ones from the mirror. */
   public boolean tryRepairFiles(List<String> ids) throws IOException {
-    for (String id : ids.parallelStream().filter(this::isDamaged).toList()) {
+    for (String id : ids.parallelStream().filter(id -> isDamaged(directory, id)).toList()) {
       LOG.warn("{} is missing or corrupt", getPath(id));
-      if (mirrorDirectory == null || !isIntact(mirrorDirectory, id)) {
+      if (!isIntact(mirrorDirectory, id)) {
         return false;
       }
-      copyFile(mirrorDirectory.resolve(id), directory);
-      syncDirectory(directory, List.of(id));
+      restoreFile(mirrorDirectory.resolve(id), directory);
     }
     return true;
   }
 
-  private boolean isDamaged(String id) {
+  private static boolean isDamaged(Path parent, String id) {
     try {
-      return !isIntact(directory, id);
+      return !isIntact(parent, id);
     } catch (IOException unreadable) {
       return true;
     }
   }
 
-  /** {@code snapshotIds} are the files of all stored snapshots, with the latest captured one. */
-  public synchronized void deleteUnusedFiles(Set<String> snapshotIds) throws IOException {
-    for (Path parent :
-        mirrorDirectory == null ? List.of(directory) : List.of(directory, mirrorDirectory)) {
+  /** {@code storedIds} are the files of all stored snapshots, with the latest captured one. */
+  public synchronized void deleteUnusedFiles(Set<String> storedIds) throws IOException {
+    for (Path parent : List.of(directory, mirrorDirectory)) {
       for (Path file : RaftDirectory.listFiles(parent, _ -> true)) {
         String id = file.getFileName().toString();
-        if (!snapshotIds.contains(id)
+        if (!storedIds.contains(id)
             && !recentIds.contains(id)
             && !reservedIds.contains(id)
             && !pinnedIds.contains(id)) {
@@ -239,11 +303,13 @@ public final class AttachmentStore {
     Files.move(Files.write(prepareTemporaryFile(parent), content), parent.resolve(id), ATOMIC_MOVE);
   }
 
+  /** Throws unless the copy matches the name of {@code file}. */
   private static void copyFile(Path file, Path parent) throws IOException {
-    Files.move(
-        Files.copy(file, prepareTemporaryFile(parent)),
-        parent.resolve(file.getFileName()),
-        ATOMIC_MOVE);
+    Path copy = Files.copy(file, prepareTemporaryFile(parent));
+    if (!computeId(copy).equals(file.getFileName().toString())) {
+      throw new IOException(file + " is corrupt");
+    }
+    Files.move(copy, parent.resolve(file.getFileName()), ATOMIC_MOVE);
   }
 
   /** A leftover may be a link to another file, so it is never written. */

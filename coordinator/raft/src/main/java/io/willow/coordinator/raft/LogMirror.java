@@ -13,7 +13,10 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A single member's second copy of its snapshot and log segments, in Ratis's format. It is either
- * absent, or has every applied entry: a failed write removes it until the next start. See
+ * absent, or has every applied entry: a failed write removes it until it is rebuilt. See
  * journal/bugs/single-corrupt-log.md.
  */
 final class LogMirror {
@@ -30,7 +33,7 @@ final class LogMirror {
 
   @FunctionalInterface
   interface EntrySource {
-    LogEntryProto readEntry(long index) throws IOException;
+    @Nullable LogEntryProto readEntry(long index) throws IOException;
   }
 
   private final Path directory;
@@ -57,20 +60,58 @@ final class LogMirror {
    * Replaces the mirror by a copy of {@code files}, an intact log that ends at {@code lastIndex}.
    */
   synchronized void startFrom(List<Path> files, long lastIndex) {
-    nextIndex = lastIndex + 1;
     try {
-      removeDirectory();
-      Files.createDirectories(temporaryDirectory);
-      for (Path file : files) {
-        StorageSync.syncPath(Files.copy(file, temporaryDirectory.resolve(file.getFileName())));
-      }
-      StorageSync.syncPath(temporaryDirectory);
-      Files.move(temporaryDirectory, directory);
-      StorageSync.syncPath(requireNonNull(directory.getParent()));
-      isActive = true;
+      copyToTemporaryDirectory(files);
+      publishMirror(lastIndex);
     } catch (IOException e) {
       abandonMirror(e);
     }
+  }
+
+  /** Replaces the mirror by a copy of the running log of {@code division}, the only voter. */
+  synchronized void rebuildFrom(RaftServer.Division division) {
+    // An entry that is applied meanwhile is either flushed by now, or waits for this lock.
+    RaftLog log = division.getRaftLog();
+    long lastIndex = log.getFlushIndex();
+    try {
+      long firstIndex = 0;
+      if (division.getStateMachine().getLatestSnapshot() instanceof SnapshotInfo info) {
+        SnapshotFile snapshot = new SnapshotFile(info.getFiles().getFirst().getPath());
+        copyToTemporaryDirectory(List.of(snapshot.path(), snapshot.getDigestPath()));
+        if (!new SnapshotFile(temporaryDirectory.resolve(snapshot.path().getFileName()))
+            .matchesDigest()) {
+          throw new IOException(snapshot.path() + " is corrupt");
+        }
+        firstIndex = info.getIndex() + 1;
+      } else {
+        copyToTemporaryDirectory(List.of());
+      }
+      if (firstIndex <= lastIndex) {
+        writeEntries(
+            getSegmentPath(temporaryDirectory, firstIndex), log::get, firstIndex, lastIndex);
+      }
+      publishMirror(Math.max(lastIndex, firstIndex - 1));
+      LOG.info("Rebuilt {}", directory);
+    } catch (IOException e) {
+      abandonMirror(e);
+    }
+  }
+
+  private void copyToTemporaryDirectory(List<Path> files) throws IOException {
+    removeDirectory();
+    Files.createDirectories(temporaryDirectory);
+    for (Path file : files) {
+      StorageSync.syncPath(Files.copy(file, temporaryDirectory.resolve(file.getFileName())));
+    }
+  }
+
+  private void publishMirror(long lastIndex) throws IOException {
+    StorageSync.syncPath(temporaryDirectory);
+    Files.move(temporaryDirectory, directory);
+    StorageSync.syncPath(requireNonNull(directory.getParent()));
+    nextIndex = lastIndex + 1;
+    openSegment = null;
+    isActive = true;
   }
 
   /** Returns once the entries of {@code log} up to {@code lastIndex} are synced. */
@@ -81,23 +122,38 @@ final class LogMirror {
     try {
       Path segment = openSegment;
       boolean isNew = segment == null || Files.size(segment) >= MAX_SEGMENT_BYTES;
-      segment = isNew ? directory.resolve("log_inprogress_" + nextIndex) : requireNonNull(segment);
+      segment = isNew ? getSegmentPath(directory, nextIndex) : requireNonNull(segment);
       openSegment = segment;
-      try (FileChannel channel = FileChannel.open(segment, APPEND, isNew ? CREATE_NEW : APPEND)) {
-        if (isNew) {
-          channel.write(SegmentedRaftLogFormat.getHeaderBytebuffer());
-        }
-        OutputStream output = Channels.newOutputStream(channel);
-        for (; nextIndex <= lastIndex; nextIndex++) {
-          output.write(SegmentFrames.encodeFrame(log.readEntry(nextIndex)));
-        }
-        channel.force(false);
-      }
+      writeEntries(segment, log, nextIndex, lastIndex);
+      nextIndex = lastIndex + 1;
       if (isNew) {
         StorageSync.syncPath(directory);
       }
     } catch (IOException e) {
       abandonMirror(e);
+    }
+  }
+
+  private static Path getSegmentPath(Path parent, long firstIndex) {
+    return parent.resolve("log_inprogress_" + firstIndex);
+  }
+
+  /** Creates {@code segment} if it starts at {@code firstIndex}, and otherwise appends to it. */
+  private static void writeEntries(Path segment, EntrySource log, long firstIndex, long lastIndex)
+      throws IOException {
+    boolean isNew = getFirstIndex(segment) == firstIndex;
+    try (FileChannel channel = FileChannel.open(segment, APPEND, isNew ? CREATE_NEW : APPEND)) {
+      if (isNew) {
+        channel.write(SegmentedRaftLogFormat.getHeaderBytebuffer());
+      }
+      OutputStream output = Channels.newOutputStream(channel);
+      for (long index = firstIndex; index <= lastIndex; index++) {
+        if (!(log.readEntry(index) instanceof LogEntryProto entry)) {
+          throw new IOException("The entry at index " + index + " has been purged");
+        }
+        output.write(SegmentFrames.encodeFrame(entry));
+      }
+      channel.force(false);
     }
   }
 
@@ -161,7 +217,7 @@ final class LogMirror {
   }
 
   private void abandonMirror(IOException cause) {
-    LOG.warn("Cannot write {}; the log has one copy until the next start", directory, cause);
+    LOG.warn("Cannot write {}; the log has one copy until that succeeds", directory, cause);
     isActive = false;
     try {
       removeDirectory();

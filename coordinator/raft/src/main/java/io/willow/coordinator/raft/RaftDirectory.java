@@ -19,11 +19,8 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
-import org.apache.ratis.thirdparty.com.google.common.base.Strings;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
@@ -144,11 +141,14 @@ final class RaftDirectory {
       }
       return;
     }
-    if (!prepareMembers()) {
-      LOG.warn("Moved {} to {}", directory, Files.move(directory, quarantine));
+    if (!prepareMembers(prepareLog())) {
+      // The repair of the log may have created the first quarantine.
+      Path target = Path.of(quarantinePrefix + Instant.now());
+      LOG.warn("Moved {} to {}", directory, Files.move(directory, target));
+      initialLogTerm = 0;
+      initialLogIndex = -1;
       return;
     }
-    prepareLog();
     prepareVote(initialLogTerm);
   }
 
@@ -204,7 +204,8 @@ final class RaftDirectory {
     return files;
   }
 
-  private void prepareLog() throws IOException {
+  /** Returns the configuration entries that remain, oldest first. */
+  private List<LogEntryProto> prepareLog() throws IOException {
     List<SnapshotFile> snapshots = listSnapshots();
     SnapshotFile latest = findIntactSnapshot(snapshots);
     long snapshotIndex = latest == null ? -1 : latest.getPosition().getIndex();
@@ -222,6 +223,7 @@ final class RaftDirectory {
             .reduce(latest == null ? 0 : latest.getPosition().getTerm(), Math::max);
     initialLogIndex =
         segments.stream().mapToLong(SegmentFile::getLastIndex).reduce(snapshotIndex, Math::max);
+    return segments.stream().flatMap(file -> file.listConfigurationEntries().stream()).toList();
   }
 
   /** Returns whether the log is known to lack entries that this node may have acknowledged. */
@@ -292,47 +294,72 @@ final class RaftDirectory {
   }
 
   /**
-   * Returns false if the log belongs to other members. Without its two lists of members, Ratis uses
-   * the configured one.
+   * Returns false if the log belongs to other members. Ratis uses the latest among {@code
+   * loggedEntries} and the stored configuration, and without any the members of the options.
    */
-  private boolean prepareMembers() throws IOException {
+  private boolean prepareMembers(List<LogEntryProto> loggedEntries) throws IOException {
     Files.deleteIfExists(logDirectory.resolve("raft-meta.bootstrap"));
     Path file = logDirectory.resolve("raft-meta.conf");
-    List<RaftPeer> peers = Files.exists(file) ? parseMembers(Files.readAllBytes(file)) : List.of();
-    List<String> ids = peers.stream().map(peer -> peer.getId().toString()).distinct().toList();
-    if (ids.isEmpty()) {
+    LogEntryProto stored = Files.exists(file) ? parseConfiguration(Files.readAllBytes(file)) : null;
+    List<LogEntryProto> entries = new ArrayList<>(loggedEntries);
+    if (stored == null || isDamaged(stored, loggedEntries)) {
       Files.deleteIfExists(file);
-    } else if (!arePlausibleMembers(peers, ids)) {
+    } else {
+      entries.add(stored);
+    }
+    LogEntryProto latest =
+        entries.stream().max(Comparator.comparingLong(LogEntryProto::getIndex)).orElse(null);
+    // A log that elects its node without any peer would fork a cluster that has grown since.
+    if (latest != null
+        && (!hasKnownMembers(latest)
+            || (getVoters(latest).electsWithoutVotes(options.nodeId())
+                && !options.isOnlyMember()))) {
       markLost(
-          "%s is corrupt (it lists %s, expected %s)".formatted(file, ids, options.memberIds()),
+          "%s is corrupt (it lists %s, expected %s)"
+              .formatted(file, getVoters(latest).getAllIds(), options.memberIds()),
           /* keepsEntries= */ false);
       return false;
     }
     return true;
   }
 
-  /** The file has no checksum, and may be older or newer than the options. */
-  private boolean arePlausibleMembers(List<RaftPeer> peers, List<String> ids) {
-    if (ids.equals(List.of(options.nodeId()))) {
-      // Such a log elects its node without any peer, so an old disk would fork the cluster.
-      return options.isOnlyMember();
+  /**
+   * The {@code stored} configuration has no checksum. If the log has none to compare it with, the
+   * number of its voters tells a damaged id from the log of another group.
+   */
+  private boolean isDamaged(LogEntryProto stored, List<LogEntryProto> loggedEntries) {
+    if (hasKnownMembers(stored)) {
+      return loggedEntries.stream()
+          .anyMatch(
+              entry ->
+                  entry.getIndex() == stored.getIndex()
+                      && !entry.getConfigurationEntry().equals(stored.getConfigurationEntry()));
     }
+    return !loggedEntries.isEmpty() || getVoters(stored).ids().size() == options.memberIds().size();
+  }
+
+  /** The configuration may be older or newer than the options. */
+  private boolean hasKnownMembers(LogEntryProto entry) {
     // Only a changed configuration has addresses, and each repeats its id.
-    return peers.stream()
-            .allMatch(peer -> Strings.nullToEmpty(peer.getAddress()).startsWith(peer.getId() + "@"))
-        || ids.stream()
+    return Stream.concat(
+                entry.getConfigurationEntry().getPeersList().stream(),
+                entry.getConfigurationEntry().getOldPeersList().stream())
+            .allMatch(peer -> peer.getAddress().startsWith(peer.getId().toStringUtf8() + "@"))
+        || getVoters(entry).getAllIds().stream()
             .allMatch(id -> options.memberIds().contains(id) || options.otherIds().contains(id));
   }
 
-  private static List<RaftPeer> parseMembers(byte[] bytes) {
+  private static Voters getVoters(LogEntryProto entry) {
+    return Voters.of(LogProtoUtils.toRaftConfiguration(entry));
+  }
+
+  /** Returns null if {@code bytes} are malformed or name no voter. */
+  private static @Nullable LogEntryProto parseConfiguration(byte[] bytes) {
     try {
-      RaftConfiguration configuration =
-          LogProtoUtils.toRaftConfiguration(LogEntryProto.parseFrom(bytes));
-      return Stream.concat(
-              configuration.getCurrentPeers().stream(), configuration.getPreviousPeers().stream())
-          .toList();
+      LogEntryProto entry = LogEntryProto.parseFrom(bytes);
+      return getVoters(entry).ids().isEmpty() ? null : entry;
     } catch (IOException | IllegalArgumentException | IllegalStateException malformed) {
-      return List.of();
+      return null;
     }
   }
 

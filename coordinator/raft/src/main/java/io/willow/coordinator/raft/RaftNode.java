@@ -109,6 +109,7 @@ public final class RaftNode implements AutoCloseable {
   private final PeerIncarnations peerIncarnations = new PeerIncarnations();
   private final AttachmentStore attachments;
   private final Thread supervisor;
+  private final Thread scrubber;
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile RatisMember member;
   private volatile @Nullable String failure;
@@ -139,6 +140,11 @@ public final class RaftNode implements AutoCloseable {
             peerIncarnations);
     supervisor =
         Thread.ofPlatform().name("raft-supervisor").daemon().unstarted(this::superviseMember);
+    scrubber =
+        Thread.ofPlatform()
+            .name("attachment-scrubber")
+            .daemon()
+            .unstarted(new AttachmentScrubber(attachments, closed));
   }
 
   public AttachmentStore getAttachments() {
@@ -146,9 +152,13 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Loads the local snapshot and log, and starts recovery in the background. */
-  public void start() throws IOException {
+  public synchronized void start() throws IOException {
+    if (closed.getCount() == 0) {
+      throw new IOException(options.nodeId() + " is closed");
+    }
     member.start();
     supervisor.start();
+    scrubber.start();
   }
 
   private void superviseMember() {
@@ -160,6 +170,9 @@ public final class RaftNode implements AutoCloseable {
           sleepUnlessClosed(CHECK_INTERVAL);
           failure = member.findFailure();
           member.checkWriteProgress();
+          if (failure == null) {
+            member.maintainMirrors();
+          }
         }
         if (rollbackDetector.findReason() != null) {
           stopAfterRollback();
@@ -169,6 +182,11 @@ public final class RaftNode implements AutoCloseable {
         consumer.onLeaderChanged();
         member.close();
         boolean hasDiskFailed = waitForWritableDisk();
+        if (findMissingAttachment() instanceof Path file) {
+          // The state in memory would outlive any snapshot that the leader sends.
+          failure = file + " was deleted while it was in use; start the coordinator again";
+          return;
+        }
         unexplainedCount =
             hasDiskFailed || consumedIndex.get() > failedAtIndex ? 0 : unexplainedCount + 1;
         failedAtIndex = consumedIndex.get();
@@ -182,6 +200,14 @@ public final class RaftNode implements AutoCloseable {
       // The process halts on a failure, which would interrupt a clean shutdown.
       hasStopped = closed.getCount() > 0;
     }
+  }
+
+  private @Nullable Path findMissingAttachment() {
+    return attachments.listUsedIds().stream()
+        .map(attachments::getPath)
+        .filter(Files::notExists)
+        .findFirst()
+        .orElse(null);
   }
 
   /** A volume snapshot does not look like a copy, but its next start must wait like one. */
@@ -309,10 +335,15 @@ public final class RaftNode implements AutoCloseable {
     return member.isCaughtUp();
   }
 
+  /** Waits for a concurrent {@link #start} or close. */
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    if (closed.getCount() == 0) {
+      return;
+    }
     closed.countDown();
     Uninterruptibles.joinUninterruptibly(supervisor);
     member.closeCleanly();
+    Uninterruptibles.joinUninterruptibly(scrubber);
   }
 }

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,6 +33,8 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -49,8 +52,10 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +66,10 @@ final class RatisMember implements AutoCloseable {
   static final RaftGroupId GROUP_ID =
       RaftGroupId.valueOf(UUID.nameUUIDFromBytes("willow".getBytes(StandardCharsets.UTF_8)));
   private static final int PEER_TIMEOUT_MILLIS = 2_000;
-  private static final int WITNESS_TIMEOUT_MILLIS = 3_000;
+  private static final int WITNESS_TIMEOUT_MILLIS = 1_000;
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MIRROR_RETRY_INTERVAL = Duration.ofSeconds(2);
   private static final int RECOVERY_RETRY_MILLIS = 50;
   private static final int SNAPSHOT_TIMEOUT_MILLIS = 60_000;
 
@@ -77,6 +85,7 @@ final class RatisMember implements AutoCloseable {
   private final LogConsumer consumer;
   private final AtomicLong consumedIndex;
   private final RaftDirectory directory;
+  private final AttachmentStore attachments;
   private final AttachmentTransfer attachmentTransfer;
   private final RejoinGuard guard;
   private final PeerIncarnations peerIncarnations;
@@ -85,6 +94,17 @@ final class RatisMember implements AutoCloseable {
   /** What the previous incarnation left in the directory at a clean shutdown. */
   private volatile @Nullable ShutdownMarker shutdownMarker;
 
+  /** Whether the witness of {@link #shutdownMarker} saw no start between it and this one. */
+  private volatile boolean isWitnessed;
+
+  /** The peers that have recorded this incarnation. */
+  private final Set<String> informedPeerIds = ConcurrentHashMap.newKeySet();
+
+  private volatile @Nullable String lastContactId;
+
+  /** Once set, no peer learns anything more of this member's log or vote. */
+  private volatile boolean isFenced;
+
   private volatile boolean isCaughtUp;
   private final StorageSync sync;
   private final RatisRpc rpc;
@@ -92,6 +112,13 @@ final class RatisMember implements AutoCloseable {
   private final LogCloseWatchdog closeWatchdog;
   private final RaftServer server;
   private final Object appendLock = new Object();
+
+  /** Guarded by {@link #appendLock}. */
+  private final ElectionGate electionGate;
+
+  /** The members that a leader has named. They may all have been added while this node was down. */
+  private final Set<String> announcedIds = ConcurrentHashMap.newKeySet();
+
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -108,6 +135,9 @@ final class RatisMember implements AutoCloseable {
 
   private final WriteProgress logProgress = new WriteProgress();
   private final WriteProgress voteProgress = new WriteProgress();
+
+  /** Confined to the caller of {@link #maintainMirrors}. */
+  private long nextMirrorAttemptNanos = System.nanoTime();
 
   /** Confined to the thread that applies entries. */
   private boolean hasReachedNewTerm;
@@ -129,6 +159,7 @@ final class RatisMember implements AutoCloseable {
     this.rollbackDetector = rollbackDetector;
     this.transport = transport;
     this.consumer = consumer;
+    this.attachments = attachments;
     this.consumedIndex = consumedIndex;
     this.peerIncarnations = peerIncarnations;
 
@@ -166,6 +197,7 @@ final class RatisMember implements AutoCloseable {
             .setParameters(parameters)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
+    electionGate = new ElectionGate(server);
     // Ratis closes the log by itself after a failed write.
     closeWatchdog =
         new LogCloseWatchdog(() -> executor.isShutdown() || stateMachine.getLogFailure() != null);
@@ -173,7 +205,7 @@ final class RatisMember implements AutoCloseable {
 
   void start() throws IOException {
     directory.prepareFiles();
-    shutdownMarker = ShutdownMarker.takeFile(options.directory());
+    shutdownMarker = ShutdownMarker.readFile(options.directory());
     server.start();
     RaftServer.Division started = server.getDivision(GROUP_ID);
     lastProgressTerm.set(started.getInfo().getCurrentTerm());
@@ -209,6 +241,8 @@ final class RatisMember implements AutoCloseable {
         }
         Thread.sleep(RECOVERY_RETRY_MILLIS);
       }
+      ShutdownMarker.deleteFile(options.directory());
+      executeUnlessClosed(this::announceIncarnation);
       RaftServer.Division current = server.getDivision(GROUP_ID);
       while (current.getInfo().getLeaderId() == null
           || !guard.isCaughtUp(stateMachine.getLastAppliedTermIndex())) {
@@ -226,6 +260,25 @@ final class RatisMember implements AutoCloseable {
     } catch (IOException e) {
       LOG.warn("Cannot complete the recovery of the log of {}", options.nodeId(), e);
     } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * A forced start, or one among more voters, can miss the witness of an earlier marker. Until that
+   * peer has recorded this incarnation, it would confirm an older copy of the directory.
+   */
+  private void announceIncarnation() {
+    try {
+      while (true) {
+        for (String peerId : getVoters().getAllIds()) {
+          if (!peerId.equals(options.nodeId()) && !informedPeerIds.contains(peerId)) {
+            var _ = acceptsEntries(peerId);
+          }
+        }
+        Thread.sleep(ANNOUNCEMENT_INTERVAL);
+      }
+    } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
@@ -264,10 +317,10 @@ final class RatisMember implements AutoCloseable {
     Map<String, PeerStatus> reports = new TreeMap<>();
     Map<String, String> failures = new TreeMap<>();
     Set<String> askedIds = new HashSet<>(Set.of(options.nodeId()));
-    boolean isWitnessed = false;
     while (true) {
       List<String> ids =
-          Stream.concat(options.memberIds().stream(), voters.getAllIds().stream())
+          Stream.of(options.memberIds(), voters.getAllIds(), announcedIds)
+              .flatMap(Collection::stream)
               .filter(askedIds::add)
               .toList();
       if (ids.isEmpty()) {
@@ -285,8 +338,6 @@ final class RatisMember implements AutoCloseable {
           StatusExchange.Reply reply = call.resultNow();
           PeerStatus report = reply.status().restrictTo(stateMachine.getHistory());
           reports.put(peerId, report);
-          isWitnessed |=
-              new ShutdownMarker(reply.callerPredecessor(), peerId).equals(shutdownMarker);
           if (report.lastEntry().compareTo(latestEntry) > 0) {
             latestEntry = report.lastEntry();
             voters = reply.voters();
@@ -298,7 +349,9 @@ final class RatisMember implements AutoCloseable {
       }
     }
     // With other voters, a later incarnation may have taken part without the witness's reply.
-    if (isWitnessed && voters.equals(ownVoters)) {
+    if (isWitnessed
+        && reports.containsKey(requireNonNull(shutdownMarker).witnessId())
+        && voters.equals(ownVoters)) {
       guard.markDiskCurrent();
     }
     return new StatusSurvey(options.nodeId(), getStatus(), voters, reports, failures);
@@ -317,6 +370,11 @@ final class RatisMember implements AutoCloseable {
           new RaftRequest(RaftRequest.Kind.ANNOUNCE_VOTER, options.nodeId().getBytes(UTF_8)));
     }
     peerIncarnations.recordReply(peerId, reply.incarnation());
+    if (new ShutdownMarker(reply.callerPredecessor(), peerId).equals(shutdownMarker)) {
+      isWitnessed = true;
+    }
+    informedPeerIds.add(peerId);
+    lastContactId = peerId;
     return reply;
   }
 
@@ -354,6 +412,7 @@ final class RatisMember implements AutoCloseable {
 
   /** A candidate's vote for itself must be durable before it counts the votes of others. */
   private byte[] callPeer(String peerId, RaftRequest request) throws IOException {
+    checkNotFenced();
     if (isLogStalled) {
       // Ratis commits nothing beyond the leader's own log. Without heartbeats, another member
       // leads.
@@ -382,7 +441,15 @@ final class RatisMember implements AutoCloseable {
           new SnapshotTransfer(stateMachine.getHistory(), request.payload());
       return transport.call(peerId, new RaftRequest(request.kind(), transfer.encode()));
     }
-    return transport.call(peerId, request);
+    byte[] reply = transport.call(peerId, request);
+    lastContactId = peerId;
+    return reply;
+  }
+
+  private void checkNotFenced() throws IOException {
+    if (isFenced) {
+      throw new IOException(options.nodeId() + " is shutting down");
+    }
   }
 
   @Nullable String getRejoinWaitReason() {
@@ -390,6 +457,13 @@ final class RatisMember implements AutoCloseable {
   }
 
   byte[] handleRequest(RaftRequest request) throws IOException {
+    checkNotFenced();
+    byte[] reply = executeRequest(request);
+    checkNotFenced();
+    return reply;
+  }
+
+  private byte[] executeRequest(RaftRequest request) throws IOException {
     byte[] payload = request.payload();
     return switch (request.kind()) {
       case REQUEST_VOTE -> {
@@ -406,14 +480,19 @@ final class RatisMember implements AutoCloseable {
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto append = AppendEntriesRequestProto.parseFrom(payload);
         checkCallingVoter(append.getServerRequest().getRequestorId().toStringUtf8());
+        recordAnnouncedPeers(append.getCommitInfosList().stream().map(CommitInfoProto::getServer));
         guard.checkLeader(append.getLeaderTerm());
-        yield appendEntries(append);
+        yield append.getEntriesCount() == 0
+            ? server.appendEntries(append).toByteArray()
+            : extendLog(append.getEntriesList(), () -> server.appendEntries(append).toByteArray());
       }
       case INSTALL_SNAPSHOT -> {
         SnapshotTransfer transfer = SnapshotTransfer.decode(payload);
         InstallSnapshotRequestProto install =
             InstallSnapshotRequestProto.parseFrom(transfer.request());
         checkCallingVoter(install.getServerRequest().getRequestorId().toStringUtf8());
+        LogEntryProto configuration = install.getLastRaftConfigurationLogEntryProto();
+        recordAnnouncedPeers(configuration.getConfigurationEntry().getPeersList().stream());
         guard.checkLeader(install.getLeaderTerm());
         // Ratis would drop the second request to reload, and never apply an entry again.
         if (server.getDivision(GROUP_ID).getStateMachine().getLifeCycleState()
@@ -421,7 +500,8 @@ final class RatisMember implements AutoCloseable {
           throw new IOException(options.nodeId() + " is still loading the previous snapshot");
         }
         stateMachine.setLeaderHistory(transfer.leaderHistory());
-        yield server.installSnapshot(install).toByteArray();
+        yield extendLog(
+            List.of(configuration), () -> server.installSnapshot(install).toByteArray());
       }
       case START_ELECTION ->
           server
@@ -454,17 +534,38 @@ final class RatisMember implements AutoCloseable {
   private void checkCallingVoter(String callerId) throws IOException {
     if (division != null) {
       rollbackDetector.checkCaller(callerId, getVoters());
+      lastContactId = callerId;
     }
   }
 
-  private byte[] appendEntries(AppendEntriesRequestProto request) throws IOException {
-    if (request.getEntriesCount() == 0) {
-      return server.appendEntries(request).toByteArray();
+  /** They only extend the survey, whose most recent log decides who votes. */
+  private void recordAnnouncedPeers(Stream<RaftPeerProto> peers) {
+    if (!guard.hasRecovered()) {
+      peers.forEach(
+          peer -> {
+            transport.addPeer(peer.getAddress());
+            announcedIds.add(peer.getId().toStringUtf8());
+          });
     }
+  }
+
+  /** Runs a leader's {@code request}, which adds {@code entries} or their configuration. */
+  private byte[] extendLog(
+      List<LogEntryProto> entries, CheckedSupplier<byte[], IOException> request)
+      throws IOException {
     // Ratis acknowledges a request with the first index of a pending one without appending it,
     // even if a new leader sent other entries.
     synchronized (appendLock) {
-      return server.appendEntries(request).toByteArray();
+      electionGate.pauseIfOnlyVoter(entries);
+      try {
+        return request.get();
+      } finally {
+        if (electionGate.isPaused()
+            && (!getVoters().electsWithoutVotes(options.nodeId())
+                || guard.isCaughtUp(getStatus().lastEntry()))) {
+          electionGate.resumeElections();
+        }
+      }
     }
   }
 
@@ -645,8 +746,30 @@ final class RatisMember implements AutoCloseable {
     } else if (leaderLostAtNanos == null) {
       leaderLostAtNanos = System.nanoTime();
     }
-    if (directory.getMirror().isActive() && getVoters().getAllIds().size() > 1) {
-      directory.getMirror().deleteMirror();
+  }
+
+  /**
+   * Keeps a second copy of the log and the attachments exactly while this member is the only voter.
+   * Call on the thread that closes a failed member.
+   */
+  void maintainMirrors() throws IOException {
+    RaftServer.Division current = requireNonNull(division);
+    LogMirror mirror = directory.getMirror();
+    if (getVoters().getAllIds().size() > 1) {
+      attachments.setMirrored(false);
+      if (mirror.isActive()) {
+        mirror.deleteMirror();
+      }
+    } else if (current.getInfo().isLeader()) {
+      attachments.setMirrored(true);
+      if (!mirror.isActive() && System.nanoTime() - nextMirrorAttemptNanos >= 0) {
+        long startNanos = System.nanoTime();
+        mirror.rebuildFrom(current);
+        // No entry is applied during an attempt, so failing ones get a tenth of the time at most.
+        nextMirrorAttemptNanos =
+            startNanos
+                + Math.max(MIRROR_RETRY_INTERVAL.toNanos(), 10 * (System.nanoTime() - startNanos));
+      }
     }
   }
 
@@ -656,20 +779,58 @@ final class RatisMember implements AutoCloseable {
 
   /** Closes the server, and lets the next start prove that the directory is current. */
   void closeCleanly() throws IOException {
-    String witnessId =
-        isCaughtUp
-                && !getVoters().isJoint()
-                && getVoters().ids().size() == RejoinGuard.WITNESSED_CLUSTER_SIZE
-            ? findWitness()
-            : null;
-    boolean isIntact = findFailure() == null;
-    close();
-    if (isIntact && witnessId != null) {
-      new ShutdownMarker(incarnation, witnessId).writeFile(options.directory());
+    try {
+      Voters voters = getVoters();
+      if (division != null
+          && !voters.isJoint()
+          && voters.ids().size() == RejoinGuard.WITNESSED_CLUSTER_SIZE) {
+        writeShutdownMarker();
+      }
+    } finally {
+      close();
     }
   }
 
-  /** Returns the first peer that has recorded this incarnation and replied, or null. */
+  /**
+   * The marker precedes Ratis's close, which can outlast the process. Behind the fence, the
+   * directory already has all that this member has acknowledged.
+   */
+  private void writeShutdownMarker() throws IOException {
+    String witnessId = findFailure() == null ? findWitness() : null;
+    isFenced = true;
+    // A start that has not rejoined leaves the directory as the previous incarnation left it.
+    boolean isCurrent =
+        isCaughtUp || guard.isDiskCurrent() || (isWitnessed && !guard.hasRecovered());
+    if (witnessId != null && isCurrent && waitForFlush()) {
+      new ShutdownMarker(incarnation, witnessId).writeFile(options.directory());
+    } else {
+      LOG.info(
+          "The next start of {} may need both peers (witness: {}, log verified: {}, failure: {})",
+          options.nodeId(),
+          witnessId,
+          isCurrent,
+          findFailure());
+    }
+  }
+
+  /** A leader still commits the entries that a follower has stored once it has flushed them. */
+  private boolean waitForFlush() {
+    RaftLog log = requireNonNull(division).getRaftLog();
+    long deadlineNanos = System.nanoTime() + FLUSH_TIMEOUT.toNanos();
+    while (findFailure() == null && System.nanoTime() - deadlineNanos < 0) {
+      if (!requireNonNull(division).getInfo().isLeader()
+          || log.getFlushIndex() >= log.getNextIndex() - 1) {
+        return true;
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(RECOVERY_RETRY_MILLIS));
+    }
+    return false;
+  }
+
+  /**
+   * Returns the first peer that replies, or else the last one that was heard. A wrong choice only
+   * delays the next start: a peer confirms nothing that it has not recorded.
+   */
   private @Nullable String findWitness() {
     List<Callable<String>> calls =
         getVoters().ids().stream()
@@ -684,11 +845,11 @@ final class RatisMember implements AutoCloseable {
     try {
       return executor.invokeAny(calls, WITNESS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
-      LOG.debug("No peer witnesses the shutdown of {}", options.nodeId(), e);
+      LOG.debug("No peer replies at the shutdown of {}", options.nodeId(), e);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-    return null;
+    return lastContactId;
   }
 
   @Override

@@ -231,6 +231,7 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   private byte[] encodeSnapshot(SnapshotContent content) {
+    attachments.onSnapshotEncoded(content.attachmentIds());
     try {
       attachments.syncFiles(content.attachmentIds());
     } catch (IOException e) {

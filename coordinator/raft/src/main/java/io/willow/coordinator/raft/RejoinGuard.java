@@ -42,6 +42,10 @@ final class RejoinGuard {
     isDiskCurrent = true;
   }
 
+  boolean isDiskCurrent() {
+    return isDiskCurrent;
+  }
+
   /** Ends recovery and returns true if the reports of each of the voter sets are sufficient. */
   boolean tryRecover(List<VoterReports> received) {
     List<VoterReports> sets = received.stream().map(VoterReports::removeRefused).toList();

@@ -8,6 +8,9 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -29,6 +32,7 @@ final class SegmentFile {
 
   private final boolean hasInvalidTail;
   private final boolean isCorrupt;
+  private final List<LogEntryProto> configurationEntries = new ArrayList<>();
   private long lastIndex;
   private long lastTerm;
   private int validBytes = SegmentedRaftLogFormat.getHeaderLength();
@@ -66,6 +70,9 @@ final class SegmentFile {
             validBytes += SegmentFrames.getFrameBytes(entry.getSerializedSize());
             lastIndex = entry.getIndex();
             lastTerm = entry.getTerm();
+            if (entry.hasConfigurationEntry()) {
+              configurationEntries.add(entry);
+            }
           });
     } catch (FileSystemException e) {
       throw e;
@@ -77,6 +84,10 @@ final class SegmentFile {
 
   long getLastIndex() {
     return lastIndex;
+  }
+
+  List<LogEntryProto> listConfigurationEntries() {
+    return configurationEntries;
   }
 
   /** Returns 0 if no entry is valid. */

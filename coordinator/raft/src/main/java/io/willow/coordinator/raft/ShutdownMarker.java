@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,19 +20,24 @@ record ShutdownMarker(long incarnation, String witnessId) {
   private static final String FILE_NAME = "clean-shutdown";
   private static final Pattern CONTENT = Pattern.compile("([1-9]\\d{0,17}) (.+)");
 
+  /** A lost marker only delays the next start, so a slow sync must not prevent it. */
   void writeFile(Path directory) throws IOException {
-    StorageSync.replaceFile(
-        directory.resolve(FILE_NAME), (incarnation + " " + witnessId).getBytes(ISO_8859_1));
+    Path temporaryFile = directory.resolve(FILE_NAME + ".tmp");
+    Files.writeString(temporaryFile, incarnation + " " + witnessId, ISO_8859_1);
+    Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** Deletes the marker of {@code directory}, and returns it if it was valid. */
-  static @Nullable ShutdownMarker takeFile(Path directory) throws IOException {
+  static void deleteFile(Path directory) throws IOException {
+    Files.deleteIfExists(directory.resolve(FILE_NAME));
+  }
+
+  /** Returns the marker of {@code directory} if it is valid. */
+  static @Nullable ShutdownMarker readFile(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
     if (!Files.exists(file)) {
       return null;
     }
     Matcher content = CONTENT.matcher(Files.readString(file, ISO_8859_1));
-    Files.delete(file);
     return content.matches()
         ? new ShutdownMarker(Long.parseLong(content.group(1)), content.group(2))
         : null;

@@ -29,6 +29,14 @@ record Voters(Set<String> ids, Set<String> previousIds) {
     return !previousIds.isEmpty();
   }
 
+  /**
+   * Returns whether Ratis lets {@code nodeId} win an election without any vote. It also does so
+   * while the second voter is being added.
+   */
+  boolean electsWithoutVotes(String nodeId) {
+    return (isJoint() ? previousIds : ids).equals(Set.of(nodeId));
+  }
+
   /** Returns each set of which a quorum needs a majority. */
   List<Set<String>> listSets() {
     return isJoint() ? List.of(ids, previousIds) : List.of(ids);

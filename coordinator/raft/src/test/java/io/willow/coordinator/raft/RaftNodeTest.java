@@ -27,8 +27,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -36,10 +38,12 @@ import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
@@ -127,6 +131,7 @@ class RaftNodeTest {
   @TempDir Path directory;
   private final Map<String, Member> members = new ConcurrentHashMap<>();
   private volatile Predicate<RaftRequest> isBlockedFromIsolated = _ -> false;
+  private volatile BiPredicate<String, RaftRequest> isDropped = (_, _) -> false;
   private final Set<String> startedIds = new HashSet<>();
   private RaftNode.StartMode restartMode = RaftNode.StartMode.REJOIN;
   private volatile CompletableFuture<Boolean> encodingPermit =
@@ -135,6 +140,7 @@ class RaftNodeTest {
   private volatile RaftRequest lastSnapshotRequest;
   private final AtomicInteger attachmentPutCount = new AtomicInteger();
   private final Set<String> electionRequestTargetIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, Set<String>> statusCallerIds = new ConcurrentHashMap<>();
   private volatile String isolatedId = "";
   private volatile String onlyCandidateId;
 
@@ -302,6 +308,81 @@ class RaftNodeTest {
     commitValue("third", 0);
     assertThat(members.values())
         .allMatch(member -> member.state().values.equals(Set.of("first", "second", "third")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasedFirstMemberDoesNotElectItselfWithAPartOfTheLog(boolean restarts) throws Exception {
+    encodingPermit = new CompletableFuture<>(); // Without a snapshot, the whole log is copied.
+    listedIds = List.of("a");
+    startMember("a", "a");
+    // No request has room for both large entries, so the first ends before the voters change.
+    commitValue("first", 4 << 20);
+    commitValue("second", 4 << 20);
+    joinMember("b", "a", "b");
+    joinMember("c", "a", "b", "c");
+    listedIds = MEMBER_IDS;
+    stopMember("a");
+    commitValue("third", 0);
+    AtomicBoolean hasSentFirstEntry = new AtomicBoolean();
+    isDropped =
+        (peerId, request) ->
+            peerId.equals("a")
+                && request.kind() == RaftRequest.Kind.APPEND_ENTRIES
+                && (hasFirstEntry(request)
+                    ? hasSentFirstEntry.getAndSet(true)
+                    : hasSentFirstEntry.get());
+    startMember("a", "empty");
+    waitUntil(() -> getStatus(members.get("a").node()).lastEntry().getTerm() > 0);
+    if (restarts) {
+      stopMember("a");
+      for (Path file : findFiles("empty", "raft-meta\\.conf")) {
+        Files.delete(file);
+      }
+      startMember("a", "empty");
+    }
+    // Several election timeouts.
+    for (int round = 0; round < 30; round++) {
+      Thread.sleep(100);
+      assertThat(members.get("a").node().getLeaderId()).isNotEqualTo("a");
+    }
+
+    isDropped = (_, _) -> false;
+    commitValue("fourth", 0);
+    assertThat(members.get("a").state().values).containsOnly("first", "second", "third", "fourth");
+    waitUntil(
+        () -> {
+          String leaderId = waitForLeader();
+          members.get(leaderId).node().transferLeadership("a");
+          return leaderId.equals("a");
+        });
+  }
+
+  private static boolean hasFirstEntry(RaftRequest request) {
+    return assertDoesNotThrow(() -> AppendEntriesRequestProto.parseFrom(request.payload()))
+        .getEntriesList()
+        .stream()
+        .anyMatch(entry -> entry.getIndex() == 0);
+  }
+
+  @Test
+  void memberThatMissedTheReplacementOfBothPeersRejoins() throws Exception {
+    startAllMembers();
+    commitValue("first", 0);
+    stopMember("a");
+    joinMember("d", "a", "b", "c", "d");
+    setVoters("a", "c", "d");
+    stopMember("b");
+    listedIds = List.of("a", "c", "d");
+    joinMember("e", "a", "c", "d", "e");
+    setVoters("a", "d", "e");
+    waitUntil(() -> members.get("d").node().getLeaderId() instanceof String id && !id.equals("c"));
+    stopMember("c");
+    listedIds = MEMBER_IDS;
+    startMember("a", "a");
+    commitValue("second", 0);
+
+    assertThat(members.get("a").state().values).containsOnly("first", "second");
   }
 
   @Test
@@ -777,6 +858,75 @@ class RaftNodeTest {
   }
 
   @Test
+  void memberRestartsAlthoughItsWitnessDidNotAnswerAtItsShutdown() throws Exception {
+    commitValueAndStopThirdMember();
+    isDropped = (_, _) -> true;
+    stopMember("b");
+    isDropped = (_, _) -> false;
+    startMember("b", "b");
+    commitValue("third", 0);
+
+    assertThat(members.get("b").state().values).containsOnly("first", "second", "third");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberRestartsAfterAStartThatEndedBeforeItCaughtUp(boolean reachesWitness) throws Exception {
+    commitValueAndStopThirdMember();
+    stopMember("b");
+    isDropped = (_, request) -> !reachesWitness || request.kind() != RaftRequest.Kind.GET_STATUS;
+    startMember("b", "b");
+    waitUntil(() -> !reachesWitness || getStatus(members.get("b").node()).hasRejoined());
+    stopMember("b");
+    isDropped = (_, _) -> false;
+    startMember("b", "b");
+    commitValue("third", 0);
+
+    assertThat(members.get("b").state().values).containsOnly("first", "second", "third");
+  }
+
+  private void commitValueAndStopThirdMember() throws Exception {
+    startAllMembers();
+    commitValue("first", 0);
+    waitUntil(() -> members.values().stream().allMatch(member -> member.node().isCaughtUp()));
+    stopMember("c");
+    commitValue("second", 0);
+  }
+
+  @Test
+  void witnessLearnsOfAForcedStartThatItMissed() throws Exception {
+    commitValueAndStopThirdMember();
+    stopMember("b");
+    copyDirectory("b", "snapshot");
+    restartMode = RaftNode.StartMode.FORCE_REJOIN;
+    startMember("c", "c");
+    commitValue("third", 0);
+    isolatedId = "a";
+    isBlockedFromIsolated = _ -> true;
+    startMember("b", "b");
+    waitUntil(members.get("b").node()::isCaughtUp);
+    Set<String> recordedIds =
+        statusCallerIds.computeIfAbsent("a", _ -> ConcurrentHashMap.newKeySet());
+    recordedIds.clear();
+    isBlockedFromIsolated = _ -> false;
+    waitUntil(() -> recordedIds.contains("b"));
+    // Neither shutdown informs the witness, as after a crash.
+    isDropped = (_, _) -> true;
+    stopMember("c");
+    stopMember("b");
+    isDropped = (_, _) -> false;
+    restartMode = RaftNode.StartMode.REJOIN;
+    startMember("b", "snapshot");
+
+    RaftNode outdated = members.get("b").node();
+    waitUntil(
+        () ->
+            getStatus(outdated).hasRejoined()
+                || String.valueOf(outdated.getRejoinWaitReason()).contains("c does not answer"));
+    assertThat(getStatus(outdated).hasRejoined()).isFalse();
+  }
+
+  @Test
   void cleanlyStoppedDiskIsNotTrustedOnceALaterIncarnationHasRun() throws Exception {
     startAllMembers();
     commitValue("first", 0);
@@ -997,6 +1147,106 @@ class RaftNodeTest {
     assertThat(findFiles("a", "\\p{XDigit}{64}")).isEmpty();
   }
 
+  @Test
+  void attachmentThatIsDamagedBeforeItsFirstSnapshotIsNotMirrored() throws Exception {
+    Path disk = directory.resolve("a");
+    startSingleMember(disk, RaftNode.StartMode.BOOTSTRAP);
+    String value = ATTACHED_PREFIX + "small";
+    encodingPermit = new CompletableFuture<>();
+    commitValue(value, 0);
+    AttachmentStore attachments = members.get("a").state().attachments;
+    Files.writeString(attachments.getPath(AttachmentStore.computeId(encodeValue(value, 0))), "x");
+    encodingPermit.complete(true);
+    commitAttachedValues(30);
+    stopMember("a");
+
+    startSingleMember(disk, RaftNode.StartMode.REJOIN);
+    commitValue("restarted", 0);
+    assertThat(members.get("a").state().values).hasSize(32).contains(value);
+  }
+
+  @Test
+  void lastMemberMirrorsItsLogAndAttachmentsWithoutARestart() throws Exception {
+    startAllMembers();
+    commitAttachedValues(12);
+    setVoters("a", "b");
+    stopMember("c");
+    setVoters("a");
+    stopMember("b");
+    Path groupDirectory = findAttachment("a", 0).getParent().getParent();
+    Path mirroredFile =
+        groupDirectory.resolve("attachments-mirror").resolve(findAttachment("a", 0).getFileName());
+    waitUntil(() -> Files.exists(groupDirectory.resolve("mirror")) && Files.exists(mirroredFile));
+    commitValue("alone", 0);
+    stopMember("a");
+    Files.writeString(findAttachment("a", 0), "corrupt");
+    FileUtils.deleteFully(groupDirectory.resolve("current"));
+    FileUtils.deleteFully(groupDirectory.resolve("sm"));
+
+    listedIds = List.of("a");
+    startMember("a", "a");
+    commitValue("restarted", 0);
+    assertThat(members.get("a").state().values).hasSize(14).contains("alone", ATTACHED_PREFIX + 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400_000})
+  void mirrorIsRebuiltAfterAFailedWrite(int paddingLength) throws Exception {
+    Path disk = directory.resolve("a");
+    startSingleMember(disk, RaftNode.StartMode.BOOTSTRAP);
+    commitValue("first", paddingLength);
+    Path mirror = findLogDirectories().getFirst().resolveSibling("mirror");
+    Files.move(mirror, directory.resolve("removed-mirror"));
+    commitValue("second", 0);
+    waitUntil(() -> Files.exists(mirror));
+    commitValue("third", 0);
+    stopMember("a");
+    FileUtils.deleteFully(findLogDirectories().getFirst());
+
+    startSingleMember(disk, RaftNode.StartMode.REJOIN);
+    commitValue("restarted", 0);
+    assertThat(members.get("a").state().values)
+        .containsOnly("first", "second", "third", "restarted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void singleMemberKeepsItsLogIfItsStoredIdIsDamaged(int valueCount) throws Exception {
+    Path disk = directory.resolve("a");
+    startSingleMember(disk, RaftNode.StartMode.BOOTSTRAP);
+    // With many values, the log's own configuration entry is purged.
+    commitAttachedValues(valueCount);
+    stopMember("a");
+    Path file = findFiles("a", "raft-meta\\.conf").getFirst();
+    LogEntryProto.Builder entry = LogEntryProto.parseFrom(Files.readAllBytes(file)).toBuilder();
+    entry.getConfigurationEntryBuilder().getPeersBuilder(0).setId(ByteString.copyFromUtf8("e"));
+    Files.write(file, entry.build().toByteArray());
+
+    startSingleMember(disk, RaftNode.StartMode.REJOIN);
+    commitValue("restarted", 0);
+    assertThat(members.get("a").state().values).hasSize(valueCount + 1);
+  }
+
+  @Test
+  void memberStopsIfTheAttachmentsOfItsStateAreErased() throws Exception {
+    startAllMembers();
+    commitAttachedValues(3);
+    String followerId = findFollowers().getFirst();
+    RaftNode erased = members.get(followerId).node();
+    Files.move(directory.resolve(followerId), directory.resolve("erased"));
+    waitUntil(
+        () -> {
+          members.values().forEach(member -> member.node().append(() -> encodeValue("next", 0)));
+          return erased.hasStopped();
+        });
+    assertThat(erased.getRejoinWaitReason()).contains("was deleted while it was in use");
+
+    stopMember(followerId);
+    startMember(followerId, followerId);
+    commitValue("last", 0);
+    assertThat(members.get(followerId).state().values).contains(ATTACHED_PREFIX + 0);
+  }
+
   private void commitAttachedValues(int count) throws InterruptedException {
     for (int index = 0; index < count; index++) {
       commitValue(ATTACHED_PREFIX + index, 400_000);
@@ -1203,6 +1453,9 @@ class RaftNodeTest {
                   && isBlockedFromIsolated.test(request))) {
             throw new IOException(peerId + " is unreachable");
           }
+          if (isDropped.test(peerId, request)) {
+            throw new IOException("the request to " + peerId + " is dropped");
+          }
           if (request.kind() == RaftRequest.Kind.START_ELECTION) {
             electionRequestTargetIds.add(peerId);
           }
@@ -1214,6 +1467,9 @@ class RaftNodeTest {
             throw new IOException("the transfer is interrupted");
           }
           byte[] reply = callInterruptibly(peer.node(), request);
+          if (request.kind() == RaftRequest.Kind.GET_STATUS) {
+            statusCallerIds.computeIfAbsent(peerId, _ -> ConcurrentHashMap.newKeySet()).add(id);
+          }
           if (request.kind() == RaftRequest.Kind.REQUEST_VOTE
               && !RequestVoteRequestProto.parseFrom(request.payload()).getPreVote()) {
             Uninterruptibles.sleepUninterruptibly(voteDelay);

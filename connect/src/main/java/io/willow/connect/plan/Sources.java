@@ -28,7 +28,11 @@ import org.apache.spark.connect.proto.LocalRelation;
 import org.apache.spark.connect.proto.Read;
 
 /** Translates the leaves of a plan: tables, files and the client's own rows. */
-record Sources(SessionSettings settings) {
+public record Sources(SessionSettings settings) {
+  /** Iceberg's options that only tune a scan. */
+  private static final String TUNING_OPTION =
+      "(?i)split-size|lookback|file-open-cost|vectorization-enabled|batch-size|locality";
+
   /** Returns one relation for each path, or else the table. */
   List<RelationNode> translateRead(Span span, Read read) {
     if (read.getIsStreaming()) {
@@ -66,8 +70,9 @@ record Sources(SessionSettings settings) {
   private RelationNode translateTable(Span span, String name, Map<String, String> givenOptions) {
     TableName table = new TableName(span, splitTableName(name));
     Map<String, String> options = copyOptions(givenOptions);
+    options.keySet().removeIf(key -> key.matches(TUNING_OPTION));
     for (String key : List.of("versionAsOf", "snapshot-id", "branch", "tag", "timestampAsOf")) {
-      if (options.get(key) instanceof String value) {
+      if (options.size() == 1 && options.get(key) instanceof String value) {
         return new TableVersion(
             NO_SPAN, table, key.equals("timestampAsOf"), Syntax.createString(value));
       }
@@ -96,14 +101,15 @@ record Sources(SessionSettings settings) {
         : Schema.of(new Field("value", type));
   }
 
-  static Map<String, String> copyOptions(Map<String, String> options) {
+  /** Returns a map that ignores the case of its keys. */
+  public static Map<String, String> copyOptions(Map<String, String> options) {
     Map<String, String> copy = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     copy.putAll(options);
     return copy;
   }
 
   /** Returns the short name of a data source, which is {@code parquet} by default. */
-  static String normalizeFormat(String source) {
+  public static String normalizeFormat(String source) {
     return source.isEmpty()
         ? "parquet"
         : source

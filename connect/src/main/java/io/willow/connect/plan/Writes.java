@@ -10,6 +10,7 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.SessionSettings;
 import io.willow.sql.session.TableScope;
+import io.willow.sql.statement.InsertPlanner;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.IfExists;
@@ -48,17 +49,9 @@ record Writes(PlanIndex index, TableScope scope) {
               Sources.copyOptions(command.getWriteOperation().getOptionsMap())
                   .get(SessionSettings.OVERWRITE_MODE_PROPERTY);
         };
-    if ("static".equalsIgnoreCase(mode)
-        && command.getWriteOperation().getTable().getSaveMethod()
-            == TableSaveMethod.TABLE_SAVE_METHOD_INSERT_INTO
-        && command.getWriteOperation().getMode() == SaveMode.SAVE_MODE_OVERWRITE
-        && isOverwriteDynamic(session.resolveSettings())) {
-      throw PlanErrors.createInvalid(
-          "The option partitionOverwriteMode=static would delete partitions that Spark keeps, because its insertInto follows %s=dynamic. Change that setting instead"
-              .formatted(SessionSettings.OVERWRITE_MODE));
-    }
     if (mode != null) {
       session.setVariable(SessionSettings.OVERWRITE_MODE, mode);
+      session.setVariable(InsertPlanner.WRITER_OVERWRITE_MODE, mode);
     }
   }
 
@@ -71,7 +64,10 @@ record Writes(PlanIndex index, TableScope scope) {
 
   /** Returns whether coalesce(1) or repartition(1) asks for a single file. */
   static boolean hasSinglePartition(Command command) {
-    Relation input = command.getWriteOperation().getInput();
+    Relation input =
+        command.hasWriteOperationV2()
+            ? command.getWriteOperationV2().getInput()
+            : command.getWriteOperation().getInput();
     while (input.hasSort() && !input.getSort().getIsGlobal()) {
       input = input.getSort().getInput();
     }
@@ -88,7 +84,10 @@ record Writes(PlanIndex index, TableScope scope) {
     };
   }
 
-  /** The service has turned an append to an existing table into a {@link WriteOperationV2}. */
+  /**
+   * The service has turned each write that keeps an existing table, except insertInto, into a
+   * {@link WriteOperationV2}.
+   */
   private Statement translateWrite(WriteOperation write) {
     QueryNode query = index.createQuery(write.getInput());
     boolean isOverwrite = write.getMode() == SaveMode.SAVE_MODE_OVERWRITE;
@@ -101,7 +100,10 @@ record Writes(PlanIndex index, TableScope scope) {
     }
     String format = Sources.normalizeFormat(write.getSource());
     Map<String, String> options = Sources.copyOptions(write.getOptionsMap());
-    options.remove(SessionSettings.OVERWRITE_MODE_PROPERTY);
+    // As in Spark, a table of files keeps the option for its later overwrites.
+    if (!write.hasTable() || format.equals("iceberg")) {
+      options.remove(SessionSettings.OVERWRITE_MODE_PROPERTY);
+    }
     String path = write.hasPath() ? write.getPath() : options.get("path");
     List<PartitionField> partitions =
         Lists.map(write.getPartitioningColumnsList(), PartitionField::ofColumn);

@@ -268,12 +268,7 @@ record CatalogCalls(
                 .build());
     List<List<?>> columns =
         rows.stream().takeWhile(row -> !String.valueOf(row.get(1)).isEmpty()).toList();
-    List<?> partitionNames =
-        rows.stream()
-            .dropWhile(row -> !"# col_name".equals(row.getFirst()))
-            .takeWhile(row -> !String.valueOf(row.get(1)).isEmpty())
-            .map(List::getFirst)
-            .toList();
+    List<String> partitionNames = TableDescription.listPartitionColumns(rows);
     return Lists.map(
         columns,
         row ->
@@ -282,7 +277,7 @@ record CatalogCalls(
                 row.getLast(),
                 row.get(1),
                 true,
-                partitionNames.contains(row.getFirst()),
+                partitionNames.contains(String.valueOf(row.getFirst())),
                 false,
                 false));
   }

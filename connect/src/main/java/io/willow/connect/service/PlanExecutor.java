@@ -7,6 +7,7 @@ import io.willow.columnar.ZoneConverter;
 import io.willow.connect.arrow.ArrowStreams;
 import io.willow.connect.arrow.RowSet;
 import io.willow.connect.plan.Checkpoint;
+import io.willow.connect.plan.DataSourceOptions;
 import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.PlanIndex;
 import io.willow.connect.plan.ProtoTypes;
@@ -57,6 +58,7 @@ final class PlanExecutor {
   }
 
   void executePlan(Plan request) throws IOException {
+    DataSourceOptions.checkOptions(request);
     Plan plan = resolver.resolvePivots(request);
     // A write may change the rows that it observes, so their metrics come first.
     if (!plan.getCommand().hasCreateDataframeView() && !plan.getCommand().hasSqlCommand()) {
@@ -165,7 +167,8 @@ final class PlanExecutor {
         session.tryAddEntries(observedId, List.of(plan));
       }
       case WRITE_OPERATION, WRITE_OPERATION_V2, MERGE_INTO_TABLE_COMMAND -> {
-        queries.executeWrite(resolver.resolveWrite(plan));
+        queries.executeWrite(
+            new WriteResolver(queries, settings.resolveSettings()).resolveWrite(plan));
         if (!metrics.isEmpty()) {
           operation.addResponse(ExecutePlanResponse.newBuilder().addAllObservedMetrics(metrics));
         }

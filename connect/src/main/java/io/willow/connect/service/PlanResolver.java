@@ -16,19 +16,16 @@ import java.util.List;
 import java.util.Map;
 import org.apache.spark.connect.proto.Aggregate;
 import org.apache.spark.connect.proto.CollectMetrics;
-import org.apache.spark.connect.proto.Command;
 import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
 import org.apache.spark.connect.proto.Expression;
 import org.apache.spark.connect.proto.Plan;
 import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.StatCrosstab;
-import org.apache.spark.connect.proto.WriteOperation;
-import org.apache.spark.connect.proto.WriteOperationV2;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides, before a plan is logged, what depends on data: the columns of a pivot without values,
- * and whether an append creates its table. Each driver of the job then plans the same statement.
+ * Decides, before a plan is logged, what depends on data: the columns of a pivot without values.
+ * Each driver of the job then plans the same statement.
  */
 record PlanResolver(SessionQueries queries, Session session) {
   static final String MAX_PIVOT_VALUES = "spark.sql.pivotMaxValues";
@@ -183,33 +180,5 @@ record PlanResolver(SessionQueries queries, Session session) {
       results.add(result.build());
     }
     return results;
-  }
-
-  /** In append mode, saveAsTable inserts by name if the table exists, and otherwise creates it. */
-  Plan resolveWrite(Plan plan) {
-    WriteOperation write = plan.getCommand().getWriteOperation();
-    if (write.getMode() != WriteOperation.SaveMode.SAVE_MODE_APPEND
-        || write.getTable().getSaveMethod()
-            != WriteOperation.SaveTable.TableSaveMethod.TABLE_SAVE_METHOD_SAVE_AS_TABLE
-        || !queries.hasTable(write.getTable().getTableName())) {
-      return plan;
-    }
-    // INSERT BY NAME would fill a missing column with NULL.
-    List<String> tableColumns =
-        queries
-            .describeQuery(SessionQueries.createTableRead(write.getTable().getTableName()))
-            .names();
-    List<String> columns = queries.describeQuery(write.getInput()).names();
-    if (columns.size() < tableColumns.size()) {
-      throw PlanErrors.createInvalid(
-          "saveAsTable cannot append the columns %s to the table %s, which has %s"
-              .formatted(columns, write.getTable().getTableName(), tableColumns));
-    }
-    WriteOperationV2.Builder append =
-        WriteOperationV2.newBuilder()
-            .setInput(write.getInput())
-            .setTableName(write.getTable().getTableName())
-            .setMode(WriteOperationV2.Mode.MODE_APPEND);
-    return Plan.newBuilder().setCommand(Command.newBuilder().setWriteOperationV2(append)).build();
   }
 }

@@ -46,6 +46,12 @@ record SessionQueries(
     return read.build();
   }
 
+  static Relation createSql(String text) {
+    Relation.Builder sql = Relation.newBuilder();
+    sql.getSqlBuilder().setQuery(text);
+    return sql.build();
+  }
+
   Schema describeQuery(Relation query) {
     return backend.describeQuery(createPayload(toPlan(query), /* isExplained= */ false));
   }

@@ -5,6 +5,9 @@ import java.util.Map;
 
 /** The names of the options in a table's OPTIONS and TBLPROPERTIES. */
 public final class TableOptions {
+  /** Marks the files that a query reads by their path. Unlike a table's, that path must exist. */
+  public static final String REQUIRES_PATH = "willow.requires-path";
+
   private static final Map<String, String> ALIASES =
       Map.of(
           "codec", "compression",

@@ -8,6 +8,7 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.file.TableOptions;
 import io.willow.plan.function.TypeCoercion;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableSnapshot;
@@ -116,6 +117,7 @@ record TableBinder(Environment environment) {
     }
     Map<String, String> options = new TreeMap<>(environment.getSettings().listFileOptions());
     options.putAll(files.properties());
+    options.put(TableOptions.REQUIRES_PATH, "true");
     return bindScan(findFiles(files, options), String.valueOf(files.location()));
   }
 

@@ -46,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans the statements that add rows or replace whole partitions. */
 public record InsertPlanner(PlanningContext context, ParsedQuery session) {
+  /** The setting with the mode that a DataFrame's writer names. It overrides a table's property. */
+  public static final String WRITER_OVERWRITE_MODE = "willow.writer.overwriteMode";
+
   private static final String ACCEPT_ANY_SCHEMA = "write.spark.accept-any-schema";
 
   PlannedStatement planInsert(Statement.Insert insert) {
@@ -173,7 +176,11 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
   }
 
   private Optional<String> findOverwriteMode(TableSnapshot.Metadata table) {
-    Optional<String> property = findOverwriteMode(table.properties());
+    Optional<String> property =
+        session
+            .getSettings()
+            .findValue(WRITER_OVERWRITE_MODE)
+            .or(() -> findOverwriteMode(table.properties()));
     Optional<String> setting = session.getSettings().findValue(SessionSettings.OVERWRITE_MODE);
     if (table.hasCapability(TableCapability.DATA_SOURCE_V2)
         && property.isPresent()

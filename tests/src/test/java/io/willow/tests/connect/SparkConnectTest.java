@@ -29,6 +29,12 @@ class SparkConnectTest {
     client.runProcess(client.createProcess(PySpark.getScript("test_dataframes.py"), testClass));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"OptionTest", "OverwriteTest"})
+  void noOptionThatChangesRowsIsIgnored(String testClass) throws IOException {
+    client.runProcess(client.createProcess(PySpark.getScript("test_options.py"), testClass));
+  }
+
   @Test
   void cachesFollowTheRulesOfSpark() throws IOException {
     client.runProcess(client.createProcess(PySpark.getScript("test_caches.py"), "CacheTest"));

@@ -11,6 +11,7 @@ import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
 import io.willow.format.table.FileCatalog;
 import io.willow.format.text.CsvTableDialect;
+import io.willow.plan.file.TableOptions;
 import io.willow.spi.CommitLog;
 import io.willow.spi.DirectoryMode;
 import io.willow.spi.FileConnector;
@@ -64,10 +65,15 @@ public final class DirectoryConnector implements FileConnector {
     DirectorySnapshot snapshot = (DirectorySnapshot) listings;
     DirectoryDefinition given = toDefinition(spec);
     boolean isQuick = given.options().isSparkDialect() && given.options().isSelfDescribing();
-    return createTable(
+    TableInference.Result inferred =
         inferTable(
-            given, isQuick ? TableSample.Budget.QUERY : TableSample.Budget.THOROUGH, snapshot),
-        job);
+            given, isQuick ? TableSample.Budget.QUERY : TableSample.Budget.THOROUGH, snapshot);
+    if (inferred.directory().getRoots().isEmpty()
+        && spec.properties().containsKey(TableOptions.REQUIRES_PATH)) {
+      throw new WillowException(
+          ErrorCode.FILE_NOT_FOUND, "Path " + given.location() + " does not exist");
+    }
+    return createTable(inferred, job);
   }
 
   private DirectoryTable createTable(TableInference.Result inferred, JobContext job) {
@@ -269,9 +275,7 @@ public final class DirectoryConnector implements FileConnector {
           beginFill(table, DirectoryWrite.Kind.CREATE_DIRECTORY, null, job);
       case APPEND ->
           DirectoryWrite.beginInsert(store, table, new WriteMode.Append(), job, () -> false);
-      case OVERWRITE_PARTITIONS ->
-          DirectoryWrite.beginInsert(
-              store, table, new WriteMode.OverwriteWrittenPartitions(), job, () -> false);
+      case OVERWRITE_PARTITIONS -> DirectoryWrite.beginPartitionOverwrite(store, table, job);
     };
   }
 

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.ZoneId;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -162,18 +163,32 @@ final class DirectoryWrite implements ExternalTransaction {
                 hasSkippedFiles.getAsBoolean()));
   }
 
+  /**
+   * Begins a write that replaces everything beneath the directories that receive rows. A path has
+   * no declared columns, so the names of other directories are not values of the written types.
+   */
+  static DirectoryWrite beginPartitionOverwrite(
+      FileStore store, DirectoryDefinition table, JobContext job) {
+    return new DirectoryWrite(
+        store, table, job, Kind.INSERT, written -> listFilesBeneath(store, table, written));
+  }
+
+  private static Stream<FileEntry> listFilesBeneath(
+      FileStore store, DirectoryDefinition table, Collection<String> paths) {
+    return ConcurrentIo.map(
+            paths.stream().sorted(),
+            path ->
+                DirectoryWalker.listAllFiles(
+                        store, (table.location() + "/" + path).replaceFirst("/$", ""))
+                    .toList())
+        .flatMap(List::stream);
+  }
+
   /** Begins the deletion of the files beneath the relative {@code paths}. */
   static DirectoryWrite beginDeletion(
       FileStore store, DirectoryDefinition table, List<String> paths, JobContext job) {
     return new DirectoryWrite(
-        store,
-        table,
-        job,
-        Kind.INSERT,
-        _ ->
-            paths.stream()
-                .flatMap(
-                    path -> DirectoryWalker.listAllFiles(store, table.location() + "/" + path)));
+        store, table, job, Kind.INSERT, _ -> listFilesBeneath(store, table, paths));
   }
 
   private static Stream<FileEntry> listReplacedFiles(

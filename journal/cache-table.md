@@ -32,7 +32,7 @@ differ between two attempts, so nothing may depend on which cache jobs exist:
 
 - In a script they take ids of their own, and the numbers of its writes stay the same.
 - In a retry they are not matched by their text. The first design did that; a refresh that the second attempt no longer needed would have let
-  a later one pass for committed. One has committed if the next statement of its file has.
+  a later one pass for committed. One has committed if the next statement of its file has, or if [an equal one followed the file's writes](bugs/retry-stores-cache-again.md).
 - A reader checks the pending writes itself, and evaluates the view if one concerns it.
 
 A JDBC script that fails leaves its session unchanged, which would hide its committed writes from the cache. The driver therefore asks for

@@ -38,6 +38,14 @@ public interface PlanningContext {
   /** Returns a name under which this context has the files at the location of {@code files}. */
   String findFiles(TableSpec files);
 
+  /**
+   * Returns whether a write to the directory {@code written} changes the path or pattern {@code
+   * read}.
+   */
+  default boolean changesReadFiles(String written, String read) {
+    return written.equals(read);
+  }
+
   TableSnapshot.MetadataRows readMetadataTable(String table, String name);
 
   /**

@@ -14,6 +14,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
@@ -365,6 +366,150 @@ class CachedViewTest {
                         .formatted(READ))
                 .jobs())
         .hasSize(4);
+  }
+
+  @Test
+  void retryKeepsTheRowsOfACacheWhoseSourceALaterFileHasReplaced() throws IOException {
+    Path directory = Files.createDirectory(cluster.getFilesDirectory().resolve("cached_archive"));
+    String script =
+        "CACHE TABLE c AS TABLE cached_source; INSERT INTO cached_archive SELECT id FROM c";
+    Files.writeString(directory.resolve("1.sql"), "INSERT OVERWRITE cached_source VALUES (1)");
+    Path archiver = Files.writeString(directory.resolve("2.sql"), script);
+    Files.writeString(directory.resolve("3.sql"), "INSERT OVERWRITE cached_source VALUES (2)");
+    Object[] command = {"run", directory, "--id", "cached-archive", "--retry-failed"};
+    assertThat(cluster.tryCommand(command).exitCode()).isNotZero();
+
+    // A changed setting gives the view another hidden table.
+    Files.writeString(archiver, "SET a=b;" + script);
+    assertThat(cluster.tryCommand(command).errors()).contains("would store a cached view");
+
+    Files.writeString(archiver, script);
+    cluster.queryRows("CREATE TABLE cached_archive (id INT)");
+    cluster.runCommand(command);
+    assertThat(cluster.queryRows("TABLE cached_archive")).containsExactly(List.of("1"));
+  }
+
+  /** In the scripts, @ caches the batch, and the first attempt fails at its end. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      @; INSERT INTO cached_source TABLE batch | @ | 1
+      @ | CREATE OR REPLACE TABLE cached_other (id INT); @ | 1
+      @ | TRUNCATE TABLE cached_source; INSERT INTO cached_source VALUES (0); @ | 2
+      @ | SET a=b; @ | 1
+      """)
+  void editedRetryStoresTheRowsAgainOnlyIfNoJobHasUsedThem(
+      String firstScript, String secondScript, String expectedCount) throws IOException {
+    String id = "cached-edit-" + UUID.randomUUID();
+    Path file = cluster.getFilesDirectory().resolve(id + ".sql");
+    String reader = "; CREATE OR REPLACE TABLE cached_copy AS SELECT count(%s) AS n FROM batch";
+    Files.writeString(file, firstScript.replace("@", CACHE_BATCH) + reader.formatted("absent"));
+    assertThat(cluster.tryCommand("run", file, "--id", id).exitCode()).isNotZero();
+    Files.writeString(file, secondScript.replace("@", CACHE_BATCH) + reader.formatted("id"));
+    cluster.runCommand("run", file, "--id", id, "--retry-failed");
+    assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of(expectedCount));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM range(1) INSERT INTO cached_source SELECT 2 INSERT INTO cached_times SELECT timestamp_seconds(1 / id)",
+        "UNCACHE TABLE c; INSERT INTO cached_source VALUES (2); SELECT raise_error('stop')",
+        "CREATE OR REPLACE TEMP VIEW s AS SELECT 7 AS id; CACHE TABLE c; INSERT INTO cached_source VALUES (2); TABLE c; SELEKT"
+      })
+  void failedScriptLeavesTheCacheWithItsCommittedWrites(String script) throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TEMP VIEW s AS TABLE cached_source; CACHE TABLE c AS SELECT id, uuid() AS u FROM s");
+      assertThatThrownBy(() -> statement.execute(script)).isInstanceOf(SQLException.class);
+      assertThat(queryValue(statement, "SELECT sum(id) FROM c")).isEqualTo("3");
+      assertThat(queryValue(statement, "SELECT max(u) FROM c"))
+          .isEqualTo(queryValue(statement, "SELECT max(u) FROM c"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"UNCACHE TABLE c", "CLEAR CACHE", "CREATE OR REPLACE TEMP VIEW c AS SELECT 1"})
+  void failedScriptKeepsTheRowsThatItWouldHaveFreed(String change) throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      String expected = queryValue(statement, "CACHE TABLE c AS SELECT uuid(); TABLE c");
+      assertThatThrownBy(() -> statement.execute(change + "; INSERT INTO absent VALUES (1)"))
+          .hasMessageContaining("absent");
+      assertThat(queryValue(statement, "TABLE c")).isEqualTo(expected);
+      assertThat(statement.executeUpdate(change)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TABLE cached_clock, 0",
+    "CREATE OR REPLACE VIEW cached_one AS SELECT 1 AS id; TABLE cached_one, 0",
+    "EXPLAIN TABLE cached_batch, 0",
+    "DESCRIBE QUERY TABLE cached_batch, 0",
+    "DESCRIBE cached_batch, 0",
+    "TABLE cached_outer, 1",
+    "CREATE OR REPLACE VIEW cached_clock AS TABLE cached_outer; TABLE cached_clock, 1"
+  })
+  void onlyAReaderStoresALazyCache(String statement, String expectedCount) {
+    cluster.queryRows(
+        """
+        CREATE OR REPLACE VIEW cached_batch AS SELECT 2 AS id WHERE 2 > (SELECT max(id) FROM cached_source);
+        CREATE OR REPLACE VIEW cached_outer AS TABLE cached_batch
+        """);
+    assertThat(
+            cluster.queryRows(
+                "CACHE LAZY TABLE cached_batch; %s; INSERT INTO cached_source VALUES (2); SELECT count(*) FROM cached_batch"
+                    .formatted(statement)))
+        .containsExactly(List.of(expectedCount));
+  }
+
+  @Test
+  void dropOfADatabaseDiscardsTheRowsOfItsTablesBehindAView() {
+    assertThat(
+            cluster.queryRows(
+                """
+        CREATE TABLE cached_db.t AS SELECT 1 AS id;
+        CREATE OR REPLACE VIEW cached_inner AS TABLE cached_db.t; CACHE TABLE c AS TABLE cached_inner;
+        DROP DATABASE cached_db CASCADE; CREATE TABLE cached_db.t AS SELECT 2 AS id;
+        CREATE OR REPLACE TABLE cached_copy AS TABLE c; CACHE TABLE c;
+        SELECT id FROM c UNION ALL TABLE cached_copy
+        """))
+        .containsExactly(List.of("2"), List.of("2"));
+  }
+
+  /** Each written directory gets one row with the id 2, and in/rows has one with the id 1. */
+  @ParameterizedTest
+  @CsvSource({
+    "in//rows, in/rows, 4",
+    "in/../in/./rows, in/rows, 4",
+    "link, in/rows, 4",
+    "in/rows/*.parquet, in/rows, 4",
+    "in/*, in/other, 6",
+    "in/*/part-*, in/rows, 4",
+    "in/r*, in/other, 1",
+    "*/rows, out, 1",
+    "in/rows, in/rows/_rejects, 1"
+  })
+  void writeRenewsTheRowsOfThePathsThatItChanges(String read, String written, String expectedSum)
+      throws IOException {
+    Path directory = Files.createTempDirectory(cluster.getFilesDirectory(), "cached");
+    Files.createSymbolicLink(directory.resolve("link"), directory.resolve("in/rows"));
+    // The subquery shows a renewal even if the rows of the path stay the same.
+    assertThat(
+            cluster.queryRows(
+                """
+        INSERT OVERWRITE DIRECTORY '%s/in/rows' USING parquet SELECT 1 AS id;
+        CACHE TABLE c AS SELECT id * (SELECT count(*) FROM cached_source) AS id FROM parquet.`%1$s/%2$s`;
+        INSERT INTO cached_source VALUES (1);
+        INSERT OVERWRITE DIRECTORY '%1$s/%3$s' USING parquet SELECT 2 AS id; SELECT sum(id) FROM c
+        """
+                    .formatted(directory, read, written)))
+        .containsExactly(List.of(expectedSum));
   }
 
   private String findCacheTable(String runId) {

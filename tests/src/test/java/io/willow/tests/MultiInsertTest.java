@@ -210,6 +210,25 @@ class MultiInsertTest {
         .containsExactly(List.of("2", "1"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"--, '', 2, 1", "/*, */, 2, 1", "'', '', 2, 0"})
+  void variableCommentsOutAClause(
+      String opening, String closing, String expectedSourceCount, String expectedCopyCount)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            Path.of(location + ".sql"),
+            """
+            INSERT INTO multi_a VALUES (1);
+            FROM range(1) INSERT INTO multi_t SELECT id, '0'
+            ${opening} INSERT OVERWRITE multi_a SELECT id WHERE false ${closing}
+            INSERT INTO multi_t SELECT id, '0' WHERE false
+            """);
+    cluster.runCommand(
+        "run", file, "--define", "opening=" + opening, "--define", "closing=" + closing);
+    assertRowCounts(expectedSourceCount, expectedCopyCount);
+  }
+
   private void assertRowCounts(String expectedSourceCount, String expectedCopyCount) {
     assertThat(cluster.queryRows("SELECT (SELECT count(*) FROM multi_t), count(*) FROM multi_a"))
         .containsExactly(List.of(expectedSourceCount, expectedCopyCount));

@@ -284,6 +284,38 @@ class SparkCompatibilityTest {
         .containsExactly(List.of("7", "12", "10", "UTC", "7"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      product(a INT) RETURN a * 10 | SELECT product(id) FROM range(1, 2) | 10
+      product(a INT) RETURN a * 10 | SELECT sum(product(id)) FROM range(3) | 30
+      product(a INT) RETURN a * 10 | SELECT product(id) FROM range(1, 2) GROUP BY ALL | 10
+      negate(b BOOLEAN) RETURN NOT b | SELECT count(*) FROM range(1) WHERE negate(id IN (SELECT int(NULL))) | 0
+      show(t TIMESTAMP) RETURN string(t) | SET TIME ZONE 'Asia/Tokyo'; SELECT show('2020-01-01 03:00:00') | 2020-01-01 03:00:00
+      same(s STRING) RETURN s | CREATE TABLE padded (c CHAR(4)); INSERT INTO padded VALUES ('a'); SELECT same(c) = 'a' FROM padded | false
+      """)
+  void functionCallMatchesSpark(String definition, String script, String expected) {
+    assertThat(cluster.queryRows("CREATE TEMPORARY FUNCTION " + definition + ";" + script))
+        .containsExactly(List.of(expected));
+  }
+
+  @Test
+  void functionCastsInTheAnsiModeOfItsDefinition() {
+    assertThat(
+            cluster.queryRows(
+                """
+                SET spark.sql.ansi.enabled=false;
+                CREATE TEMPORARY FUNCTION take(x INT) RETURN x;
+                CREATE TEMPORARY FUNCTION give(x STRING) RETURNS INT RETURN x;
+                SET spark.sql.ansi.enabled=true;
+                SELECT take('a') IS NULL, give('a') IS NULL
+                """))
+        .containsExactly(List.of("true", "true"));
+  }
+
   @Test
   void insertOverflowsOutsideAnsiModeToo() {
     assertThatThrownBy(

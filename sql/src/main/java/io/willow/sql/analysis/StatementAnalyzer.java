@@ -129,7 +129,7 @@ public final class StatementAnalyzer {
             Stream.ofNullable(views.findTarget())
                 .flatMap(entry -> entry.listPendingChanges().stream())
                 .map(CachedViews.Change::name)
-                .filter(name -> !CachedViews.isTemporaryName(name)))
+                .filter(CachedViews::isCatalogName))
         .toList();
   }
 

@@ -76,6 +76,11 @@ final class AggregateCallBinder {
         syntax.filter() == null ? null : binder.assignColumn(binder.bindPredicate(syntax.filter()));
   }
 
+  /** A user's function hides an aggregate as it hides any other function. */
+  static boolean isAggregate(FunctionCall call, Environment environment) {
+    return isAggregate(call) && UserFunctions.findDefinition(call.name(), environment) == null;
+  }
+
   static boolean isAggregate(FunctionCall call) {
     return FUNCTIONS.containsKey(call.name())
         || Set.of("mode", "skewness", "kurtosis", "product").contains(call.name())

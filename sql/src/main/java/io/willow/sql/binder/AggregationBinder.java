@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** Binds GROUP BY and the aggregate calls of a SELECT. */
 public record AggregationBinder(ExpressionBinder binder) {
   public static boolean hasAggregate(ExpressionNode node) {
-    return findAggregateCalls(node).findAny().isPresent();
+    return findAggregateCalls(node, AggregateCallBinder::isAggregate).findAny().isPresent();
   }
 
   private static final int MAX_GROUPING_SETS = 4_096;
@@ -50,7 +51,7 @@ public record AggregationBinder(ExpressionBinder binder) {
   void bindAggregation(Select select, List<SortItem> order) {
     List<FunctionCall> calls =
         Stream.concat(select.listOutputExpressions().stream(), order.stream().map(SortItem::key))
-            .flatMap(AggregationBinder::findAggregateCalls)
+            .flatMap(this::findAggregateCalls)
             .toList();
     if (calls.isEmpty() && select.groupBy().items().isEmpty() && select.having() == null) {
       return;
@@ -210,7 +211,7 @@ public record AggregationBinder(ExpressionBinder binder) {
       return items;
     }
     return select.items().stream()
-        .filter(item -> !hasAggregate(item))
+        .filter(item -> findAggregateCalls(item).findAny().isEmpty())
         .map(ExpressionNode::stripAlias)
 
         // The cast keeps an integer from being read as a position.
@@ -311,11 +312,18 @@ public record AggregationBinder(ExpressionBinder binder) {
         .toList();
   }
 
-  private static Stream<FunctionCall> findAggregateCalls(Node node) {
+  private Stream<FunctionCall> findAggregateCalls(Node node) {
+    return findAggregateCalls(
+        node, call -> AggregateCallBinder.isAggregate(call, binder.environment));
+  }
+
+  private static Stream<FunctionCall> findAggregateCalls(
+      Node node, Predicate<FunctionCall> isAggregate) {
     return switch (node) {
       case QueryNode _ -> Stream.empty();
-      case FunctionCall call when AggregateCallBinder.isAggregate(call) -> Stream.of(call);
-      default -> node.listChildren().stream().flatMap(AggregationBinder::findAggregateCalls);
+      case FunctionCall call when isAggregate.test(call) -> Stream.of(call);
+      default ->
+          node.listChildren().stream().flatMap(child -> findAggregateCalls(child, isAggregate));
     };
   }
 }

@@ -4,6 +4,7 @@ import io.willow.spi.TableCapability;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.CatalogEntry;
+import io.willow.sql.DatabaseTargets;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.session.CachedViews;
@@ -14,7 +15,6 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -48,12 +48,14 @@ public enum CacheStatus {
     Collection<String> allInputs = context.expandViews(List.copyOf(query.listCacheInputs(true)));
     Set<String> directInputs = listDirectInputs(query, context);
     directInputs.add(cache.view());
+    List<String> dropTargets = Lists.map(directInputs, DatabaseTargets::findDropTarget);
     List<String> directories =
         directInputs.stream().flatMap(name -> findDirectory(name, context).stream()).toList();
     return Lists.filter(
         cache.changes(),
         change ->
             directInputs.contains(change.name())
+                || dropTargets.contains(change.name())
                 || (allInputs.contains(change.name())
                     && (change.kind().reachesSubqueries()
                         || isDataSourceV2(change.name(), context)))
@@ -61,18 +63,16 @@ public enum CacheStatus {
                     && !directories.isEmpty()
                     && findDirectory(change.name(), context).orElse(null) instanceof String written
                     && directories.stream()
-                        .anyMatch(read -> read.startsWith(written) || written.startsWith(read))));
+                        .anyMatch(read -> context.changesReadFiles(written, read))));
   }
 
   /** Returns the names that {@code query} reaches outside subquery expressions. */
   private static Set<String> listDirectInputs(ParsedQuery query, PlanningContext context) {
-    Map<String, Boolean> isViewByName = context.listEntries();
     Set<String> inputs = new HashSet<>();
     Deque<String> pending = new ArrayDeque<>(query.listCacheInputs(false));
     while (pending.poll() instanceof String name) {
       if (inputs.add(name)
-          && isViewByName.getOrDefault(name, false)
-          && context.findEntry(name).orElse(null) instanceof CatalogEntry.View inner) {
+          && findEntry(name, context).orElse(null) instanceof CatalogEntry.View inner) {
         pending.addAll(query.getParser().parseView(inner.query().get()).listCacheInputs(false));
       }
     }
@@ -86,26 +86,25 @@ public enum CacheStatus {
         .isPresent();
   }
 
-  /** Returns the directory of a path or a directory table, with a slash and before any pattern. */
+  /** Returns the location of a path or a directory table. */
   private static Optional<String> findDirectory(String name, PlanningContext context) {
     return (name.contains("/")
             ? Optional.of(name)
             : findTable(name, context)
                 .filter(table -> table.directoryFormat() != null || table.isAttached())
                 .map(table -> table.properties().get(TableRecord.LOCATION)))
-        .map(
-            location ->
-                (TableScope.formatPathName(location) + "/")
-                    .replaceFirst("^s3[an]:", "s3:")
-                    .replaceFirst("[^/]*[*?\\[{].*", ""));
+        .map(location -> TableScope.formatPathName(location).replaceFirst("^s3[an]:", "s3:"));
   }
 
   private static Optional<TableSnapshot.Metadata> findTable(String name, PlanningContext context) {
-    return CachedViews.isTemporaryName(name) || name.contains("/")
-        ? Optional.empty()
-        : context
-            .findEntry(name)
-            .filter(CatalogEntry.Table.class::isInstance)
-            .map(_ -> context.getMetadata(name));
+    return findEntry(name, context)
+        .filter(CatalogEntry.Table.class::isInstance)
+        .map(_ -> context.getMetadata(name));
+  }
+
+  private static Optional<CatalogEntry> findEntry(String name, PlanningContext context) {
+    return CachedViews.isCatalogName(name) && !name.contains("/")
+        ? context.findEntry(name)
+        : Optional.empty();
   }
 }

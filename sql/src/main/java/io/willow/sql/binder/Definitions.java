@@ -36,8 +36,9 @@ final class Definitions {
             ? variable.type()
             : bindVariable(variable.declaration(), caller).type();
     // Spark evaluates a variable when it is assigned, so no setting of the caller applies.
-    return bindBody(
-        variable.source(), variable.body(), type, new Scope(List.of()), List.of(), caller);
+    Expression value =
+        bindBody(variable.source(), variable.body(), new Scope(List.of()), List.of(), caller);
+    return castValue(value, type, createDialect(variable.source(), caller).withAnsi(true));
   }
 
   static Expression bindFunction(
@@ -64,6 +65,8 @@ final class Definitions {
         Lists.filter(parameters, parameter -> parameter.defaultValue() == null).size(),
         parameters.size());
     ParsedQuery source = function.source().applyCallerSettings(caller.environment.getSettings());
+    // As in Spark, the arguments and the result are cast with the settings of the definition.
+    Dialect dialect = createDialect(source, caller.environment);
     // Columns stand for the arguments, so that the body sees none of the caller's names.
     List<NamedColumn> placeholders = new ArrayList<>();
     Map<Expression, Expression> values = new HashMap<>();
@@ -75,30 +78,28 @@ final class Definitions {
               : bindBody(
                   source,
                   requireNonNull(parameter.defaultValue()),
-                  null,
                   new Scope(List.of()),
                   references,
                   caller.environment);
-      Expression argument = castValue(value, type);
+      Expression argument = castValue(value, type, dialect);
       Expression placeholder =
           argument instanceof Literal
               ? argument
               : caller.environment.allocator().createColumn(type);
       placeholders.add(new NamedColumn(name, parameter.field().name(), placeholder));
       values.put(placeholder, argument);
+      caller.environment.allocator().getInFlags().addArgument(placeholder, argument);
     }
     Expression body =
-        bindBody(
-            source,
-            function.body(),
+        castValue(
+            bindBody(
+                source, function.body(), new Scope(placeholders), references, caller.environment),
             function.type(),
-            new Scope(placeholders),
-            references,
-            caller.environment);
+            dialect);
     if (caller.lambdas.hasParameters() && hasLambda(body)) {
       throw Errors.createUnsupported("A function with a lambda, called inside a lambda,");
     }
-    return Expressions.substitute(body, values);
+    return caller.removeCharType(Expressions.substitute(body, values));
   }
 
   private static boolean hasLambda(Expression expression) {
@@ -107,17 +108,20 @@ final class Definitions {
             || call.arguments().stream().anyMatch(Definitions::hasLambda));
   }
 
-  private static Expression castValue(Expression value, DataType type) {
-    return Dialect.getCurrent()
-        .withAnsi(true)
-        .runInScope(() -> FunctionCalls.createCheckedCast(value, type));
+  private static Dialect createDialect(ParsedQuery source, Environment caller) {
+    return source.getSettings().createDialect(caller.context().getStartTime());
   }
 
-  /** Binds {@code body} and casts it to {@code type}, both with the settings of {@code source}. */
+  private static Expression castValue(Expression value, @Nullable DataType type, Dialect dialect) {
+    return type == null
+        ? value
+        : dialect.runInScope(() -> FunctionCalls.createCheckedCast(value, type));
+  }
+
+  /** Binds {@code body} with the settings of {@code source}. */
   private static Expression bindBody(
       ParsedQuery source,
       ExpressionNode body,
-      @Nullable DataType type,
       Scope parameters,
       List<Environment.ViewReference> references,
       Environment caller) {
@@ -136,13 +140,10 @@ final class Definitions {
     return environment
         .createDialect()
         .runInScope(
-            () -> {
-              Expression value =
-                  new ExpressionBinder(
-                          new BoundQuery(Relation.Values.SINGLE_ROW, parameters.columns()),
-                          environment)
-                      .bindExpression(body);
-              return type == null ? value : castValue(value, type);
-            });
+            () ->
+                new ExpressionBinder(
+                        new BoundQuery(Relation.Values.SINGLE_ROW, parameters.columns()),
+                        environment)
+                    .bindExpression(body));
   }
 }

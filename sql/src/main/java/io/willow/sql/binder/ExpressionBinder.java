@@ -303,12 +303,7 @@ final class ExpressionBinder {
         Expression value =
             TimestampParameters.bindLiteral(
                 cast.span().start(), operand, FunctionCalls.bindCast(cast, operand));
-        // A CHAR column that is cast to STRING no longer compares as a CHAR.
-        yield environment.allocator().findStringLength(value)
-                    instanceof ColumnRules.StringLength length
-                && length.isPadded()
-            ? createCall(ScalarFunction.CONCAT, value)
-            : value;
+        yield removeCharType(value);
       }
       case Assignment assignment ->
           ColumnValues.enforceLength(
@@ -325,7 +320,7 @@ final class ExpressionBinder {
           NestedValues.createFieldAccess(bindOperand(access.value()), access.field());
       case Row row -> NestedValues.bindNamedFields(row.fields(), /* zips= */ false, this);
       case FunctionCall call ->
-          AggregateCallBinder.isAggregate(call) ? bindAggregate(call) : bindCall(call);
+          AggregateCallBinder.isAggregate(call, environment) ? bindAggregate(call) : bindCall(call);
       case ExpressionNode.UserCall call -> UserFunctions.bindCall(call, this);
       case Subquery subquery -> rememberValue(node, new SubqueryBinder(this).bindValue(subquery));
       case Over over -> {
@@ -341,6 +336,15 @@ final class ExpressionBinder {
       case Alias _ -> throw Errors.createInvalid("An alias is not allowed here");
       case GroupingSets _ -> throw Errors.createInvalid("Grouping sets are not allowed here");
     };
+  }
+
+  /** A CHAR column that is converted to STRING no longer compares as a CHAR. */
+  Expression removeCharType(Expression value) {
+    return environment.allocator().findStringLength(value)
+                instanceof ColumnRules.StringLength length
+            && length.isPadded()
+        ? createCall(ScalarFunction.CONCAT, value)
+        : value;
   }
 
   private Expression bindAggregate(FunctionCall call) {

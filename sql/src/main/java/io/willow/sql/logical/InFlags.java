@@ -26,6 +26,7 @@ public final class InFlags {
   private final Set<Object> threeValuedSubqueries;
   private final Map<ColumnReference, Object> subqueriesByMark = new HashMap<>();
   private final List<Expression> negatedConditions = new ArrayList<>();
+  private final Map<ColumnReference, List<Expression>> argumentsByParameter = new HashMap<>();
 
   /** Takes the result of {@link #findNegatedSubqueries} for an earlier binding of the statement. */
   public InFlags(Set<Object> threeValuedSubqueries) {
@@ -40,6 +41,13 @@ public final class InFlags {
     subqueriesByMark.put(mark, subqueryKey);
   }
 
+  /** Records the value of a column that stands for a parameter in the body of a SQL function. */
+  public void addArgument(Expression parameter, Expression argument) {
+    if (!subqueriesByMark.isEmpty() && parameter instanceof ColumnReference column) {
+      argumentsByParameter.put(column, List.of(argument));
+    }
+  }
+
   public void addNegation(Expression condition) {
     if (!subqueriesByMark.isEmpty()) {
       negatedConditions.add(condition);
@@ -52,6 +60,7 @@ public final class InFlags {
       return Set.of();
     }
     Map<ColumnReference, List<Expression>> definitions = collectDefinitions(roots);
+    definitions.putAll(argumentsByParameter);
     Set<Object> subqueries = new HashSet<>();
     Deque<Expression> pending = new ArrayDeque<>(negatedConditions);
     while (pending.poll() instanceof Expression condition) {

@@ -114,7 +114,7 @@ public final class SqlMigration {
         Lists.map(
             statements,
             text ->
-                FORMER_MAINTENANCE.matcher(text).matches()
+                FORMER_MAINTENANCE.matcher(text.replaceAll("\\s*+\\.\\s*+", ".")).matches()
                     ? "ANALYZE TABLES COMPUTE STATISTICS"
                     : text);
     if (semantics == Semantics.VERSION_3 && current.equals(statements)) {

@@ -1,6 +1,7 @@
 package io.willow.sql.script;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.WillowException;
 import io.willow.spi.TableChange;
@@ -11,6 +12,7 @@ import io.willow.sql.script.CacheScope.NameKind;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.CachedViews.ChangeKind;
 import io.willow.sql.session.CachedViews.Entry;
+import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.IfExists;
@@ -18,11 +20,16 @@ import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.Span;
 import io.willow.sql.syntax.Statement;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +42,10 @@ public final class CacheTracker {
   private final Session session;
   private final CacheScope scope;
 
-  /** Names that the script has made views, whatever the catalog says. */
-  private final Set<String> definedViews = new HashSet<>();
+  /** The names that the script has made views, whatever the catalog says. */
+  private final Map<String, NameKind> definedViews = new HashMap<>();
+
+  private final Set<String> createdTables = new HashSet<>();
 
   private final Set<String> tables = new LinkedHashSet<>();
 
@@ -68,9 +77,7 @@ public final class CacheTracker {
   /** Gives a newly cached view its hidden table. The rows of a table need no copy. */
   public void assignTable() {
     for (Entry entry : session.getCachedViews().entries()) {
-      if (entry.table().isEmpty()
-          && !entry.isTemporary()
-          && findKind(entry.view()) != NameKind.UNKNOWN) {
+      if (entry.table().isEmpty() && !entry.isTemporary() && !findKind(entry.view()).mayBeView()) {
         session.setCachedViews(session.getCachedViews().removeView(entry.view()));
       }
     }
@@ -93,27 +100,58 @@ public final class CacheTracker {
   public List<String> listStaleViews(List<Statement> statements) {
     Set<String> inputs = new HashSet<>();
     for (Statement statement : statements) {
-      if (!(statement instanceof Statement.CreateView)
-          && statement.findExpressionRoot() instanceof QueryNode query) {
-        inputs.addAll(session.wrapQuery(query).listCacheInputs(true));
+      if (readsRows(statement) && statement.findExpressionRoot() instanceof QueryNode query) {
+        inputs.addAll(listReadNames(query));
       }
     }
     return listStaleViews(inputs);
+  }
+
+  private static boolean readsRows(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateView _, Statement.InspectTable _ -> false;
+      case Statement.Explain explain -> explain.analyze();
+      default -> true;
+    };
+  }
+
+  /** Omits the table {@code a} that the name {@code a.b} implies, which is never a view. */
+  private List<String> listReadNames(QueryNode root) {
+    ParsedQuery query = session.wrapQuery(root);
+    Collection<String> impliedTables = query.findImpliedTables().values();
+    return query.listCacheInputs(true).stream()
+        .filter(name -> !impliedTables.contains(name))
+        .toList();
   }
 
   private List<String> listStaleViews(Set<String> inputs) {
     if (session.getCachedViews().entries().isEmpty()) {
       return List.of();
     }
-    boolean mayReadStoredView =
-        inputs.stream().anyMatch(name -> findKind(name) == NameKind.UNKNOWN);
+    Set<String> reachedNames = new HashSet<>();
+    boolean mayReadAnyView = addReachedNames(inputs, reachedNames);
     return session.getCachedViews().entries().stream()
         .filter(
-            entry -> inputs.contains(entry.view()) || (mayReadStoredView && !entry.isTemporary()))
+            entry ->
+                reachedNames.contains(entry.view()) || (mayReadAnyView && !entry.isTemporary()))
         .filter(this::mayBeStale)
         .sorted(Comparator.comparingInt(entry -> listInputs(entry).size()))
         .map(Entry::view)
         .toList();
+  }
+
+  /** Returns whether {@code names} reach a name whose inputs are unknown. */
+  private boolean addReachedNames(Collection<String> names, Set<String> reachedNames) {
+    boolean hasUnknownInputs = false;
+    Deque<String> pending = new ArrayDeque<>(names);
+    while (pending.poll() instanceof String name) {
+      if (reachedNames.add(name) && !createdTables.contains(name)) {
+        List<String> inputs = findKind(name).viewInputs();
+        hasUnknownInputs |= inputs == null;
+        pending.addAll(requireNonNullElse(inputs, List.of()));
+      }
+    }
+    return hasUnknownInputs;
   }
 
   private boolean mayBeStale(Entry entry) {
@@ -122,7 +160,7 @@ public final class CacheTracker {
     }
     Set<String> inputs = listInputs(entry);
     return entry.listPendingChanges().stream().anyMatch(change -> inputs.contains(change.name()))
-        || inputs.stream().anyMatch(name -> findKind(name) != NameKind.TABLE);
+        || inputs.stream().anyMatch(name -> !findKind(name).equals(NameKind.TABLE));
   }
 
   /** Includes the view itself. */
@@ -139,7 +177,7 @@ public final class CacheTracker {
     if (name.contains("/")) {
       return NameKind.DIRECTORY;
     }
-    return definedViews.contains(name) ? NameKind.UNKNOWN : scope.kindFinder().apply(name);
+    return definedViews.get(name) instanceof NameKind view ? view : scope.kindFinder().apply(name);
   }
 
   /** Returns the cached views for the job that stores {@code view}, and takes that job as done. */
@@ -155,12 +193,21 @@ public final class CacheTracker {
     if (!(statement.target() instanceof String target)) {
       return;
     }
-    if (statement instanceof Statement.CreateView) {
-      definedViews.add(target);
+    if (statement instanceof Statement.CreateView view) {
+      defineView(
+          target,
+          view.ifExists() == IfExists.KEEP
+              ? NameKind.UNKNOWN
+              : NameKind.createView(listReadNames(view.query())));
     } else if (statement instanceof Statement.ChangeTable(_, TableChange.Rename(String name))) {
-      definedViews.add(name);
+      defineView(name, NameKind.UNKNOWN);
+    } else if (statement instanceof Statement.CreateTable create
+        && create.ifExists() != IfExists.KEEP) {
+      createdTables.add(target);
     }
     if (statement instanceof Statement.DropDatabase drop) {
+      // The binder finds the tables behind stored views by the target.
+      session.addCacheChange(ChangeKind.UNCACHE, target);
       session.getCachedViews().entries().stream()
           .flatMap(entry -> listInputs(entry).stream())
           .filter(name -> TableScope.getDatabase(name).equals(drop.name()))
@@ -176,6 +223,11 @@ public final class CacheTracker {
         && create.spec().location() instanceof String location) {
       session.addCacheChange(ChangeKind.WRITE, TableScope.formatPathName(location));
     }
+  }
+
+  private void defineView(String name, NameKind kind) {
+    definedViews.put(name, kind);
+    createdTables.remove(name);
   }
 
   private static @Nullable ChangeKind findChangeKind(Statement statement) {

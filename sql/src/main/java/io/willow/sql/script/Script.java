@@ -31,9 +31,14 @@ import java.util.stream.Stream;
  * @param cacheTables the hidden tables of all views that are cached at some point of the script
  * @param initialViews the cached views of the session that the script continues
  * @param finalViews those that it leaves
+ * @param onlyChangesSession whether no statement is a job, so {@code jobs} has the whole text
  */
 public record Script(
-    List<Job> jobs, List<String> cacheTables, CachedViews initialViews, CachedViews finalViews) {
+    List<Job> jobs,
+    List<String> cacheTables,
+    CachedViews initialViews,
+    CachedViews finalViews,
+    boolean onlyChangesSession) {
   /** Saves parsing the jobs of the scripts that cannot cache a view. */
   private static final Pattern CACHE_KEYWORD = Pattern.compile("(?i)\\bcache\\b");
 
@@ -129,6 +134,27 @@ public record Script(
                               whole.column()))
               .toList();
     }
+
+    /**
+     * A variable can comment out a clause. Other statements keep their references, because the text
+     * of a job is its identity.
+     */
+    SplitStatement applyCommentVariables(Session session) {
+      if (branches.size() == 1 || !whole.text().contains("${")) {
+        return this;
+      }
+      String text;
+      try {
+        text = SessionEffects.substituteVariables(whole.text(), session);
+      } catch (WillowException reportedByItsJob) {
+        return this;
+      }
+      return StatementSplitter.findInsertClauses(text).size() == branches.size()
+          ? this
+          : new SplitStatement(
+              new Part(text, whole.line(), whole.column()),
+              MultiInserts.splitStatement(text, MAX_TOTAL_JOB_CHARACTERS));
+    }
   }
 
   /** Returns the jobs of a script that does not run. */
@@ -142,7 +168,7 @@ public record Script(
         List.of(
             new Job(
                 "", () -> new Part(script, 0, 0), Part::text, 1, CachedViews.EMPTY, Map.of(), 0));
-    Script whole = new Script(wholeText, List.of(), CachedViews.EMPTY, CachedViews.EMPTY);
+    Script whole = new Script(wholeText, List.of(), CachedViews.EMPTY, CachedViews.EMPTY, false);
     try {
       List<SplitStatement> statements = new ArrayList<>();
       long paddingLength = 0;
@@ -174,7 +200,8 @@ public record Script(
           builder.jobs.isEmpty() ? wholeText : builder.jobs,
           builder.caches.listTables(),
           builder.initialViews,
-          builder.session.getCachedViews());
+          builder.session.getCachedViews(),
+          builder.jobs.isEmpty());
     } catch (WillowException invalid) {
       return whole;
     }
@@ -230,7 +257,7 @@ public record Script(
         SplitStatement split = statements.get(index);
         if (split.branches.size() > 1
             || !SessionEffects.tryApplyStatement(split.whole.text(), session)) {
-          addJobs(split);
+          addJobs(split.applyCommentVariables(session));
           continue;
         }
         if (!CachedViews.isStatement(split.whole.text())) {

@@ -3,6 +3,7 @@ package io.willow.sql.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.willow.sql.DatabaseTargets;
 import io.willow.sql.logical.Lists;
 import java.net.URLDecoder;
 import java.util.List;
@@ -102,10 +103,6 @@ public record CachedViews(List<Entry> entries) {
       return new Entry(view, table, isStored, true, changes);
     }
 
-    public Entry unmarkTarget() {
-      return new Entry(view, table, isStored, false, changes);
-    }
-
     private Entry withChanges(Stream<Change> newChanges) {
       return new Entry(view, table, isStored, isTarget, newChanges.distinct().toList());
     }
@@ -147,6 +144,11 @@ public record CachedViews(List<Entry> entries) {
 
   public static boolean isTemporaryName(String name) {
     return name.startsWith(TEMPORARY_PREFIX);
+  }
+
+  /** Returns false for the names in changes that stand for a temporary view or a database. */
+  public static boolean isCatalogName(String name) {
+    return !isTemporaryName(name) && !DatabaseTargets.isDropTarget(name);
   }
 
   public static List<String> listNameParts(String view) {

@@ -146,7 +146,7 @@ class SqlMigrationTest {
   @Test
   void maintenanceStatementsBeforeAnOldJobHaveNoEffect() {
     String job =
-        "CREATE DATABASE d; ALTER TABLE events ADD IF NOT EXISTS PARTITION (day = 1); MSCK REPAIR TABLE events; TABLE users";
+        "CREATE DATABASE d; ALTER TABLE default . events RECOVER PARTITIONS; ALTER TABLE events ADD IF NOT EXISTS PARTITION (day = 1); MSCK REPAIR TABLE events; TABLE users";
     assertThat(
             formatStages(
                 SqlMigration.migrateJob(job, 3, null, new TestCatalog()), new TestCatalog()))

@@ -141,6 +141,18 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
   }
 
   @Test
+  void writeRenewsACacheThatReadsItsTableThroughAView() {
+    execute(
+        "CREATE DATABASE cached",
+        "CREATE TABLE cached.base (a INT) USING parquet",
+        "CREATE VIEW cached.total AS SELECT count(*) AS n FROM cached.base");
+    assertThat(
+            queryRows(
+                "CACHE TABLE cached.total; INSERT INTO cached.base VALUES (1); TABLE cached.total"))
+        .containsExactly("1");
+  }
+
+  @Test
   void sharesViewsAndOrdersJobsThroughThem() {
     execute("CREATE DATABASE views COMMENT 'shared'");
     executeInSpark(

@@ -10,6 +10,7 @@ import io.willow.coordinator.access.GrantValidator;
 import io.willow.coordinator.access.Privileges;
 import io.willow.coordinator.access.StatementAuthorizer;
 import io.willow.coordinator.catalog.CatalogManager;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.driver.preparation.JobPreparer;
 import io.willow.coordinator.driver.preparation.SplitList;
 import io.willow.coordinator.runtime.ThreadEventLoop;
@@ -517,12 +518,17 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
               // The other keys are those of earlier versions, which may have an earlier name.
               if (name.equals(table.name())
                   && !CacheOwner.isCacheTable(name)
-                  && !FunctionNames.isFunctionName(name)
+                  && !isFunction(name)
                   && getPrivileges().canRead(name)) {
                 entries.put(name, table.definition() instanceof TableDefinition.View);
               }
             });
     return entries;
+  }
+
+  /** An earlier release allowed a table to have the catalog name of a function. */
+  private boolean isFunction(String name) {
+    return FunctionNames.isFunctionName(name) && findView(name) != null;
   }
 
   @Override
@@ -557,7 +563,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   @Override
   public List<String> listFunctions() {
     return request.tables().keySet().stream()
-        .filter(FunctionNames::isFunctionName)
+        .filter(this::isFunction)
         .filter(getPrivileges()::canRead)
         .toList();
   }
@@ -681,6 +687,18 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   @Override
   public long getRandomSeed() {
     return UUID.fromString(job.id()).getLeastSignificantBits();
+  }
+
+  @Override
+  public boolean changesReadFiles(String written, String read) {
+    String directory = catalogs.resolveLocation(written);
+    String pattern = catalogs.resolveLocation(read);
+    // A write creates only partition directories, and files whose names no reader can spell.
+    return LocationLock.getLiteralPrefix(pattern)
+            .startsWith(LocationLock.getLiteralPrefix(directory))
+        || (new LocationLock("", pattern, false).findOverlap(new LocationLock("", directory, true))
+                instanceof LocationLock.Overlap overlap
+            && (overlap.isOneTable() || (overlap.isInner() && pattern.matches(".*[*?\\[{][^/]*"))));
   }
 
   @Override

@@ -381,7 +381,10 @@ public final class CoordinatorService implements CoordinatorApi {
   @Override
   public List<TableInfo> listTables() {
     return access.readLatest(() -> state.getCatalog().listTables()).stream()
-        .filter(table -> !FunctionNames.isFunctionName(table.name()))
+        .filter(
+            table ->
+                !(FunctionNames.isFunctionName(table.name())
+                    && table.definition() instanceof TableDefinition.View))
         .filter(table -> !CacheOwner.isCacheTable(table.name()))
         .filter(table -> getPrivileges().canRead(table.name()))
         .map(table -> describeTable(table, List.of()))

@@ -84,7 +84,11 @@ final class QueryRunner {
     Identity user = Caller.getUser();
     Script script = sessions.splitScript(request);
     if (script.jobs().size() > 1) {
-      LegacyRequestIds.rejectIfUsed(access, state, request.id(), script.jobs().size());
+      LegacyRequestIds.rejectIfUsed(access, state, request, script.jobs());
+    }
+    if (script.onlyChangesSession() && !script.initialViews().entries().isEmpty()) {
+      sessions.freeTablesAfterSuccess(user, request, script);
+      return new QueryResult(List.of(), InputStream.nullInputStream());
     }
     try {
       return executeJobs(

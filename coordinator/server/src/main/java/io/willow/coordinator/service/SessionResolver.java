@@ -11,16 +11,22 @@ import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Identity;
-import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.JobTable;
 import io.willow.coordinator.state.TextHash;
 import io.willow.coordinator.submission.QuerySubmitter;
+import io.willow.sql.parser.ParsedStatement;
+import io.willow.sql.parser.StatementParser;
 import io.willow.sql.script.CacheScope;
+import io.willow.sql.script.CacheTracker;
 import io.willow.sql.script.Script;
 import io.willow.sql.script.SessionText;
 import io.willow.sql.session.CacheOwner;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the session that a script leaves, and frees the rows of the views that it no longer
@@ -82,41 +88,83 @@ record SessionResolver(
   }
 
   /**
-   * Returns the session's earlier cached views as the committed jobs of the script have left them.
+   * Returns the session's earlier cached views with the changes of the script's committed jobs. Its
+   * session statements, such as UNCACHE, have no effect after a failure.
    */
   private CachedViews findCommittedViews(QueryRequest request, Script script) {
-    CachedViews views = script.finalViews();
+    CachedViews views = script.initialViews();
     int writeCount = 0;
-    for (Script.Job job : script.jobs()) {
-      boolean storesCache = job.getCachedViews().findTarget() != null;
-      if ((storesCache || mayWrite(job, request))
-          && !hasCommitted(
-              storesCache
-                  ? deriveCacheId(request, job)
-                  : RunIds.deriveWriteId(request.id(), writeCount++))) {
-        views = job.getCachedViews().mapEntries(CachedViews.Entry::unmarkTarget);
+    List<String> committedTargets = List.of();
+    int nextStatementIndex = 0;
+    for (int index = 0; index < script.jobs().size(); index++) {
+      Script.Job job = script.jobs().get(index);
+      if (job.getCachedViews().findTarget() instanceof CachedViews.Entry stored) {
+        if (listCommittedTargets(List.of(deriveCacheId(request, job))).isEmpty()) {
+          break;
+        }
+        views =
+            views.mapEntries(
+                entry ->
+                    entry.table().equals(stored.table()) ? followStorage(entry, stored) : entry);
+        continue;
+      }
+      if (!(tryParseJob(job, request) instanceof ParsedStatement parsed)) {
         break;
       }
+      if (!(parsed.statement().target() instanceof String target)) {
+        continue;
+      }
+      // The clauses of a multi-insert take their write numbers in the order of execution.
+      if (index >= nextStatementIndex) {
+        nextStatementIndex = index + job.getBranchCount();
+        committedTargets =
+            listCommittedTargets(
+                IntStream.range(writeCount, writeCount + job.getBranchCount())
+                    .mapToObj(number -> RunIds.deriveWriteId(request.id(), number))
+                    .toList());
+        writeCount += job.getBranchCount();
+      }
+      if (committedTargets.isEmpty()) {
+        break;
+      }
+      if (committedTargets.contains(target)) {
+        parsed.session().setCachedViews(views);
+        new CacheTracker(parsed.session(), CacheScope.DEFAULT).followJob(parsed.statement());
+        views = parsed.session().getCachedViews();
+      }
     }
-    List<String> initialTables = script.initialViews().listTables();
-    return new CachedViews(
-        views.entries().stream().filter(entry -> initialTables.contains(entry.table())).toList());
+    return views;
   }
 
-  private boolean hasCommitted(String runId) {
+  /** Rows that were stored for a temporary view that the script had replaced are not the view's. */
+  private static CachedViews.Entry followStorage(
+      CachedViews.Entry entry, CachedViews.Entry stored) {
+    return stored.changes().stream()
+            .anyMatch(
+                change ->
+                    change.kind().reachesSubqueries() && CachedViews.isTemporaryName(change.name()))
+        ? entry.markUnstored()
+        : entry.markStored();
+  }
+
+  private List<String> listCommittedTargets(List<String> runIds) {
+    JobTable jobs = state.getJobs();
     return access.readLatest(
         () ->
-            state.getJobs().findRun(runId) instanceof Run run
-                && run.getJobIds()
-                    .allMatch(
-                        jobId -> state.getJobs().getJob(jobId).getState() == JobState.COMMITTED));
+            runIds.stream()
+                .flatMap(runId -> Stream.ofNullable(jobs.findRun(runId)))
+                .map(run -> jobs.getJob(run.firstJobId()))
+                .filter(job -> job.getState() == JobState.COMMITTED)
+                .flatMap(job -> job.spec().listTargets().stream())
+                .toList());
   }
 
-  private static boolean mayWrite(Script.Job job, QueryRequest request) {
+  private static @Nullable ParsedStatement tryParseJob(Script.Job job, QueryRequest request) {
     try {
-      return SqlPlanner.summarizeStatement(job.sql(), request.parameters()).target() != null;
+      return SqlPlanner.limitRecursion(
+          () -> StatementParser.parseStatement(job.sql(), request.parameters()));
     } catch (WillowException invalid) {
-      return true;
+      return null;
     }
   }
 

@@ -169,9 +169,13 @@ public final class DefinitionLoader {
   public CacheScope.NameKind findNameKind(String name) {
     return access.callOnLoop(
         () -> {
-          if (!(state.getCatalog().findTable(name) instanceof TableVersion table)
-              || table.definition() instanceof TableDefinition.View) {
+          if (!(state.getCatalog().findTable(name) instanceof TableVersion table)) {
             return CacheScope.NameKind.UNKNOWN;
+          }
+          if (table.definition() instanceof TableDefinition.View view) {
+            return state.getJobs().listUnfinishedWriters(name).isEmpty()
+                ? CacheScope.NameKind.createView(view.referencedTables())
+                : CacheScope.NameKind.UNKNOWN;
           }
           return findDefinitions(name).locations().isEmpty()
               ? CacheScope.NameKind.TABLE

@@ -18,11 +18,13 @@ import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Identity;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.RunRetention;
 import io.willow.coordinator.state.RunSpec;
+import io.willow.coordinator.state.SemanticsVersion;
 import io.willow.coordinator.state.StateListener;
 import io.willow.coordinator.submission.DefinitionLoader;
 import io.willow.coordinator.submission.QuerySubmitter;
@@ -45,6 +47,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(AdministratorCaller.class)
 class SubmissionTest {
@@ -168,8 +171,35 @@ class SubmissionTest {
     List<Script.Job> statements = Script.splitJobs(script, Map.of());
     commitAsEarlierRelease("load#0", statements.getFirst().sql());
     commitAsEarlierRelease("load", statements.getLast().sql());
-    Coordinator coordinator = new Coordinator(1, false);
+    assertRepetitionIsRefused(script);
+    assertThat(loop.call(state.getJobs()::getRuns)).hasSize(2);
+  }
 
+  /** Before feature level 8, the INSERT was the script's first write. */
+  @ParameterizedTest
+  @ValueSource(strings = {"MSCK REPAIR TABLE t", "ALTER TABLE t ADD PARTITION (day = 1)"})
+  @Timeout(60)
+  void scriptWhoseWritesAnEarlierReleaseNumberedDifferentlyIsRefused(String statement) {
+    String script = statement + "; INSERT INTO t VALUES (1)";
+    commitAsEarlierRelease(
+        "load",
+        script,
+        new JobSpec(
+            "t",
+            new JobSpec.Sql(script),
+            "t",
+            List.of(),
+            0,
+            JobSpec.Locks.WHOLE_TABLES,
+            new JobSpec.Origin("", 0, 0),
+            SemanticsVersion.LEVEL_7,
+            Identity.ADMINISTRATOR));
+    assertRepetitionIsRefused(script);
+    assertThat(loop.call(state.getJobs()::getRuns)).hasSize(1);
+  }
+
+  private void assertRepetitionIsRefused(String script) {
+    Coordinator coordinator = new Coordinator(1, false);
     QueryRunner runner =
         new QueryRunner(
             coordinator.access,
@@ -180,11 +210,13 @@ class SubmissionTest {
             null);
     assertThatThrownBy(() -> runner.executeQuery(new QueryRequest("load", script, Map.of())))
         .hasMessageContaining("already used by an earlier release");
-
-    assertThat(loop.call(state.getJobs()::getRuns)).hasSize(2);
   }
 
   private void commitAsEarlierRelease(String runId, String sql) {
+    commitAsEarlierRelease(runId, sql, new JobSpec("t", new JobSpec.Sql(sql), "t", List.of(), 0));
+  }
+
+  private void commitAsEarlierRelease(String runId, String sql, JobSpec job) {
     long fingerprint =
         Fingerprints.computeFingerprint(
             Stream.of("t", sql, "{}").map(text -> (text + '\0').getBytes(UTF_8)));
@@ -200,7 +232,7 @@ class SubmissionTest {
                 Map.of(),
                 RunSpec.NO_RESULT_SESSION,
                 RunSpec.Scheduling.DEFAULT),
-            List.of(new JobSpec("t", new JobSpec.Sql(sql), "t", List.of(), 0))),
+            List.of(job)),
         new Command.AssignDriver(jobId, 1, 1),
         new Command.EndJob(
             jobId,

@@ -100,7 +100,7 @@ public final class RetrySelection {
     selection.addEarlierJobs(
         finishedJobs.stream().filter(job -> !storesCache(job.spec())).toList(), isSameRequest);
     selection.matchFiles();
-    selection.matchCacheJobs(finishedJobs.stream().allMatch(FinishedJob::isCommitted));
+    selection.matchCacheJobs(finishedJobs);
     return selection;
   }
 
@@ -178,12 +178,7 @@ public final class RetrySelection {
             .collect(
                 Collectors.groupingBy(
                     job -> getFileKey(job.spec()), TreeMap::new, Collectors.toList()));
-    Map<String, List<Integer>> files =
-        IntStream.range(0, jobs.size())
-            .boxed()
-            .collect(
-                Collectors.groupingBy(
-                    index -> getFileKey(jobs.get(index)), TreeMap::new, Collectors.toList()));
+    Map<String, List<Integer>> files = groupIndexesByFile();
     // A new file with exactly the statements of a missing one has been moved, and keeps its key.
     Map<List<Long>, Deque<String>> missingKeys = new HashMap<>();
     earlierFiles.forEach(
@@ -216,34 +211,25 @@ public final class RetrySelection {
     earlierFiles.values().forEach(file -> matchStatements(file, List.of()));
   }
 
-  private static boolean storesCache(JobSpec job) {
+  static boolean storesCache(JobSpec job) {
     return CacheOwner.isCacheTable(job.target());
   }
 
-  /**
-   * The jobs that store cached views depend on the catalog, so they have no identity. One has
-   * committed if the next statement of its file has. Otherwise no job has used its rows, and it can
-   * run again.
-   */
-  private void matchCacheJobs(boolean hasRunCommitted) {
-    Map<String, Boolean> isNextCommitted = new HashMap<>();
-    Set<String> filesWithLaterCommit = new HashSet<>();
-    for (int index = jobs.size() - 1; index >= 0; index--) {
-      String fileKey = getFileKey(jobs.get(index));
-      if (!storesCache(jobs.get(index))) {
-        isNextCommitted.put(fileKey, committedIndexes.get(index));
-        if (committedIndexes.get(index)) {
-          filesWithLaterCommit.add(fileKey);
-        }
-      } else if (isNextCommitted.getOrDefault(fileKey, hasRunCommitted)) {
-        committedIndexes.set(index);
-      } else if (filesWithLaterCommit.contains(fileKey)) {
-        throw new ApiException(
-            ApiException.Kind.CONFLICT,
-            "The retry would store a cached view of %s again, although later statements have committed. Move the new statements after those, or submit the remaining jobs under a new id"
-                .formatted(fileKey));
-      }
-    }
+  /** See {@link CacheJobMatcher}. */
+  private void matchCacheJobs(List<FinishedJob> finishedJobs) {
+    CacheJobMatcher matcher = new CacheJobMatcher(finishedJobs, jobs, committedJobsByIndex);
+    groupIndexesByFile()
+        .forEach(
+            (key, indexes) ->
+                matcher.listCommittedIndexes(key, indexes).forEach(committedIndexes::set));
+  }
+
+  private Map<String, List<Integer>> groupIndexesByFile() {
+    return IntStream.range(0, jobs.size())
+        .boxed()
+        .collect(
+            Collectors.groupingBy(
+                index -> getFileKey(jobs.get(index)), TreeMap::new, Collectors.toList()));
   }
 
   private static List<Long> sortHashes(Stream<JobSpec> file) {
@@ -356,11 +342,11 @@ public final class RetrySelection {
             .formatted(job.name(), getFileKey(job)));
   }
 
-  private static String getFileKey(JobSpec job) {
+  static String getFileKey(JobSpec job) {
     return requireNonNull(job.origin()).fileKey();
   }
 
-  private static long getHash(JobSpec job) {
+  static long getHash(JobSpec job) {
     return requireNonNull(job.origin()).statementHash();
   }
 }

@@ -1,0 +1,164 @@
+package io.willow.coordinator.state;
+
+import static io.willow.coordinator.state.RetrySelection.getFileKey;
+import static io.willow.coordinator.state.RetrySelection.getHash;
+import static io.willow.coordinator.state.RetrySelection.storesCache;
+
+import io.willow.api.ApiException;
+import io.willow.coordinator.dependency.LocationLock;
+import io.willow.sql.DatabaseTargets;
+import io.willow.sql.session.CacheOwner;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Decides which of a retry's jobs that store cached views have committed. Which of these jobs a
+ * file has depends on the catalog, so their occurrence numbers differ between attempts. One has
+ * committed if the next statement of its file has, or if an equal job committed after every earlier
+ * statement of the file that writes one of its inputs.
+ */
+final class CacheJobMatcher {
+  private final List<FinishedJob> committedJobs;
+  private final Map<String, List<FinishedJob>> cacheJobsByFile;
+  private final boolean hasRunCommitted;
+  private final List<JobSpec> jobs;
+  private final Map<Integer, FinishedJob> statementsByIndex;
+
+  /**
+   * {@code statementsByIndex} has the committed job of each of {@code jobs} that stores no cache.
+   */
+  CacheJobMatcher(
+      List<FinishedJob> finishedJobs,
+      List<JobSpec> jobs,
+      Map<Integer, FinishedJob> statementsByIndex) {
+    this.jobs = jobs;
+    this.statementsByIndex = statementsByIndex;
+    committedJobs =
+        finishedJobs.stream()
+            .filter(job -> job.isCommitted() && job.spec().origin() != null)
+            .toList();
+    cacheJobsByFile =
+        committedJobs.stream()
+            .filter(job -> storesCache(job.spec()))
+            .collect(Collectors.groupingBy(job -> getFileKey(job.spec())));
+    hasRunCommitted = finishedJobs.stream().allMatch(FinishedJob::isCommitted);
+  }
+
+  /**
+   * Returns the committed cache jobs among the {@code indexes} of one file.
+   *
+   * @throws ApiException if a job would store other rows than those that committed jobs relied on
+   */
+  List<Integer> listCommittedIndexes(String fileKey, List<Integer> indexes) {
+    List<FinishedJob> unmatchedJobs =
+        new ArrayList<>(cacheJobsByFile.getOrDefault(fileKey, List.of()));
+    List<Integer> statements =
+        indexes.stream().filter(index -> !storesCache(jobs.get(index))).toList();
+    List<Integer> committedIndexes = new ArrayList<>();
+    List<Integer> remainingIndexes = new ArrayList<>();
+    int statementCount = 0;
+    for (int index : indexes) {
+      if (!storesCache(jobs.get(index))) {
+        statementCount++;
+        continue;
+      }
+      boolean isNextCommitted =
+          statementCount < statements.size()
+              ? statementsByIndex.containsKey(statements.get(statementCount))
+              : hasRunCommitted;
+      boolean isMatched =
+          tryRemoveMatch(jobs.get(index), statements.subList(0, statementCount), unmatchedJobs);
+      (isMatched || isNextCommitted ? committedIndexes : remainingIndexes).add(index);
+    }
+
+    Set<String> keptTables = new HashSet<>();
+    committedIndexes.forEach(index -> keptTables.add(jobs.get(index).target()));
+    for (int index : remainingIndexes) {
+      List<Integer> committed = statements.stream().filter(statementsByIndex::containsKey).toList();
+      long lastCommitId =
+          committed.stream().map(statementsByIndex::get).mapToLong(FinishedJob::id).max().orElse(0);
+      if (committed.stream().anyMatch(statement -> statement > index)
+          || unmatchedJobs.stream()
+              // An earlier job for a table that the retry keeps is one that it no longer needs.
+              .filter(
+                  stored ->
+                      stored.id() > lastCommitId || !keptTables.contains(stored.spec().target()))
+              .anyMatch(
+                  stored ->
+                      mayStoreSameView(stored.spec(), jobs.get(index))
+                          && hasCommittedDependent(stored))) {
+        throw new ApiException(
+            ApiException.Kind.CONFLICT,
+            "The retry would store a cached view of %s again, although later statements that read it or write its tables have committed. Restore the statements and settings before those, or submit the remaining jobs under a new id"
+                .formatted(fileKey));
+      }
+    }
+    return committedIndexes;
+  }
+
+  private boolean tryRemoveMatch(
+      JobSpec job, List<Integer> earlierStatements, List<FinishedJob> candidates) {
+    return candidates.stream()
+        .filter(
+            stored ->
+                stored.spec().listTargets().equals(job.listTargets())
+                    && getHash(stored.spec()) == getHash(job))
+        .filter(
+            stored -> earlierStatements.stream().allMatch(index -> includesWrite(stored, index)))
+        .findFirst()
+        .map(candidates::remove)
+        .orElse(false);
+  }
+
+  /** Returns whether the rows of {@code stored} reflect the statement at {@code index}. */
+  private boolean includesWrite(FinishedJob stored, int index) {
+    if (statementsByIndex.get(index) instanceof FinishedJob statement) {
+      return statement.id() < stored.id() || !mayWriteInput(statement.spec(), stored.spec());
+    }
+    // A job has its location locks only once the retry is ordered.
+    return jobs.get(index).target() == null
+        || (stored.spec().locks().locations().isEmpty()
+            && !mayWriteInput(jobs.get(index), stored.spec()));
+  }
+
+  /** An edit of any session statement before CACHE TABLE changes the name of the hidden table. */
+  private static boolean mayStoreSameView(JobSpec stored, JobSpec job) {
+    return stored.listTargets().equals(job.listTargets())
+        || streamSources(job).anyMatch(stored.inputs()::contains)
+        || (streamSources(job).findAny().isEmpty() && streamSources(stored).findAny().isEmpty());
+  }
+
+  private boolean hasCommittedDependent(FinishedJob stored) {
+    return committedJobs.stream()
+        .filter(job -> job.id() > stored.id() && !storesCache(job.spec()))
+        .map(FinishedJob::spec)
+        .anyMatch(
+            job ->
+                job.inputs().containsAll(stored.spec().listTargets())
+                    || mayWriteInput(job, stored.spec()));
+  }
+
+  private static boolean mayWriteInput(JobSpec writer, JobSpec reader) {
+    List<String> targets = writer.listTargets();
+    return streamSources(reader)
+            .anyMatch(
+                input ->
+                    targets.contains(input)
+                        || targets.contains(DatabaseTargets.findDropTarget(input)))
+        || writer.locks().locations().stream()
+            .filter(LocationLock::isWrite)
+            .anyMatch(
+                write ->
+                    reader.locks().locations().stream()
+                        .anyMatch(read -> read.findOverlap(write) != null));
+  }
+
+  private static Stream<String> streamSources(JobSpec job) {
+    return job.inputs().stream().filter(input -> !CacheOwner.isCacheTable(input));
+  }
+}

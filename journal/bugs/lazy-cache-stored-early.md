@@ -1,0 +1,9 @@
+# A statement that did not read a lazy cache stored its rows
+
+Found by a model that did not write the code.
+
+- **Symptom:** After `CACHE LAZY TABLE`, `EXPLAIN`, `DESCRIBE` or a query of another stored view fixed the rows, so the first reader missed a later write.
+- **Cause:** Every statement with a query counted as a reader, and every stored view as a reader of all cached ones.
+- **Fix:** `CacheTracker` skips those statements, and follows the inputs of the views that the catalog or the script defines.
+- **Test:** `CachedViewTest.onlyAReaderStoresALazyCache`.
+- **Remains:** A name of a metastore, or one that another unfinished job defines, still counts as a reader. Scripts are split without them.

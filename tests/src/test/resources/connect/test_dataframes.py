@@ -9,10 +9,12 @@ import unittest
 import uuid
 from pathlib import Path
 
+import grpc
 import pandas
 from pyspark.errors import AnalysisException, ArithmeticException, ParseException, PySparkException
 from pyspark.sql import Observation, Row, SparkSession, Window
 from pyspark.sql import functions as F
+from pyspark.sql.connect import proto
 
 ENDLESS_QUERY = "SELECT max(hash(a.id, b.id)) AS result FROM range(3000000) a CROSS JOIN range(3000000) b"
 
@@ -240,6 +242,45 @@ class StateTest(SessionTest):
         self.assertEqual([self.spark.catalog.dropTempView("v") for _ in range(2)], [True, False])
         self.assertEqual(self.spark.table("first").count(), 3)
         self.assertFalse(self.spark.catalog.tableExists("v"))
+
+    def create_request(self, **plan) -> proto.ExecutePlanRequest:
+        request = self.spark.client._execute_plan_request_with_metadata(str(uuid.uuid4()))
+        request.plan.CopyFrom(proto.Plan(**plan))
+        return request
+
+    def execute_request(self, request: proto.ExecutePlanRequest) -> list[proto.ExecutePlanResponse]:
+        """The coordinator forgets an operation that is not reattachable, as it does all at a restart."""
+        return list(self.spark.client._stub.ExecutePlan(request, metadata=self.spark.client._builder.metadata()))
+
+    def test_repeated_change_of_a_session_applies_once(self) -> None:
+        self.people.write.saveAsTable(self.table)
+        self.spark.range(5, 6).createTempView(self.table)
+        converted = self.spark.table(self.table).select((F.col("id") * 100).alias("cents"))
+        view = {"name": self.table, "replace": True, "input": converted._plan.plan(self.spark.client)}
+        request = self.create_request(command={"create_dataframe_view": view})
+        for _ in range(2):
+            self.execute_request(request)
+            self.assert_rows(self.spark.table(self.table), [(500,)])
+        request = self.create_request(command={"sql_command": {"sql": f"DROP TABLE IF EXISTS {self.table}"}})
+        for _ in range(2):
+            self.execute_request(request)
+            self.assertEqual(self.spark.table(self.table).count(), 3)
+        request = self.create_request(root={"catalog": {"drop_temp_view": {"view_name": "later"}}})
+        first_result = self.execute_request(request)[0].arrow_batch
+        self.spark.range(1).createTempView("later")
+        self.assertEqual(self.execute_request(request)[0].arrow_batch, first_result)
+        self.assertEqual(self.spark.table("later").count(), 1)
+
+    def test_result_does_not_continue_that_of_another_execution(self) -> None:
+        request = self.create_request(root={"range": {"start": 0, "end": 3, "step": 1}})
+        response_id = self.execute_request(request)[0].response_id
+        request.request_options.add().reattach_options.reattachable = True
+        self.execute_request(request)
+        reattachment = proto.ReattachExecuteRequest(
+            session_id=request.session_id, operation_id=request.operation_id, last_response_id=response_id
+        )
+        with self.assertRaisesRegex(grpc.RpcError, "another execution"):
+            list(self.spark.client._stub.ReattachExecute(reattachment, metadata=self.spark.client._builder.metadata()))
 
     def test_dataframe_calls_a_persistent_function(self) -> None:
         self.spark.sql(f"CREATE FUNCTION {self.table}(x INT) RETURNS INT RETURN x + 1")

@@ -108,6 +108,9 @@ public record SessionLog(List<Message> entries) {
 
   /** Returns the log with {@code entry}, and without the entries that no longer have an effect. */
   public SessionLog addEntry(Message entry) {
+    if (SessionRecords.isRecordEntry(entry)) {
+      throw PlanErrors.createInvalid("The setting " + ((KeyValue) entry).getKey() + " is reserved");
+    }
     List<Message> all = Lists.concat(entries, List.of(entry));
     Set<String> viewWords = new HashSet<>();
     for (Message other : all) {
@@ -120,10 +123,16 @@ public record SessionLog(List<Message> entries) {
 
   /** Returns the entries that {@code plan} may depend on, followed by {@code plan}. */
   SessionLog prepareJob(Plan plan) {
+    List<Message> changes = listChanges();
     return new SessionLog(
         Lists.concat(
-            plan.getRoot().hasCatalog() ? entries : selectEntries(entries, listWords(plan)),
+            plan.getRoot().hasCatalog() ? changes : selectEntries(changes, listWords(plan)),
             List.of(plan)));
+  }
+
+  /** Returns the entries without those of {@link SessionRecords}. */
+  public List<Message> listChanges() {
+    return Lists.filter(entries, entry -> !SessionRecords.isRecordEntry(entry));
   }
 
   /** Omits overridden settings, and the views of DataFrames that no later text may read. */

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Serves {@code spark.catalog} from the rows of SHOW and DESCRIBE. The client reads by position.
  */
 record CatalogCalls(
-    ConnectSession session, SessionQueries queries, Session settings, String observedId) {
+    ConnectSession session, SessionQueries queries, Session settings, ClientCall clientCall) {
   private static final RowSet NO_RESULT = new RowSet(Schema.of(), List.of());
 
   private static final Schema DATABASE_SCHEMA =
@@ -121,7 +121,7 @@ record CatalogCalls(
                   != null);
       case CACHE_TABLE -> {
         session.cacheFrame(
-            observedId,
+            clientCall,
             readTable(call.getCacheTable().getTableName()),
             call.getCacheTable().hasStorageLevel()
                 ? call.getCacheTable().getStorageLevel()
@@ -129,11 +129,11 @@ record CatalogCalls(
         yield NO_RESULT;
       }
       case UNCACHE_TABLE -> {
-        session.uncacheFrame(observedId, readTable(call.getUncacheTable().getTableName()));
+        session.uncacheFrame(clientCall, readTable(call.getUncacheTable().getTableName()));
         yield NO_RESULT;
       }
       case CLEAR_CACHE -> {
-        session.clearCaches(observedId);
+        session.clearCaches(clientCall);
         yield NO_RESULT;
       }
       // Each job lists its files anew, so only caches need a refresh.
@@ -165,7 +165,7 @@ record CatalogCalls(
   }
 
   private boolean changeSession(Catalog call) {
-    return session.tryAddEntries(observedId, List.of(SessionQueries.toPlan(toRelation(call))));
+    return session.tryAddEntries(clientCall, List.of(SessionQueries.toPlan(toRelation(call))));
   }
 
   private List<List<?>> collectRows(Catalog call) {
@@ -185,7 +185,7 @@ record CatalogCalls(
 
   private RowSet refreshCaches(Function<Session, String> nameResolver) {
     session.changeCaches(
-        observedId,
+        clientCall,
         replay -> {
           Session state = replay.getSession();
           state.addCacheChange(CachedViews.ChangeKind.WRITE, nameResolver.apply(state));

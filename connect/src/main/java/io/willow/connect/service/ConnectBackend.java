@@ -28,14 +28,22 @@ public interface ConnectBackend {
     }
   }
 
+  /** {@code state} is null if the session does not exist. */
+  record StoredSession(@Nullable String state, long version) {}
+
   /** Returns the cluster's {@code spark.sql} settings. */
   Map<String, String> getDefaultSettings();
 
   /** Returns the latest state that any coordinator has saved, and keeps it from expiring. */
-  @Nullable String readSession(String sessionId);
+  StoredSession readSession(String sessionId);
 
-  /** Returns once {@code state} is replicated. An empty one deletes the session. */
-  void saveSession(String sessionId, String state);
+  /**
+   * Replicates {@code state} unless the session has been saved since it had {@code version}. An
+   * empty state deletes the session.
+   *
+   * @return true only if the state was saved; false may also mean that it was saved and replaced
+   */
+  boolean trySaveSession(String sessionId, long version, String state);
 
   /** Binds a query against the latest catalog, and runs nothing. */
   Schema describeQuery(Payload query);

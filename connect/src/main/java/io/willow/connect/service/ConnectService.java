@@ -72,7 +72,9 @@ public final class ConnectService implements AutoCloseable {
     switch (call.getMethodName().replace(SERVICE_PREFIX, "")) {
       case "ExecutePlan" -> {
         ExecutePlanRequest request = call.readRequest(ExecutePlanRequest.parser());
-        getSession(request.getSessionId()).startOperation(request).streamResponses(call, "");
+        getSession(request.getSessionId())
+            .startOperation(request, call::isConnected)
+            .streamResponses(call, "");
       }
       case "ReattachExecute" -> {
         ReattachExecuteRequest request = call.readRequest(ReattachExecuteRequest.parser());
@@ -87,12 +89,14 @@ public final class ConnectService implements AutoCloseable {
       case "AnalyzePlan" -> {
         AnalyzePlanRequest request = call.readRequest(AnalyzePlanRequest.parser());
         call.sendResponse(
-            new PlanAnalyzer(getSession(request.getSessionId()), backend).analyzePlan(request));
+            new PlanAnalyzer(getSession(request.getSessionId()), backend)
+                .analyzePlan(request, call::isConnected));
       }
       case "Config" -> {
         ConfigRequest request = call.readRequest(ConfigRequest.parser());
         call.sendResponse(
-            new SettingCalls(getSession(request.getSessionId())).applyOperation(request));
+            new SettingCalls(getSession(request.getSessionId()))
+                .applyOperation(request, call::isConnected));
       }
       case "ReleaseSession" ->
           call.sendResponse(releaseSession(call.readRequest(ReleaseSessionRequest.parser())));

@@ -1,11 +1,14 @@
 package io.willow.connect.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Message;
 import io.willow.connect.plan.ConnectFormat;
 import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.SessionLog;
+import io.willow.connect.plan.SessionRecords;
 import io.willow.connect.plan.SessionReplay;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.script.CacheScope;
@@ -18,9 +21,13 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.connect.proto.Plan;
 import org.apache.spark.connect.proto.Relation;
@@ -45,7 +52,17 @@ final class ConnectSession {
           .setReplication(1)
           .build();
 
+  private static final String NOT_APPLIED = "-";
+
   record CacheChange(CachedViews before, CachedViews after) {}
+
+  /**
+   * @param log null if nothing is to be saved
+   * @param outcome what each copy of the call gets
+   */
+  record Update(@Nullable SessionLog log, String outcome) {}
+
+  private record Snapshot(SessionLog log, long version, boolean isStored) {}
 
   final String id;
 
@@ -80,25 +97,72 @@ final class ConnectSession {
     return this;
   }
 
-  /** {@code observedId} is empty until the client has had a response in this session. */
-  synchronized SessionLog readLog(String observedId) {
-    if (backend.readSession(id) instanceof String state) {
-      return SessionLog.decode(Base64.getDecoder().decode(state.substring(STATE_PREFIX.length())));
+  SessionLog readLog(ClientCall call) {
+    while (true) {
+      Snapshot snapshot = readSnapshot(call);
+      if (snapshot.isStored || trySaveLog(call.createInnerCall(), snapshot, snapshot.log, "")) {
+        return snapshot.log;
+      }
     }
-    if (!observedId.isEmpty()) {
+  }
+
+  private Snapshot readSnapshot(ClientCall call) {
+    ConnectBackend.StoredSession stored = backend.readSession(id);
+    if (stored.state() instanceof String state) {
+      return new Snapshot(decodeState(state), stored.version(), true);
+    }
+    if (!call.observedId().isEmpty()) {
       throw RpcException.createWithCondition(
           "INVALID_HANDLE.SESSION_CHANGED",
           "Session "
               + id
               + " has been closed or has expired, with its settings and temporary views. Create a new session");
     }
-    SessionLog log = SessionLog.create(UUID.randomUUID().getLeastSignificantBits());
-    saveLog(log);
-    return log;
+    return new Snapshot(
+        SessionLog.create(UUID.randomUUID().getLeastSignificantBits()), stored.version(), false);
+  }
+
+  private static SessionLog decodeState(String state) {
+    return SessionLog.decode(Base64.getDecoder().decode(state.substring(STATE_PREFIX.length())));
+  }
+
+  /**
+   * Replicates the result of {@code update} and returns its outcome, unless a copy of {@code call}
+   * has already done so. {@code update} runs again if another coordinator saves the session first.
+   */
+  synchronized String updateLog(ClientCall call, Function<SessionLog, Update> update) {
+    while (true) {
+      Snapshot snapshot = readSnapshot(call);
+      if (findOutcome(snapshot.log, call) instanceof String outcome) {
+        return outcome;
+      }
+      Update result = update.apply(snapshot.log);
+      // A client that leaves after this check saves a newer version with its next change.
+      call.checkConnected();
+      if (result.log == null || trySaveLog(call, snapshot, result.log, result.outcome)) {
+        return result.outcome;
+      }
+    }
+  }
+
+  /** Returns null unless a copy of {@code call} has changed the session. */
+  static @Nullable String findOutcome(SessionLog log, ClientCall call) {
+    return SessionRecords.OUTCOMES.readRecords(log).get(call.id());
+  }
+
+  private boolean trySaveLog(ClientCall call, Snapshot base, SessionLog log, String outcome) {
+    SequencedMap<String, String> outcomes = SessionRecords.OUTCOMES.readRecords(log);
+    outcomes.putLast(call.id(), outcome);
+    byte[] state =
+        ConnectFormat.checkSize(
+            SessionRecords.OUTCOMES.writeRecords(log, outcomes).encode(),
+            "The session with its temporary views");
+    return backend.trySaveSession(
+        id, base.version, STATE_PREFIX + Base64.getEncoder().encodeToString(state));
   }
 
   SessionReplay replayLog(SessionLog log) {
-    return new SessionReplay(log.entries(), backend.getDefaultSettings());
+    return new SessionReplay(log.listChanges(), backend.getDefaultSettings());
   }
 
   /** Returns the session without the views of DataFrames, which are costly to rebuild. */
@@ -114,24 +178,42 @@ final class ConnectSession {
   }
 
   /** Saves all {@code entries}, or none if one is invalid or does not change the session. */
-  synchronized boolean tryAddEntries(String observedId, List<? extends Message> entries) {
-    SessionLog log = readLog(observedId);
-    CachedViews formerViews = log.getCachedViews();
-    SessionReplay replay = replayLog(log);
-    for (Message entry : entries) {
-      if (entry instanceof Plan plan) {
-        replay.checkViewIsNew(plan);
-      }
-      if (!replay.tryApplyEntry(entry)) {
-        return false;
-      }
-      log = log.addEntry(entry);
-    }
-    createCacheTracker(replay).assignTable();
-    CachedViews views = replay.getSession().getCachedViews();
-    saveLog(log.withCachedViews(views));
-    freeCacheTables(new CacheChange(formerViews, views));
-    return true;
+  boolean tryAddEntries(ClientCall call, List<? extends Message> entries) {
+    return !addEntries(call, entries).equals(NOT_APPLIED);
+  }
+
+  /** Applies a statement. Returns the quoted name of a view whose rows it must store at once. */
+  @Nullable String addStatement(ClientCall call, List<? extends Message> entries) {
+    String outcome = addEntries(call, entries);
+    return outcome.isEmpty() || outcome.equals(NOT_APPLIED) ? null : outcome;
+  }
+
+  private String addEntries(ClientCall call, List<? extends Message> entries) {
+    AtomicReference<CacheChange> change = new AtomicReference<>();
+    String outcome =
+        updateLog(
+            call,
+            formerLog -> {
+              change.set(null);
+              SessionLog log = formerLog;
+              SessionReplay replay = replayLog(log);
+              for (Message entry : entries) {
+                if (entry instanceof Plan plan) {
+                  replay.checkViewIsNew(plan);
+                }
+                if (!replay.tryApplyEntry(entry)) {
+                  return new Update(formerLog, NOT_APPLIED);
+                }
+                log = log.addEntry(entry);
+              }
+              createCacheTracker(replay).assignTable();
+              CachedViews views = replay.getSession().getCachedViews();
+              change.set(new CacheChange(formerLog.getCachedViews(), views));
+              return new Update(
+                  log.withCachedViews(views), requireNonNullElse(replay.takeEagerView(), ""));
+            });
+    Optional.ofNullable(change.get()).ifPresent(this::freeCacheTables);
+    return outcome;
   }
 
   CacheTracker createCacheTracker(SessionReplay replay) {
@@ -141,26 +223,33 @@ final class ConnectSession {
   }
 
   /** Replicates the effect of {@code action} on the cached views, and frees no rows. */
-  synchronized CacheChange changeCaches(String observedId, Consumer<SessionReplay> action) {
-    SessionLog log = readLog(observedId);
-    SessionReplay replay = replayLog(log);
-    action.accept(replay);
-    createCacheTracker(replay).assignTable();
-    CacheChange change =
-        new CacheChange(log.getCachedViews(), replay.getSession().getCachedViews());
-    if (!change.after.equals(change.before)) {
-      saveLog(log.withCachedViews(change.after));
-    }
-    return change;
+  CacheChange changeCaches(ClientCall call, Consumer<SessionReplay> action) {
+    AtomicReference<CacheChange> change = new AtomicReference<>();
+    updateLog(
+        call.createRepeatableCall(),
+        log -> {
+          SessionReplay replay = replayLog(log);
+          action.accept(replay);
+          createCacheTracker(replay).assignTable();
+          CachedViews views = replay.getSession().getCachedViews();
+          change.set(new CacheChange(log.getCachedViews(), views));
+          return new Update(
+              views.equals(log.getCachedViews()) ? null : log.withCachedViews(views), "");
+        });
+    return requireNonNull(change.get());
   }
 
   /** Has no effect if a concurrent request has changed the caches or may rely on {@code change}. */
-  synchronized void revertCacheChange(String observedId, CacheChange change) {
-    SessionLog log = readLog(observedId);
-    if (log.getCachedViews().equals(change.after)
-        && operations.values().stream().filter(Operation::isRunning).count() <= 1) {
-      saveLog(log.withCachedViews(change.before));
-    }
+  void revertCacheChange(ClientCall call, CacheChange change) {
+    updateLog(
+        call.createRepeatableCall(),
+        log ->
+            new Update(
+                log.getCachedViews().equals(change.after)
+                        && operations.values().stream().filter(Operation::isRunning).count() <= 1
+                    ? log.withCachedViews(change.before)
+                    : null,
+                ""));
   }
 
   void freeCacheTables(CacheChange change) {
@@ -172,9 +261,9 @@ final class ConnectSession {
     }
   }
 
-  void cacheFrame(String observedId, Relation frame, StorageLevel level) {
+  void cacheFrame(ClientCall call, Relation frame, StorageLevel level) {
     changeCaches(
-        observedId,
+        call,
         replay -> {
           String name = replay.formatCacheName(frame);
           replay.getSession().cacheView(name, /* isLazy= */ true);
@@ -182,10 +271,10 @@ final class ConnectSession {
         });
   }
 
-  void uncacheFrame(String observedId, Relation frame) {
+  void uncacheFrame(ClientCall call, Relation frame) {
     freeCacheTables(
         changeCaches(
-            observedId,
+            call,
             replay -> {
               String name = replay.formatCacheName(frame);
               replay.getSession().uncacheView(name);
@@ -193,10 +282,10 @@ final class ConnectSession {
             }));
   }
 
-  void clearCaches(String observedId) {
+  void clearCaches(ClientCall call) {
     storageLevels.clear();
     freeCacheTables(
-        changeCaches(observedId, replay -> replay.getSession().setCachedViews(CachedViews.EMPTY)));
+        changeCaches(call, replay -> replay.getSession().setCachedViews(CachedViews.EMPTY)));
   }
 
   /** Returns null unless {@code frame} is cached. */
@@ -211,23 +300,20 @@ final class ConnectSession {
 
   /** Deletes the replicated session, and frees the rows of its caches. */
   synchronized void deleteLog() {
-    CachedViews views =
-        backend.readSession(id) == null ? CachedViews.EMPTY : readLog("").getCachedViews();
-    backend.saveSession(id, "");
-    freeCacheTables(new CacheChange(views, CachedViews.EMPTY));
-  }
-
-  private void saveLog(SessionLog log) {
-    backend.saveSession(
-        id,
-        STATE_PREFIX
-            + Base64.getEncoder()
-                .encodeToString(
-                    ConnectFormat.checkSize(log.encode(), "The session with its temporary views")));
+    while (true) {
+      ConnectBackend.StoredSession stored = backend.readSession(id);
+      if (!(stored.state() instanceof String state)) {
+        return;
+      }
+      if (backend.trySaveSession(id, stored.version(), "")) {
+        freeCacheTables(new CacheChange(decodeState(state).getCachedViews(), CachedViews.EMPTY));
+        return;
+      }
+    }
   }
 
   /** A repeated request joins the operation that its first copy has started. */
-  Operation startOperation(ExecutePlanRequest request) {
+  Operation startOperation(ExecutePlanRequest request, BooleanSupplier isConnected) {
     if (operations.size() >= MAX_OPERATIONS) {
       throw PlanErrors.createInvalid(
           "The session has " + MAX_OPERATIONS + " unreleased operations, which is the limit");
@@ -241,25 +327,39 @@ final class ConnectSession {
             : UUID.randomUUID().toString(),
         operationId -> {
           Operation operation =
-              new Operation(operationId, this, backend, request.getTagsList(), isReattachable);
+              new Operation(
+                  operationId,
+                  this,
+                  backend,
+                  request.getTagsList(),
+                  isReattachable,
+                  /* isQuery= */ request.getPlan().hasRoot());
+          ClientCall call =
+              new ClientCall(
+                  request.getClientObservedServerSideSessionId(), operationId, isConnected);
           return operation.start(
               () ->
-                  new PlanExecutor(
-                          this, backend, operation, request.getClientObservedServerSideSessionId())
-                      .executePlan(request.getPlan()));
+                  new PlanExecutor(this, backend, operation, call).executePlan(request.getPlan()));
         });
   }
 
   /**
    * Another coordinator, or an earlier process, may have started the operation. If it is a logged
-   * write, this waits for its job. Anything else has had no effect, so the client sends it again.
+   * write, this waits for its job. The client sends anything else again, which {@link #updateLog}
+   * applies once.
    */
   Operation reattachOperation(String operationId) {
     if (operations.get(checkUuid(operationId)) instanceof Operation operation) {
       return operation;
     }
     Operation resumed =
-        new Operation(operationId, this, backend, List.of(), /* isReattachable= */ true);
+        new Operation(
+            operationId,
+            this,
+            backend,
+            List.of(),
+            /* isReattachable= */ true,
+            /* isQuery= */ false);
     if (!backend.isWriteSubmitted(resumed.requestId)) {
       throw RpcException.createWithCondition(
           "INVALID_HANDLE.OPERATION_NOT_FOUND",

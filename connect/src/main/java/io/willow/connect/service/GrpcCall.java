@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 
@@ -28,11 +29,21 @@ final class GrpcCall {
   private final Response response;
   private final HttpFields.Mutable trailers = HttpFields.build();
 
+  private final EndPoint connection;
+  private volatile boolean isReset;
+
   GrpcCall(Request request, Response response) {
+    connection = request.getConnectionMetaData().getConnection().getEndPoint();
+    request.addFailureListener(_ -> isReset = true);
     this.request = request;
     this.response = response;
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/grpc");
     response.setTrailersSupplier(() -> trailers);
+  }
+
+  /** Stays true after the call's normal end, as long as its connection is open. */
+  boolean isConnected() {
+    return !isReset && connection.isOpen() && !connection.isInputShutdown();
   }
 
   /** Returns the service and method, separated by a slash. */

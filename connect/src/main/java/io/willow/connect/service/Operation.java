@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.connect.proto.ExecutePlanResponse;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,13 @@ final class Operation {
   private final ConnectBackend backend;
   private final boolean isReattachable;
 
-  /** The response at index i has the id {@code releasedCount + i}. */
+  /**
+   * Tells the executions of a query apart, whose rows may differ in order and batches. A command
+   * has at most one response, so any execution can continue another.
+   */
+  private final String responseIdPrefix;
+
+  /** The response at index i has the number {@code releasedCount + i} in its id. */
   @GuardedBy("this")
   private final List<ExecutePlanResponse> responses = new ArrayList<>();
 
@@ -81,12 +88,14 @@ final class Operation {
       ConnectSession session,
       ConnectBackend backend,
       List<String> tags,
-      boolean isReattachable) {
+      boolean isReattachable,
+      boolean isQuery) {
     this.id = id;
     this.session = session;
     this.backend = backend;
     this.tags = tags;
     this.isReattachable = isReattachable;
+    responseIdPrefix = isQuery ? UUID.randomUUID() + "/" : "";
     requestId = RunIds.formatGeneratedId("connect-" + id);
   }
 
@@ -135,7 +144,7 @@ final class Operation {
     if (isCancelled && index > 0) {
       throw createCancellationError();
     }
-    responses.add(addIds(response, Long.toString(index)));
+    responses.add(addIds(response, responseIdPrefix + index));
     unreleasedBytes += responses.getLast().getSerializedSize();
     notifyAll();
   }
@@ -160,6 +169,11 @@ final class Operation {
 
   /** Sends the responses after {@code lastResponseId}, or all of them if that is empty. */
   void streamResponses(GrpcCall call, String lastResponseId) throws IOException {
+    if (!lastResponseId.isEmpty() && !lastResponseId.startsWith(responseIdPrefix)) {
+      throw RpcException.createWithCondition(
+          "INVALID_HANDLE.OPERATION_NOT_FOUND",
+          "Response " + lastResponseId + " belongs to another execution of operation " + id);
+    }
     changeStreamCount(1);
     try {
       for (long index = parseIndex(lastResponseId) + 1;
@@ -192,8 +206,11 @@ final class Operation {
     }
   }
 
-  private static long parseIndex(String responseId) {
-    return responseId.matches("\\d{1,18}") ? Long.parseLong(responseId) : -1;
+  /** Returns -1 unless {@code responseId} is that of one of this execution's responses. */
+  private long parseIndex(String responseId) {
+    return responseId.matches(responseIdPrefix + "\\d{1,18}")
+        ? Long.parseLong(responseId.substring(responseIdPrefix.length()))
+        : -1;
   }
 
   private synchronized void changeStreamCount(int change) {

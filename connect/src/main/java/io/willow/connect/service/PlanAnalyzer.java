@@ -12,6 +12,7 @@ import io.willow.sql.session.Session;
 import io.willow.sql.session.TableScope;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.apache.spark.connect.proto.AnalyzePlanRequest;
 import org.apache.spark.connect.proto.AnalyzePlanResponse;
 import org.apache.spark.connect.proto.Plan;
@@ -23,10 +24,10 @@ record PlanAnalyzer(ConnectSession session, ConnectBackend backend) {
   /** The release of Spark whose SQL and protocol Willow implements. */
   private static final String SPARK_VERSION = "4.1.2";
 
-  AnalyzePlanResponse analyzePlan(AnalyzePlanRequest original) {
-    String observedId = original.getClientObservedServerSideSessionId();
-    SessionQueries queries =
-        SessionQueries.create(session, backend, observedId, RunIds.generateId());
+  AnalyzePlanResponse analyzePlan(AnalyzePlanRequest original, BooleanSupplier isConnected) {
+    ClientCall call =
+        ClientCall.create(original.getClientObservedServerSideSessionId(), isConnected);
+    SessionQueries queries = SessionQueries.create(session, backend, call, RunIds.generateId());
     Session settings = session.replaySettings(queries.log());
     PlanResolver resolver = new PlanResolver(queries, settings);
     AnalyzePlanRequest request =
@@ -86,11 +87,11 @@ record PlanAnalyzer(ConnectSession session, ConnectBackend backend) {
       case PERSIST -> {
         Relation frame = request.getPersist().getRelation();
         queries.describeQuery(frame);
-        session.cacheFrame(observedId, frame, request.getPersist().getStorageLevel());
+        session.cacheFrame(call, frame, request.getPersist().getStorageLevel());
         response.getPersistBuilder();
       }
       case UNPERSIST -> {
-        session.uncacheFrame(observedId, request.getUnpersist().getRelation());
+        session.uncacheFrame(call, request.getUnpersist().getRelation());
         response.getUnpersistBuilder();
       }
       case GET_STORAGE_LEVEL ->

@@ -41,25 +41,26 @@ final class PlanExecutor {
 
   private final ConnectSession session;
   private final Operation operation;
-  private final String observedId;
+  private final ClientCall call;
   private final SessionQueries queries;
   private final PlanResolver resolver;
   private final Session settings;
   private List<ExecutePlanResponse.ObservedMetrics> metrics = List.of();
 
   PlanExecutor(
-      ConnectSession session, ConnectBackend backend, Operation operation, String observedId) {
+      ConnectSession session, ConnectBackend backend, Operation operation, ClientCall call) {
     this.session = session;
     this.operation = operation;
-    this.observedId = observedId;
-    queries = SessionQueries.create(session, backend, observedId, operation.requestId);
+    this.call = call;
+    queries = SessionQueries.create(session, backend, call, operation.requestId);
     settings = session.replaySettings(queries.log());
     resolver = new PlanResolver(queries, settings);
   }
 
   void executePlan(Plan request) throws IOException {
+    call.checkConnected();
     DataSourceOptions.checkOptions(request);
-    Plan plan = resolver.resolvePivots(request);
+    Plan plan = hasChangedSession() ? request : resolver.resolvePivots(request);
     // A write may change the rows that it observes, so their metrics come first.
     if (!plan.getCommand().hasCreateDataframeView() && !plan.getCommand().hasSqlCommand()) {
       metrics = resolver.computeMetrics(plan);
@@ -71,6 +72,13 @@ final class PlanExecutor {
     }
   }
 
+  /**
+   * An earlier copy's change may have made the request invalid, or have given it another meaning.
+   */
+  private boolean hasChangedSession() {
+    return ConnectSession.findOutcome(queries.log(), call) != null;
+  }
+
   private void executeRelation(Relation root) throws IOException {
     if (!root.hasCatalog()) {
       operation.allowInterruption();
@@ -78,8 +86,7 @@ final class PlanExecutor {
     switch (root.getRelTypeCase()) {
       case CATALOG ->
           sendRows(
-              new CatalogCalls(session, queries, settings, observedId)
-                  .executeCall(root.getCatalog()),
+              new CatalogCalls(session, queries, settings, call).executeCall(root.getCatalog()),
               true);
       case TAIL ->
           sendRows(
@@ -160,11 +167,13 @@ final class PlanExecutor {
     switch (command.getCommandTypeCase()) {
       case SQL_COMMAND ->
           operation.addResponse(executeSql(getSqlRelation(command.getSqlCommand())));
-      case REGISTER_FUNCTION -> session.tryAddEntries(observedId, List.of(plan));
+      case REGISTER_FUNCTION -> session.tryAddEntries(call, List.of(plan));
       case CREATE_DATAFRAME_VIEW -> {
-        // Spark reports the errors of a view's query at once.
-        queries.describeQuery(command.getCreateDataframeView().getInput());
-        session.tryAddEntries(observedId, List.of(plan));
+        if (!hasChangedSession()) {
+          // Spark reports the errors of a view's query at once.
+          queries.describeQuery(command.getCreateDataframeView().getInput());
+          session.tryAddEntries(call, List.of(plan));
+        }
       }
       case WRITE_OPERATION, WRITE_OPERATION_V2, MERGE_INTO_TABLE_COMMAND -> {
         queries.executeWrite(
@@ -221,17 +230,16 @@ final class PlanExecutor {
     }
     Plan plan = SessionQueries.toPlan(sql);
     SessionReplay replay = session.replayLog(queries.log());
-    if (replay.tryApplyEntry(plan)) {
-      Relation eagerRead =
-          replay.takeEagerView() instanceof String view
-              ? SessionQueries.createTableRead(view)
-              : null;
-      if (eagerRead != null) {
-        queries.withLog(queries.log().addEntry(plan)).describeQuery(eagerRead);
+    if (hasChangedSession() || replay.tryApplyEntry(plan)) {
+      if (replay.takeEagerView() instanceof String view) {
+        queries
+            .withLog(queries.log().addEntry(plan))
+            .describeQuery(SessionQueries.createTableRead(view));
       }
-      session.tryAddEntries(observedId, List.of(plan));
-      if (eagerRead != null) {
-        queries.withLog(session.readLog(observedId)).storeCaches(SessionQueries.toPlan(eagerRead));
+      if (session.addStatement(call, List.of(plan)) instanceof String eagerView) {
+        queries
+            .withLog(session.readLog(call))
+            .storeCaches(SessionQueries.toPlan(SessionQueries.createTableRead(eagerView)));
       }
       return describeSetting(PlanIndex.getSql(sql).getQuery(), replay.getSession());
     }

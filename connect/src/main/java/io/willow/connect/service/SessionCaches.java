@@ -14,7 +14,7 @@ import java.util.function.UnaryOperator;
 import org.apache.spark.connect.proto.Plan;
 
 /** Keeps the caches of a session up to date around the jobs of one request. */
-record SessionCaches(ConnectSession session, String observedId, String requestId) {
+record SessionCaches(ConnectSession session, ClientCall call, String requestId) {
   /**
    * Stores the rows of each stale cache that {@code plan} reads. Returns {@code log} with the
    * caches that the job of {@code plan} is to use.
@@ -38,7 +38,7 @@ record SessionCaches(ConnectSession session, String observedId, String requestId
               plan);
           session.freeCacheTables(
               session.changeCaches(
-                  observedId,
+                  call,
                   replay ->
                       mapEntries(
                           replay.getSession(),
@@ -60,7 +60,7 @@ record SessionCaches(ConnectSession session, String observedId, String requestId
   }
 
   private SessionLog readLatestCaches(SessionLog log) {
-    return log.withCachedViews(session.readLog(observedId).getCachedViews());
+    return log.withCachedViews(session.readLog(call).getCachedViews());
   }
 
   private List<String> listStaleViews(SessionLog log, Plan plan) {
@@ -81,19 +81,19 @@ record SessionCaches(ConnectSession session, String observedId, String requestId
     Statement statement = session.replayLog(log).translatePlan(write);
     Consumer<SessionReplay> effect =
         replay -> session.createCacheTracker(replay).followJob(statement);
-    ConnectSession.CacheChange change = session.changeCaches(observedId, effect);
+    ConnectSession.CacheChange change = session.changeCaches(call, effect);
     try {
       submission.run();
     } catch (RuntimeException failure) {
       // As in Spark, a write that has changed nothing keeps the caches.
       if (RpcException.isStatementError(failure)) {
-        session.revertCacheChange(observedId, change);
+        session.revertCacheChange(call, change);
       }
       throw failure;
     }
     // Another thread may have stored rows from before the commit.
     synchronized (session.cacheStorageLock) {
-      session.freeCacheTables(session.changeCaches(observedId, effect));
+      session.freeCacheTables(session.changeCaches(call, effect));
     }
     session.freeCacheTables(change);
   }

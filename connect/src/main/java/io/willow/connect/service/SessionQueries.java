@@ -28,12 +28,12 @@ record SessionQueries(
   private static final long MAX_COLLECTED_BYTES = 64 << 20;
 
   static SessionQueries create(
-      ConnectSession session, ConnectBackend backend, String observedId, String requestId) {
+      ConnectSession session, ConnectBackend backend, ClientCall call, String requestId) {
     return new SessionQueries(
         backend,
-        session.readLog(observedId),
+        session.readLog(call),
         requestId,
-        new SessionCaches(session, observedId, requestId));
+        new SessionCaches(session, call.createInnerCall(), requestId));
   }
 
   static Plan toPlan(Relation relation) {

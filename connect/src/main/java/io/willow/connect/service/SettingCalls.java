@@ -6,6 +6,7 @@ import io.willow.sql.session.SessionSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.apache.spark.connect.proto.ConfigRequest;
 import org.apache.spark.connect.proto.ConfigResponse;
 import org.apache.spark.connect.proto.KeyValue;
@@ -51,21 +52,21 @@ record SettingCalls(ConnectSession session) {
     return replayed.resolveSettings().findValue(key).orElse(DEFAULTS.get(key));
   }
 
-  ConfigResponse applyOperation(ConfigRequest request) {
-    String observedId = request.getClientObservedServerSideSessionId();
+  ConfigResponse applyOperation(ConfigRequest request, BooleanSupplier isConnected) {
+    ClientCall call =
+        ClientCall.create(request.getClientObservedServerSideSessionId(), isConnected);
     ConfigRequest.Operation operation = request.getOperation();
     ConfigResponse.Builder response =
         ConfigResponse.newBuilder()
             .setSessionId(session.id)
             .setServerSideSessionId(session.serverSideId);
     if (operation.hasSet()) {
-      session.tryAddEntries(observedId, operation.getSet().getPairsList());
+      session.tryAddEntries(call, operation.getSet().getPairsList());
     } else if (operation.hasUnset()) {
       session.tryAddEntries(
-          observedId, Lists.map(operation.getUnset().getKeysList(), key -> createPair(key, null)));
+          call, Lists.map(operation.getUnset().getKeysList(), key -> createPair(key, null)));
     } else {
-      response.addAllPairs(
-          readSettings(operation, session.replaySettings(session.readLog(observedId))));
+      response.addAllPairs(readSettings(operation, session.replaySettings(session.readLog(call))));
     }
     return response.build();
   }

@@ -23,8 +23,9 @@ import io.willow.sql.script.CacheScope;
 import io.willow.sql.statement.SqlPlanner;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 
 /** Runs the plans of Spark Connect as this cluster's jobs, for one user. */
 record ConnectJobs(
@@ -39,6 +40,9 @@ record ConnectJobs(
     implements ConnectBackend {
   private static final Duration SESSION_RENEWAL_INTERVAL = Duration.ofHours(1);
 
+  /** Sessions share their version registers, or they would evict the fences of other requests. */
+  private static final int SESSION_REGISTER_COUNT = 4_096;
+
   /** {@code parameters} include the queue that the session has set. */
   private record DecodedPayload(JobSpec job, TargetFiles files, Map<String, String> parameters) {}
 
@@ -50,23 +54,40 @@ record ConnectJobs(
   }
 
   @Override
-  public @Nullable String readSession(String sessionId) {
+  public StoredSession readSession(String sessionId) {
     access.commit(new Command.Barrier());
-    if (!(access.callOnLoop(
-            () -> state.getClientSessions().findSession(qualifySessionId(sessionId)))
+    String id = qualifySessionId(sessionId);
+    // A version from before the state can only make the next save fail.
+    long version = readVersion(id);
+    if (!(access.callOnLoop(() -> state.getClientSessions().findSession(id))
         instanceof ClientSessions.Entry session)) {
-      return null;
+      return new StoredSession(null, version);
     }
     if (System.currentTimeMillis() - session.savedAtMillis()
         > SESSION_RENEWAL_INTERVAL.toMillis()) {
-      access.commit(new Command.RenewClientSession(qualifySessionId(sessionId)));
+      access.commit(new Command.RenewClientSession(id));
     }
-    return session.state();
+    return new StoredSession(session.state(), version);
   }
 
   @Override
-  public void saveSession(String sessionId, String sessionState) {
-    access.commit(new Command.SaveClientSession(qualifySessionId(sessionId), sessionState));
+  public boolean trySaveSession(String sessionId, long version, String sessionState) {
+    String id = qualifySessionId(sessionId);
+    long newVersion = UUID.randomUUID().getLeastSignificantBits();
+    access.commit(
+        new Command.CompareAndSet(
+            Map.of(formatVersionKey(id), version),
+            Map.of(formatVersionKey(id), newVersion),
+            List.of(new Command.SaveClientSession(id, sessionState))));
+    return readVersion(id) == newVersion;
+  }
+
+  private long readVersion(String id) {
+    return access.callOnLoop(() -> state.getJobs().getFences().getValue(formatVersionKey(id)));
+  }
+
+  private static String formatVersionKey(String id) {
+    return "session/" + Math.floorMod(id.hashCode(), SESSION_REGISTER_COUNT);
   }
 
   private String qualifySessionId(String sessionId) {

@@ -1,0 +1,100 @@
+package io.willow.connect.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.apache.spark.connect.proto.KeyValue;
+import org.junit.jupiter.api.Test;
+
+/** One session on two coordinators, of which the first is paused while the client goes on. */
+class ConnectSessionTest {
+  private ConnectBackend.StoredSession stored = new ConnectBackend.StoredSession(null, 0);
+  private final String sessionId = UUID.randomUUID().toString();
+  private final ConnectSession paused = new ConnectSession(sessionId, createBackend());
+  private final ConnectSession current = new ConnectSession(sessionId, createBackend());
+
+  private ConnectBackend createBackend() {
+    return (ConnectBackend)
+        Proxy.newProxyInstance(
+            ConnectBackend.class.getClassLoader(),
+            new Class<?>[] {ConnectBackend.class},
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "getDefaultSettings" -> Map.of();
+                  case "readSession" -> stored;
+                  case "trySaveSession" -> trySave((long) arguments[1], (String) arguments[2]);
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
+  }
+
+  private boolean trySave(long version, String state) {
+    boolean isCurrent = version == stored.version();
+    if (isCurrent) {
+      stored = new ConnectBackend.StoredSession(state, version + 1);
+    }
+    return isCurrent;
+  }
+
+  private static void setValue(ConnectSession session, ClientCall call, String key, String value) {
+    session.tryAddEntries(call, List.of(KeyValue.newBuilder().setKey(key).setValue(value).build()));
+  }
+
+  private static ClientCall createCall() {
+    return ClientCall.create("", () -> true);
+  }
+
+  private Map<String, String> readSettings() {
+    return current.replaySettings(current.readLog(createCall())).resolveSettings().values();
+  }
+
+  /** Runs {@code action} between a call's read and its save. The call then loses its client. */
+  private static BooleanSupplier pauseOnce(Runnable action, boolean staysConnected) {
+    AtomicBoolean hasPaused = new AtomicBoolean();
+    return () -> {
+      if (hasPaused.getAndSet(true)) {
+        return staysConnected;
+      }
+      action.run();
+      return true;
+    };
+  }
+
+  @Test
+  void delayedCopyOfAnOperationHasNoEffect() {
+    ClientCall operation = createCall();
+    setValue(current, operation, "mode", "static");
+    setValue(current, createCall(), "mode", "dynamic");
+
+    setValue(paused, operation, "mode", "static");
+
+    assertThat(readSettings()).containsExactly(Map.entry("mode", "dynamic"));
+  }
+
+  @Test
+  void callWithoutAnIdHasNoEffectAfterItsClientHasGoneOn() {
+    ClientCall delayed =
+        ClientCall.create(
+            "", pauseOnce(() -> setValue(current, createCall(), "mode", "dynamic"), false));
+
+    assertThatThrownBy(() -> setValue(paused, delayed, "mode", "static"))
+        .hasMessageContaining("closed its connection");
+
+    assertThat(readSettings()).containsExactly(Map.entry("mode", "dynamic"));
+  }
+
+  @Test
+  void concurrentChangesOnTwoCoordinatorsBothApply() {
+    ClientCall call =
+        ClientCall.create("", pauseOnce(() -> setValue(current, createCall(), "b", "2"), true));
+
+    setValue(paused, call, "a", "1");
+
+    assertThat(readSettings()).isEqualTo(Map.of("a", "1", "b", "2"));
+  }
+}

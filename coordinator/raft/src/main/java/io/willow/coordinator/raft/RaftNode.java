@@ -172,6 +172,7 @@ public final class RaftNode implements AutoCloseable {
           member.checkWriteProgress();
           if (failure == null) {
             member.maintainMirrors();
+            member.callFormerMembers(currentOptions.get().otherIds());
           }
         }
         if (rollbackDetector.findReason() != null) {

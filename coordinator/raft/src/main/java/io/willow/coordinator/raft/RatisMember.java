@@ -136,8 +136,9 @@ final class RatisMember implements AutoCloseable {
   private final WriteProgress logProgress = new WriteProgress();
   private final WriteProgress voteProgress = new WriteProgress();
 
-  /** Confined to the caller of {@link #maintainMirrors}. */
+  // Confined to the supervisor's thread.
   private long nextMirrorAttemptNanos = System.nanoTime();
+  private long formerMembersCalledAtNanos = System.nanoTime();
 
   /** Confined to the thread that applies entries. */
   private boolean hasReachedNewTerm;
@@ -283,6 +284,27 @@ final class RatisMember implements AutoCloseable {
     }
   }
 
+  /**
+   * Lets the {@link RollbackDetector} of a removed member see this leader. That member's host may
+   * have returned to the time when it was the only voter.
+   */
+  void callFormerMembers(List<String> formerIds) {
+    if (options.nodeId().equals(getLeaderId())
+        && System.nanoTime() - formerMembersCalledAtNanos >= ANNOUNCEMENT_INTERVAL.toNanos()) {
+      formerMembersCalledAtNanos = System.nanoTime();
+      for (String id : formerIds) {
+        executeUnlessClosed(
+            () -> {
+              try {
+                announceVoter(id);
+              } catch (IOException notRunning) {
+                LOG.trace("{} does not answer", id, notRunning);
+              }
+            });
+      }
+    }
+  }
+
   private boolean tryRejoin() throws InterruptedException, IOException {
     StatusSurvey survey = collectReports();
     rejoinedAtNanos = System.nanoTime();
@@ -357,6 +379,11 @@ final class RatisMember implements AutoCloseable {
     return new StatusSurvey(options.nodeId(), getStatus(), voters, reports, failures);
   }
 
+  private void announceVoter(String peerId) throws IOException {
+    transport.call(
+        peerId, new RaftRequest(RaftRequest.Kind.ANNOUNCE_VOTER, options.nodeId().getBytes(UTF_8)));
+  }
+
   private StatusExchange.Reply requestStatus(String peerId) throws IOException {
     RaftRequest request =
         new RaftRequest(
@@ -365,9 +392,7 @@ final class RatisMember implements AutoCloseable {
     boolean wasVoter = getVoters().getAllIds().contains(options.nodeId());
     StatusExchange.Reply reply = StatusExchange.Reply.decode(transport.call(peerId, request));
     if (wasVoter && reply.voters().getAllIds().equals(Set.of(peerId))) {
-      transport.call(
-          peerId,
-          new RaftRequest(RaftRequest.Kind.ANNOUNCE_VOTER, options.nodeId().getBytes(UTF_8)));
+      announceVoter(peerId);
     }
     peerIncarnations.recordReply(peerId, reply.incarnation());
     if (new ShutdownMarker(reply.callerPredecessor(), peerId).equals(shutdownMarker)) {

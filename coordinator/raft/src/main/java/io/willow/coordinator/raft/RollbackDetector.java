@@ -38,7 +38,7 @@ final class RollbackDetector {
    */
   void checkCaller(String callerId, Voters ownVoters) throws IOException {
     Set<String> voterIds = ownVoters.getAllIds();
-    if (voterIds.size() > 1) {
+    if (voterIds.size() > 1 || voterIds.contains(callerId)) {
       return;
     }
     RaftNode.Options options = currentOptions.get();

@@ -147,6 +147,8 @@ class RaftNodeTest {
   /** What a starting member reads from its cluster directory. */
   private List<String> listedIds = MEMBER_IDS;
 
+  private List<String> removedIds = List.of();
+
   private volatile Duration voteDelay = Duration.ZERO;
 
   @AfterEach
@@ -308,6 +310,29 @@ class RaftNodeTest {
     commitValue("third", 0);
     assertThat(members.values())
         .allMatch(member -> member.state().values.equals(Set.of("first", "second", "third")));
+  }
+
+  @Test
+  void directoryOfASingleMemberStopsAlthoughThatMemberWasRemoved() throws Exception {
+    listedIds = List.of("a");
+    startMember("a", "a");
+    commitValue("first", 0);
+    stopMember("a");
+    copyDisk("a", "old-a");
+    startMember("a", "a");
+    joinMember("b", "a", "b");
+    setVoters("b");
+    stopMembers();
+    listedIds = List.of("b");
+    removedIds = List.of("a");
+    startMember("b", "b");
+    commitValue("second", 0);
+
+    listedIds = List.of("a");
+    removedIds = List.of();
+    startMember("a", "old-a");
+    waitUntil(members.get("a").node()::hasStopped);
+    assertThat(members.get("a").node().getRejoinWaitReason()).contains("before b was added");
   }
 
   @ParameterizedTest
@@ -1482,6 +1507,7 @@ class RaftNodeTest {
             new RaftNode.Options(
                 id,
                 listedIds,
+                removedIds,
                 directory.resolve(diskName),
                 8,
                 startedIds.add(id) ? RaftNode.StartMode.BOOTSTRAP : restartMode),

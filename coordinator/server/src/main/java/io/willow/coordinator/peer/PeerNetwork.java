@@ -140,6 +140,8 @@ public final class PeerNetwork implements PeerTransport {
         throw new IOException(peer.address().id() + " answered: " + failure.message());
       }
       return reply;
+    } catch (FeatureLevelException e) {
+      throw new IOException(peer.address().id() + " runs an earlier release: " + e.getMessage(), e);
     } finally {
       if (!isPooled) {
         connection.close();

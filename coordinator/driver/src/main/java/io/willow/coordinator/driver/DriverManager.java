@@ -380,6 +380,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
     updateShares();
     diskPressure.resolveBlockedWrites();
     diskPressure.resumeIfPossible();
+    drivers.values().forEach(JobDriver::retryDelayedCommit);
     if (workers.hasDrainingWorkerWithTaskState()) {
       drivers.values().forEach(JobDriver::evacuateDrainingWorkers);
     }

@@ -341,6 +341,12 @@ public final class JobDriver implements ShuffleAdmission.Job {
         : 0;
   }
 
+  void retryDelayedCommit() {
+    if (prepared != null && prepared.execution().isWaitingForSecondRack()) {
+      applyEvent(() -> {});
+    }
+  }
+
   void evacuateDrainingWorkers() {
     if (phase == Phase.RUNNING) {
       applyIfPrepared(current -> current.execution().evacuateDrainingWorkers());

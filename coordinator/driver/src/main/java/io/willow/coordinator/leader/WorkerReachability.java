@@ -82,14 +82,25 @@ public final class WorkerReachability {
       return;
     }
     scheduleReport();
-    int workerCount = workers.countResponsiveWorkers();
+    int workerCount = discountSingleRack(workers.countResponsiveWorkers());
+    int heardCount = discountSingleRack(workers.countRecentlyHeardWorkers());
     if (countMembers() > 0 && 2 * workerCount <= countMembers()) {
       proposeReport(workerCount);
     } else if (shortfalls.entrySet().stream()
             .anyMatch(other -> other.getKey() != ownSessionId && isCurrent(other.getValue()))
-        && 2 * workers.countRecentlyHeardWorkers() > countMembers()) {
-      proposeReport(workers.countRecentlyHeardWorkers());
+        && 2 * heardCount > countMembers()) {
+      proposeReport(heardCount);
     }
+  }
+
+  /**
+   * The workers of one rack count half, so a coordinator that also reaches another rack takes over.
+   * If that rack is down, all coordinators report alike.
+   */
+  private int discountSingleRack(int workerCount) {
+    return workers.getPlacementPolicy().reachesOneOfSeveralRacks()
+        ? Math.ceilDiv(workerCount, 2)
+        : workerCount;
   }
 
   private void proposeReport(int workerCount) {

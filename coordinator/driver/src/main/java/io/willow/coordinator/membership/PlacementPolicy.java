@@ -1,6 +1,7 @@
 package io.willow.coordinator.membership;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.willow.coordinator.state.Members;
 import io.willow.rpc.WorkerAddress;
@@ -15,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,11 +39,19 @@ public final class PlacementPolicy {
 
   private static final int MIN_PARTNER_COUNT = 16;
 
+  /**
+   * Outlasts the restart of a worker, and the move of jobs away from a coordinator that alone
+   * cannot reach a second rack.
+   */
+  private static final long SECOND_RACK_TIMEOUT_MILLIS = 15_000;
+
   private final Members members;
   private final Supplier<WorkerTopology> topology;
   private final RandomGenerator random;
   private final RackAudit rackAudit;
   private boolean hasSpaceForThirdCopies = true;
+  private @Nullable Long secondRackLostAtMillis;
+  private boolean acceptsSingleRack;
 
   PlacementPolicy(Members members, Supplier<WorkerTopology> topology, RandomGenerator random) {
     this.members = members;
@@ -148,6 +158,28 @@ public final class PlacementPolicy {
                 .limit(2)
                 .count()
             == 2;
+  }
+
+  public boolean reachesOneOfSeveralRacks() {
+    return members.hasSeveralRacks() && topology.get().getRacks().size() == 1;
+  }
+
+  private boolean lacksSecondRack() {
+    return members.hasSeveralRacks() && !canSpanRacks();
+  }
+
+  /** Returns whether a commit must wait, because the second rack may only seem to be down. */
+  public boolean isWaitingForSecondRack() {
+    return !acceptsSingleRack && lacksSecondRack();
+  }
+
+  /** Call regularly. */
+  public void checkSecondRack(long nowMillis) {
+    secondRackLostAtMillis =
+        lacksSecondRack() ? requireNonNullElse(secondRackLostAtMillis, nowMillis) : null;
+    acceptsSingleRack =
+        secondRackLostAtMillis instanceof Long lostAtMillis
+            && nowMillis - lostAtMillis >= SECOND_RACK_TIMEOUT_MILLIS;
   }
 
   public static boolean isSameRack(WorkerSession left, WorkerSession right) {

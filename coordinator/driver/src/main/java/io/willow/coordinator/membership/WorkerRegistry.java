@@ -426,6 +426,7 @@ public final class WorkerRegistry {
       available.forEach(worker -> worker.monitor.restartTimeout(nowMillis));
     }
     lastCheckMillis = nowMillis;
+    placementPolicy.checkSecondRack(nowMillis);
     inlineLossCount = 0;
     List<WorkerSession> overdue =
         available.stream().filter(worker -> isOverdue(worker, nowMillis)).toList();

@@ -14,6 +14,8 @@ import java.util.logging.Logger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RackSimulationTest {
   private static final Logger CONTROL_PLANE_LOG = Logger.getLogger("io.willow.coordinator");
@@ -96,6 +98,29 @@ class RackSimulationTest {
 
     assertThat(cluster.racks.countNamedRacks(earlyBlockId)).isEqualTo(2);
     assertThat(cluster.racks.areAllFilesSpread()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 30_000})
+  void leaderThatAloneReachesOneRackCommitsNothingThere(long partitionMillis) {
+    SimulatedCluster cluster = SimulatedCluster.createWithRacks(1, 3, 2);
+    cluster.time.runFor(20_000);
+    SimulatedCoordinator leader = cluster.consensus.leader;
+    for (SimulatedWorker worker : cluster.racks.listWorkers("rack-1")) {
+      cluster.blockRoute(leader, worker, FOREVER_MILLIS);
+      cluster.blockRoute(worker, leader, FOREVER_MILLIS);
+    }
+    cluster.time.runFor(partitionMillis);
+    cluster.submitRun(createJobs(3, "t", null));
+    cluster.time.runFor(200);
+    while (cluster.checker.state.getJobs().getUnfinishedJobCount() > 0) {
+      cluster.time.runNextEvent();
+    }
+
+    assertThat(StoredBlocks.listBlockIds(cluster.checker.state))
+        .isNotEmpty()
+        .allMatch(blockId -> cluster.racks.countNamedRacks(blockId) == 2);
+    assertThat(cluster.consensus.leader).isNotSameAs(leader);
   }
 
   @Test

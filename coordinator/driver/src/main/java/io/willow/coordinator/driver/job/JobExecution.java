@@ -46,6 +46,7 @@ public final class JobExecution {
   private final ShuffleRetention retention;
   private final @Nullable TableFileRelease tableFiles;
   private final Runnable changeListener;
+  private boolean isWaitingForSecondRack;
 
   /** {@code tableFiles} is null if the job writes its files outside the cluster. */
   public JobExecution(
@@ -134,7 +135,9 @@ public final class JobExecution {
   }
 
   public @Nullable String getWaitReason() {
-    return launcher.getWaitReason();
+    return isWaitingForSecondRack
+        ? "Its commit waits up to 15 s for a worker in a second rack"
+        : launcher.getWaitReason();
   }
 
   public boolean isWaitingForDiskSpace() {
@@ -204,7 +207,13 @@ public final class JobExecution {
     if (isReadyToCommit()) {
       outputs.addSecondRacks();
     }
-    return isReadyToCommit();
+    isWaitingForSecondRack = isReadyToCommit() && outputs.isWaitingForSecondRack();
+    return isReadyToCommit() && !isWaitingForSecondRack;
+  }
+
+  /** Returns whether {@link #prepareCommit} must be repeated without an event. */
+  public boolean isWaitingForSecondRack() {
+    return isWaitingForSecondRack;
   }
 
   private boolean isReadyToCommit() {

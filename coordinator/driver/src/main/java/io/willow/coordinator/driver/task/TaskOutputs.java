@@ -364,6 +364,15 @@ public final class TaskOutputs {
     }
   }
 
+  /** Returns whether the job has files on the workers, and their second rack may return soon. */
+  public boolean isWaitingForSecondRack() {
+    return workers.getPlacementPolicy().isWaitingForSecondRack()
+        && graph.getStages().stream()
+            .flatMap(stage -> stage.getTasks().stream())
+            .anyMatch(
+                task -> task.output instanceof Task.Output output && !output.blocks().isEmpty());
+  }
+
   /** Returns whether the outputs name copies that are still being made. */
   public boolean hasPendingCopies() {
     return repairs.hasPendingCopies();

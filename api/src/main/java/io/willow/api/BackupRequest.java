@@ -8,7 +8,7 @@ package io.willow.api;
  * @param backupId the backup to restore, or 0 for the newest
  * @param keepCount the number of newest backups that do not expire; with 0, a backup expires none
  * @param verify a backup also reads the files that it shares with earlier ones, and replaces
- *     damaged ones
+ *     damaged ones. In JSON it is true by default
  * @param skipDamagedFiles a restore completes without the table files that are missing or damaged
  */
 public record BackupRequest(

@@ -26,6 +26,7 @@ public final class Json {
               Enum.class,
               (JsonDeserializer<Enum<?>>)
                   (json, type, context) -> parseEnum(json.getAsString(), (Class<?>) type))
+          .registerTypeAdapterFactory(new BackupRequestDefaults())
           .create();
 
   private Json() {}

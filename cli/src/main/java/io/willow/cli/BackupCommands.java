@@ -87,7 +87,11 @@ final class BackupCommands {
 
     @Option(
         names = "--verify",
-        description = "Read the files that earlier backups have copied, and replace damaged ones.")
+        negatable = true,
+        defaultValue = "true",
+        fallbackValue = "true",
+        description =
+            "Read the files that earlier backups have copied, and replace damaged ones (default: true).")
     boolean verify;
 
     @Override

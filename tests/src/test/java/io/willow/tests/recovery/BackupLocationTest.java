@@ -85,11 +85,30 @@ class BackupLocationTest {
   }
 
   @Test
+  void backupFailsIfItsLocationLooksUnmounted() throws IOException {
+    Path location = directory.resolve("backups");
+    try (TestCluster cluster = startCluster("--workers=1", "--allow-path=" + directory)) {
+      runOperation(cluster, BackupRequest.ofBackup(location.toString(), 0, false));
+      Files.move(location, directory.resolve("unmounted"));
+      Files.createDirectory(location);
+
+      assertRefused(cluster.tryCommand("cluster", "backup", location), "Mount that file system");
+      assertThat(location).isEmptyDirectory();
+      Files.createFile(location.resolve("willow-backups"));
+      assertThat(cluster.runCommand("cluster", "backup", location)).contains("Backup 1 ");
+    }
+  }
+
+  @Test
   void backupOfManyFilesFailsAtOnceIfAWorkerDoesNotAllowItsLocation() {
     try (TestCluster cluster = startCluster("--workers=1")) {
-      cluster.queryRows("CREATE TABLE t PARTITIONED BY (p) AS SELECT id, id AS p FROM range(200)");
       cluster.runCommand("cluster", "up", "--allow-path=" + directory);
       cluster.runCommand("cluster", "restart-node", "coordinator-1");
+      // A worker confirms the location even if it has no file to copy.
+      assertThat(
+              runFailingOperation(cluster, BackupRequest.ofBackup(directory.toString(), 0, false)))
+          .contains("worker-1: ", "is outside the allowed paths");
+      cluster.queryRows("CREATE TABLE t PARTITIONED BY (p) AS SELECT id, id AS p FROM range(200)");
 
       assertThat(
               runFailingOperation(cluster, BackupRequest.ofBackup(directory.toString(), 0, false)))

@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.willow.api.BackupInfo;
 import io.willow.api.BackupOperation;
 import io.willow.api.BackupRequest;
+import io.willow.api.Json;
 import io.willow.api.RunRequest;
 import io.willow.client.ClusterAddress;
 import io.willow.client.WillowClient;
@@ -30,6 +31,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
@@ -157,6 +160,56 @@ class BackupTest {
       TestCluster.waitUntil(
           "the restored files are deleted",
           () -> listCopies(cluster.getDirectory().resolve("data"), "blocks", files).isEmpty());
+    }
+  }
+
+  @Test
+  void successfulBackupRestoresDespiteLongPartitionValuesAndADamagedSharedFile()
+      throws IOException {
+    Path location = directory.resolve("backups");
+    String query = "SELECT sum(id), max(p0), min(p31) FROM t";
+    List<List<String>> expectedRows;
+    try (TestCluster cluster = startWithWorkers(1)) {
+      List<String> columns = IntStream.range(0, 32).mapToObj(index -> "p" + index).toList();
+      cluster.queryRows(
+          "CREATE TABLE t (id BIGINT) PARTITIONED BY (%s STRING)"
+              .formatted(String.join(" STRING, ", columns)));
+      // The values have over 8 MB after compression, which exceeds one command.
+      String values =
+          columns.stream()
+              .map(
+                  "array_join(transform(sequence(1, 8), k -> sha2(concat(id, '%s-', k), 512)), '')"
+                      ::formatted)
+              .collect(Collectors.joining(", "));
+      for (int start = 0; start < 512; start += 64) {
+        cluster.queryRows(
+            "INSERT INTO t SELECT id, %s FROM range(%d, %d)".formatted(values, start, start + 64));
+      }
+      expectedRows = cluster.queryRows(query);
+      cluster.runCommand("cluster", "backup", location);
+      Path sharedFile = listBackupFiles(location.resolve("blocks")).getFirst();
+      flipBit(sharedFile);
+      BackupRequest withoutVerify =
+          Json.GSON.fromJson(
+              Json.GSON.toJson(
+                  Map.of("id", "rest", "kind", "backup", "location", location.toString())),
+              BackupRequest.class);
+      assertThat(runOperation(cluster, withoutVerify).damagedFileCount()).isOne();
+      flipBit(sharedFile);
+      cluster.runCommand("cluster", "backup", location, "--keep=1");
+    }
+
+    try (TestCluster cluster = startWithWorkers(1)) {
+      Path zoneFile = cluster.getDirectory().resolve("host-time-zone");
+      String originalZone = Files.readString(zoneFile);
+      Files.writeString(zoneFile, "Pacific/Chatham");
+      cluster.runCommand("cluster", "restart-node", "coordinator-1");
+      assertRefused(
+          cluster.tryCommand("cluster", "restore", location), "but this one has Pacific/Chatham");
+      Files.writeString(zoneFile, originalZone);
+      cluster.runCommand("cluster", "restart-node", "coordinator-1");
+      cluster.runCommand("cluster", "restore", location);
+      assertThat(cluster.queryRows(query)).isEqualTo(expectedRows);
     }
   }
 

@@ -11,6 +11,7 @@ import io.willow.filesystem.BackupLocations;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
+import io.willow.filesystem.FileStores;
 import io.willow.rpc.codec.FeatureLevels;
 import io.willow.rpc.control.CatalogHistory;
 import io.willow.rpc.data.BackupFile;
@@ -72,13 +73,23 @@ final class BackupRepository {
     }
   }
 
+  /** Call for a location that has had backups. A mount point would look like a new location. */
+  void checkMounted() throws IOException {
+    if (!FileStores.isRemote(location) && files.findEntry(getOwnerLocation()) == null) {
+      throw new BackupException(
+          "This cluster has backed up to %s, but its leader's host lacks the file %s there. Mount that file system or, to start a new series of backups, create that file empty"
+              .formatted(location, OWNER_FILE));
+    }
+  }
+
   /** Makes an empty directory the cluster's, and throws unless the location then belongs to it. */
   void claimLocation(BackupOwner owner) throws IOException {
     FileEntry root = files.findEntry(location);
     if (root != null && !root.isDirectory()) {
       throw new BackupException(location + " is a file, and not a directory");
     }
-    if (files.findEntry(getOwnerLocation()) == null) {
+    FileEntry marker = files.findEntry(getOwnerLocation());
+    if (marker == null || marker.length() == 0) {
       Optional<String> other =
           files
               .listDirectory(location)
@@ -93,6 +104,9 @@ final class BackupRepository {
         throw new BackupException(
             "%s contains %s, but no backups. The first backup needs an empty or a new directory"
                 .formatted(location, other.get()));
+      }
+      if (marker != null) {
+        files.deleteFile(getOwnerLocation());
       }
       files.writeIfAbsent(getOwnerLocation(), owner.formatMarker().getBytes(UTF_8));
     }
@@ -204,6 +218,13 @@ final class BackupRepository {
       files.deleteEmptyDirectory(getCatalogDirectory(backupId));
       throw e;
     }
+  }
+
+  /** Returns the location of a new file, whose name no other file system has. */
+  String writeProbe(long backupId) throws IOException {
+    String file = getAttemptDirectory(backupId) + "/" + UUID.randomUUID();
+    writeFile(file, new byte[1]);
+    return file;
   }
 
   /** Returns whether the file has {@code content}, which it gets unless it exists. */

@@ -16,6 +16,7 @@ import io.willow.rpc.data.BackupFile;
 import io.willow.rpc.data.BackupReply;
 import io.willow.rpc.data.DataRequest;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -73,11 +74,8 @@ final class BackupRestorer {
     }
     BackupPart.UnfinishedJobs jobs =
         repository.readPart(backupId, BackupPart.UnfinishedJobs.class, 0);
-    for (int index = beginRestore(backup); index < backup.recordPartCount(); index++) {
-      commitUpdate(
-          new BackupCommand.LoadRecords(
-              index, repository.readPart(backupId, BackupPart.Records.class, index)));
-    }
+    checkTimeZone(backupId, encodedState);
+    loadRecords(backup);
     importTableFiles(backup);
     if (attempt.damagedFileCount.get() > 0 && !attempt.getRequest().skipDamagedFiles()) {
       throw new BackupException(
@@ -105,12 +103,13 @@ final class BackupRestorer {
     if (begun != null) {
       BackupPart.Summary backup =
           repository.findSummary(backupId == 0 ? begun.backup().backupId() : backupId);
-      if (!begun.backup().equals(backup)) {
+      if (backup == null
+          || !begun.backup().equals(replacePartCount(backup, begun.backup().recordPartCount()))) {
         throw new BackupException(
             "This cluster has begun to restore backup %d, which is not the requested one at %s. Complete that restore, or use a new cluster"
                 .formatted(begun.backup().backupId(), repository.getLocation()));
       }
-      return begun.backup();
+      return backup;
     }
     if (backupId == 0) {
       List<BackupInfo> backups = repository.listBackups();
@@ -122,18 +121,74 @@ final class BackupRestorer {
     return repository.getSummary(backupId);
   }
 
+  /** ORC timestamps and the local times of user functions would shift in another zone. */
+  private void checkTimeZone(long backupId, byte[] encodedState) {
+    if (StateCodec.SNAPSHOT.decode(encodedState).members().timeZone() instanceof String expected
+        && attempt.callOnLoop(state.getMembers()::findTimeZone) instanceof String actual
+        && !ZoneId.of(expected).getRules().equals(ZoneId.of(actual).getRules())) {
+      throw new BackupException(
+          "Backup %d is from a cluster with the time zone %s, but this one has %s. Write %s to the file host-time-zone in the cluster directory of every coordinator, restart them, and repeat the restore"
+              .formatted(backupId, expected, actual, expected));
+    }
+  }
+
+  /** Earlier releases wrote parts that exceed a command, so the log may get more than it has. */
+  private void loadRecords(BackupPart.Summary backup) throws IOException {
+    // A damaged catalog then leaves the cluster unused, and ready for another backup.
+    repository.checkCatalog(backup, attempt::recordActivity);
+    int partCount = 0;
+    for (int index = 0; index < backup.recordPartCount(); index++) {
+      partCount += readRecordParts(backup, index).size();
+    }
+    int loadedCount = beginRestore(replacePartCount(backup, partCount));
+    int partIndex = 0;
+    for (int index = 0; index < backup.recordPartCount() && loadedCount < partCount; index++) {
+      for (BackupPart.Records part : readRecordParts(backup, index)) {
+        if (partIndex >= loadedCount) {
+          commitUpdate(new BackupCommand.LoadRecords(partIndex, part));
+        }
+        partIndex++;
+      }
+    }
+  }
+
+  private List<BackupPart.Records> readRecordParts(BackupPart.Summary backup, int index)
+      throws IOException {
+    attempt.recordActivity();
+    return RecordParts.splitRecords(
+        repository.readPart(backup.backupId(), BackupPart.Records.class, index),
+        attempt.getFeatureLevel());
+  }
+
+  private static BackupPart.Summary replacePartCount(BackupPart.Summary backup, int partCount) {
+    return new BackupPart.Summary(
+        backup.clusterId(),
+        backup.epochId(),
+        backup.backupId(),
+        backup.operationId(),
+        backup.snapshotAtMillis(),
+        backup.fileCount(),
+        backup.sizeBytes(),
+        backup.fileListCount(),
+        partCount,
+        backup.nextJobId(),
+        backup.catalogNames());
+  }
+
   /** Returns the number of record parts that earlier attempts have loaded. */
-  private int beginRestore(BackupPart.Summary backup) throws IOException {
+  private int beginRestore(BackupPart.Summary backup) {
     if (attempt.callOnLoop(state.getBackups()::findRestore) == null) {
-      // A damaged catalog then leaves the cluster unused, and ready for another backup.
-      repository.checkCatalog(backup, attempt::recordActivity);
       commitUpdate(new BackupCommand.BeginRestore(backup));
     }
-    if (attempt.callOnLoop(state.getBackups()::findRestore)
-        instanceof BackupTable.Restore restore) {
-      return restore.loadedPartCount();
+    if (!(attempt.callOnLoop(state.getBackups()::findRestore)
+        instanceof BackupTable.Restore restore)) {
+      throw new BackupException(BackupService.CLUSTER_IS_USED);
     }
-    throw new BackupException(BackupService.CLUSTER_IS_USED);
+    if (!restore.backup().equals(backup)) {
+      throw new BackupException(
+          "An earlier release began this restore, and could not load it. Use a new cluster");
+    }
+    return restore.loadedPartCount();
   }
 
   private void commitUpdate(BackupCommand.Update update) {

@@ -1,6 +1,8 @@
 package io.willow.coordinator.backup;
 
 import io.willow.api.BackupInfo;
+import io.willow.api.BackupOperation;
+import io.willow.api.BackupRequest;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.membership.BlockLocator;
 import io.willow.coordinator.membership.WorkerSession;
@@ -39,6 +41,7 @@ final class BackupWriter {
   private final long snapshotAtMillis;
   private final BackupSource source;
   private final BackupPart.UnfinishedJobs unfinishedJobs;
+  private final boolean hasUsedLocation;
   private long backupId;
   private long sizeBytes;
   private int fileListCount;
@@ -57,6 +60,13 @@ final class BackupWriter {
     this.owner = owner;
     ClusterState state = attempt.getEnvironment().state();
     snapshotAtMillis = state.getLastEntryMillis();
+    hasUsedLocation =
+        state.getBackups().listOperations().stream()
+            .anyMatch(
+                operation ->
+                    operation.state() == BackupOperation.State.SUCCEEDED
+                        && operation.request().kind() == BackupRequest.Kind.BACKUP
+                        && operation.request().location().equals(repository.getLocation()));
     long lastKeptJobId = SnapshotInputs.findLastKeptJobId(state);
     Set<Long> heldIds = new HashSet<>();
     List<Long> writerIds = new ArrayList<>();
@@ -81,6 +91,9 @@ final class BackupWriter {
   }
 
   void writeBackup() throws IOException {
+    if (hasUsedLocation) {
+      repository.checkMounted();
+    }
     repository.claimLocation(owner);
     if (adoptCompleteBackup()) {
       return;
@@ -93,13 +106,14 @@ final class BackupWriter {
     attempt.confirmCurrent();
     ConcurrentIo.forEach(
         earlierIds.stream(), id -> repository.discardIfIncomplete(id, attempt.getFeatureLevel()));
+    LocationProbe.checkVisible(attempt, repository, transfers, backupId);
     copyTableFiles();
     if (attempt.fileCount.get() != source.getFileCount()) {
       throw new IllegalStateException(
           "The catalog has %d files, but the backup has %d"
               .formatted(source.getFileCount(), attempt.fileCount.get()));
     }
-    source.streamPages().forEach(pages -> writePart(recordPartCount++, pages));
+    source.streamPages().forEach(this::writeRecords);
     writePart(0, unfinishedJobs);
     repository.writeState(backupId, source.createSnapshot());
     BackupPart.Summary summary =
@@ -151,8 +165,13 @@ final class BackupWriter {
   }
 
   private Stream<BlockId> writeManifests(BackupSource.Batch batch) {
-    writePart(recordPartCount++, batch.records());
+    writeRecords(batch.records());
     return batch.blockIds().stream();
+  }
+
+  private void writeRecords(BackupPart.Records records) {
+    RecordParts.splitRecords(records, attempt.getFeatureLevel())
+        .forEach(part -> writePart(recordPartCount++, part));
   }
 
   private void writePart(int index, BackupPart part) {

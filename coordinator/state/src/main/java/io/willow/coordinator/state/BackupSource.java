@@ -120,6 +120,7 @@ public final class BackupSource {
   public ClusterState.Snapshot createSnapshot() {
     Members members = new Members();
     members.activateLevel(snapshot.getFeatureLevel());
+    members.setTimeZone(snapshot.members().timeZone());
     return new ClusterState.Snapshot(
         Map.of(),
         members.createSnapshot(),

@@ -275,6 +275,11 @@ public final class Members {
     return timeZone;
   }
 
+  /** For a backup, whose restore compares the zone with its own cluster's. */
+  void setTimeZone(@Nullable String timeZone) {
+    this.timeZone = timeZone;
+  }
+
   List<CatalogHistory.Epoch> getEpochs() {
     return epochs;
   }

@@ -74,6 +74,14 @@ public interface CommitLog {
     return List.of();
   }
 
+  /**
+   * Returns the resolved directories at, above and below the resolved {@code location} that have
+   * files of other tables in outside catalogs.
+   */
+  default Set<String> listExternalDirectories(String location) {
+    return Set.of();
+  }
+
   /** Returns the entries that the other running jobs have pinned. */
   default List<TableRecord> listPinnedRecords() {
     return List.of();

@@ -95,6 +95,11 @@ public interface ExternalCatalog {
     return false;
   }
 
+  /** Returns the parent of the default directories of new tables, or null if none is known. */
+  default @Nullable String findDatabaseLocation(String database) {
+    return null;
+  }
+
   /** This and the next two methods need a catalog that {@link #storesDatabases}. */
   default boolean hasDatabase(String database) {
     throw new UnsupportedOperationException();

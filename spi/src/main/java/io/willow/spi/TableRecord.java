@@ -35,6 +35,12 @@ public record TableRecord(
   public static final Pattern FORMER_DIRECTORY_PROPERTY =
       Pattern.compile("willow\\.former\\.\\d+\\.location");
 
+  /**
+   * Present if the properties name all directories of the table. The records of earlier releases
+   * and of registered tables may lack some that the table's metadata names.
+   */
+  public static final String HAS_ALL_DIRECTORIES = "all_directories_of";
+
   /** The property that changes whenever the table may lose rows or columns. */
   public static final String CONTENT_ID = "content_id";
 

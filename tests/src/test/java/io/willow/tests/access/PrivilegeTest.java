@@ -301,6 +301,56 @@ class PrivilegeTest {
   }
 
   @Test
+  void backupIsNotReachedThroughATableOrAsACopy() throws IOException {
+    String above = ann.name() + ".above";
+    String options =
+        "USING parquet OPTIONS (recursiveFileLookup 'true', pathGlobFilter '*.parquet')";
+    ann.queryRows(
+        "CREATE TABLE %s (n INT) %s LOCATION '%s/outer'".formatted(above, options, directory));
+    Path backups = directory.resolve("outer/backups");
+    cluster.runCommand("cluster", "backup", backups);
+    assertThatThrownBy(() -> ann.queryRows("TABLE " + above))
+        .hasMessageContaining("marks a location of cluster backups");
+
+    Path moved = Files.move(backups, directory.resolve("moved"));
+    String read =
+        "CREATE TEMPORARY VIEW v (n INT) USING parquet OPTIONS (path '%s/blocks', recursiveFileLookup 'true'); TABLE v"
+            .formatted(moved);
+    ann.assertDenied(read, "overlaps the backups in " + moved);
+  }
+
+  @Test
+  void directoriesThatOnlyIcebergMetadataNamesAreProtected() throws IOException {
+    ann.queryRows(
+        """
+        CREATE TABLE %1$s_source USING iceberg LOCATION '%2$s/first' AS SELECT 1 AS n;
+        ALTER TABLE %1$s_source SET LOCATION '%2$s/second';
+        INSERT INTO %1$s_source SELECT 2
+        """
+            .formatted(table, directory));
+    // Like the metadata that an earlier release has written, this lacks the former directory.
+    Path metadata =
+        Path.of(
+            ann.queryColumn(
+                    "SELECT max(file) FILTER (WHERE file LIKE '%/second/%') FROM "
+                        + table
+                        + "_source.metadata_log_entries",
+                    0)
+                .getFirst());
+    Files.writeString(
+        metadata, Files.readString(metadata).replace("willow.former.0.location", "unused"));
+    cluster.queryRows(
+        "DROP TABLE %1$s_source; CREATE TABLE %1$s_old USING iceberg LOCATION '%2$s'"
+            .formatted(table, metadata));
+    grantLocationToBob("SELECT", directory);
+
+    bob.assertDenied("TABLE parquet.`" + directory + "/first/data/*`", "table " + table + "_old");
+    cluster.queryRows("REVOKE SELECT ON LOCATION '%s' FROM %s".formatted(directory, bob.name()));
+    grantToBob(ann, "SELECT ON " + table + "_old");
+    assertThat(bob.queryColumn("TABLE " + table + "_old", 0)).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
   void linksAreResolved() throws IOException {
     ann.queryRows(
         "INSERT OVERWRITE DIRECTORY '%s' USING parquet TABLE %s".formatted(directory, table));

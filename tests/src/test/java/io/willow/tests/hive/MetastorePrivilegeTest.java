@@ -3,7 +3,11 @@ package io.willow.tests.hive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.tests.access.TestUser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MetastorePrivilegeTest extends MetastoreFixture {
@@ -139,5 +143,48 @@ class MetastorePrivilegeTest extends MetastoreFixture {
     guest.assertDenied("TABLE swapped.t", "SELECT");
     assertThat(cluster.queryRows("SHOW GRANTS ON TABLE swapped.t").toString())
         .doesNotContain(guest.name(), "$");
+  }
+
+  @Test
+  void defaultLocationDoesNotReachTheTablesOfAnotherOwner() {
+    TestUser bob = TestUser.create(cluster, "bob");
+    execute(
+        "CREATE DATABASE vacant LOCATION '" + directory + "/warehouse/vacant'",
+        "CREATE TABLE inner_table (n INT) USING parquet LOCATION '%s/warehouse/outer_table/t'"
+            .formatted(directory),
+        "GRANT CREATE ON DATABASE default TO " + bob.name());
+    for (String format : List.of("parquet", "iceberg")) {
+      bob.assertDenied("CREATE TABLE vacant (n INT) USING " + format, "files of database");
+      bob.assertDenied("CREATE TABLE outer_table (n INT) USING " + format, "inner_table");
+    }
+    for (int night = 0; night < 2; night++) {
+      bob.queryRows("DROP TABLE IF EXISTS movable; CREATE TABLE movable AS SELECT 1 AS n");
+    }
+    bob.assertDenied("ALTER TABLE movable RENAME TO vacant", "files of database");
+
+    // The stale entry of a table that another engine has dropped denies nothing.
+    callMetastore(
+        client -> {
+          client.dropTable("default", "inner_table", false);
+          return client;
+        });
+    bob.queryRows("CREATE TABLE outer_table (n INT) USING parquet");
+  }
+
+  @Test
+  void orphanRemovalSparesTheTablesOfTheMetastore() throws IOException {
+    Path location = directory.resolve("orphans");
+    execute(
+        "CREATE TABLE cleaned (n INT) USING iceberg LOCATION '" + location + "'",
+        "CREATE TABLE spared USING parquet LOCATION '" + location + "/spared' AS SELECT 1 AS n");
+    Path orphan = Files.writeString(location.resolve("orphan.parquet"), "unreferenced");
+    try (Stream<Path> files = Files.walk(location)) {
+      files.forEach(file -> assertThat(file.toFile().setLastModified(1_000)).isTrue());
+    }
+
+    execute("CALL system.remove_orphan_files(table => 'cleaned')");
+
+    assertThat(orphan).doesNotExist();
+    assertThat(queryRows("TABLE spared")).containsExactly("1");
   }
 }

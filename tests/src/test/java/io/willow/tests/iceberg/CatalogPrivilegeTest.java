@@ -6,12 +6,21 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.willow.tests.TestCluster;
 import io.willow.tests.access.TestUser;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CatalogPrivilegeTest extends IcebergFixture {
@@ -162,5 +171,144 @@ class CatalogPrivilegeTest extends IcebergFixture {
         "the coordinator has loaded the table again",
         () -> catchThrowable(() -> stranger.queryRows("EXPLAIN " + read)) != null);
     stranger.assertDenied(read, "overlaps the files of table lake.db.unnoticed");
+  }
+
+  private TestUser createUser(String... privileges) {
+    TestUser user = TestUser.create(cluster, "user");
+    Stream.of(privileges).forEach(text -> execute("GRANT " + text + " TO " + user.name()));
+    return user;
+  }
+
+  private void renameInOtherEngine(String table, String namespace, String newName) {
+    server
+        .getBackend()
+        .renameTable(TableIdentifier.of("db", table), TableIdentifier.of(namespace, newName));
+  }
+
+  @Test
+  void defaultLocationOfARenamedTableIsNotGivenToAnotherUser() {
+    String location = cluster.getFilesDirectory() + "/warehouse/reused/tmp";
+    TestUser ann = createUser("CREATE ON DATABASE lake.reused");
+    TestUser bob =
+        createUser("CREATE ON DATABASE lake.reused", "SELECT ON LOCATION '" + location + "'");
+    String publication =
+        "CREATE TABLE lake.reused.tmp AS SELECT 1 AS n; ALTER TABLE lake.reused.tmp RENAME TO lake.reused.";
+    ann.queryRows(publication + "first");
+
+    bob.assertDenied("CREATE TABLE lake.reused.tmp (n INT)", "table lake.reused.first");
+
+    ann.queryRows(publication + "second; GRANT SELECT ON lake.reused.second TO " + bob.name());
+    bob.assertDenied("TABLE parquet.`" + location + "/data/*`", "table lake.reused.first");
+  }
+
+  @Test
+  void filesOfATableAreProtectedDuringItsCreation() {
+    String location = cluster.getFilesDirectory() + "/creating";
+    TestUser bob =
+        createUser("CREATE ON DATABASE default", "MODIFY ON LOCATION '" + location + "'");
+    List<Throwable> errors = new CopyOnWriteArrayList<>();
+    server.interceptNextCommit(
+        "creating",
+        commit -> {
+          Stream.of(
+                  "TABLE parquet.`%s/data/*`",
+                  "CREATE TABLE intruder (n INT) USING parquet LOCATION '%s/data'",
+                  "INSERT OVERWRITE DIRECTORY '%s/data' USING parquet SELECT 2 AS n")
+              .forEach(
+                  sql -> errors.add(catchThrowable(() -> bob.queryRows(sql.formatted(location)))));
+          return commit.get();
+        });
+
+    execute(
+        "CREATE TABLE lake.db.creating USING iceberg LOCATION '" + location + "' AS SELECT 1 AS n");
+
+    assertThat(errors)
+        .hasSize(3)
+        .allSatisfy(error -> assertThat(error).hasMessageContaining("table lake.db.creating"));
+    assertRows("TABLE lake.db.creating", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 401, 403})
+  void catalogErrorDoesNotUnprotectATable(int status) {
+    String table = "refused_" + status;
+    String location = cluster.getFilesDirectory() + "/" + table;
+    TestUser stranger = createUser("SELECT ON LOCATION '" + location + "'");
+    String read = "TABLE parquet.`" + location + "/data/*`";
+    execute("CREATE TABLE lake.db.%s LOCATION '%s' AS SELECT 1 AS n".formatted(table, location));
+    server.interceptReads(
+        "db." + table,
+        _ -> {
+          throw new RestCatalogServer.GatewayException(status);
+        });
+    try {
+      stranger.assertDenied(read, "table lake.db." + table + ", which its catalog refuses");
+    } finally {
+      server.interceptReads("db." + table, Supplier::get);
+    }
+    stranger.assertDenied(read, "overlaps the files of table lake.db." + table);
+  }
+
+  @Test
+  void upperCaseAndDottedNamesAreProtected() {
+    String root = cluster.getFilesDirectory() + "/spelled";
+    TestUser stranger = createUser("SELECT ON LOCATION '" + root + "'");
+    execute(
+        "CREATE TABLE lake.db.upper LOCATION '" + root + "/upper' AS SELECT 1 AS n",
+        "CREATE TABLE lake.db.dotted LOCATION '" + root + "/dotted' AS SELECT 1 AS n");
+    server.getBackend().createNamespace(Namespace.of("HR"));
+    renameInOtherEngine("upper", "HR", "pay");
+    renameInOtherEngine("dotted", "db", "orders.v2");
+    killCoordinator();
+    cluster.runCommand("cluster", "up");
+
+    stranger.assertDenied("TABLE parquet.`" + root + "/upper/data/*`", "table lake.HR.pay");
+    stranger.assertDenied(
+        "TABLE parquet.`" + root + "/dotted/data/*`", "table lake.db.orders%2ev2");
+    assertRows("TABLE lake.db.`orders%2ev2`", "1");
+  }
+
+  /** The table appears after each of the statement's requests for it, in turn. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE %s",
+        "DESCRIBE %s",
+        "CREATE OR REPLACE TABLE %s AS SELECT 2 AS n",
+        "CREATE TABLE IF NOT EXISTS %s (n INT)",
+        "INSERT OVERWRITE %s SELECT 2",
+        "DROP TABLE IF EXISTS %s"
+      })
+  void tableThatAppearsDuringThePlanningIsNotReached(String statement) {
+    TestUser bob = createUser("CREATE ON DATABASE lake.db");
+    for (int requestCount = 1; ; requestCount++) {
+      String name = "appearing_" + UUID.randomUUID().toString().substring(0, 8);
+      execute("CREATE TABLE lake.db." + name + "_source AS SELECT 1 AS n");
+      AtomicInteger remainingCount = new AtomicInteger(requestCount);
+      server.interceptReads(
+          "db." + name,
+          read -> {
+            try {
+              return read.get();
+            } finally {
+              if (remainingCount.decrementAndGet() == 0
+                  && !server.getBackend().tableExists(TableIdentifier.of("db", name))) {
+                renameInOtherEngine(name + "_source", "db", name);
+              }
+            }
+          });
+      List<List<String>> rows = new ArrayList<>();
+      Throwable error =
+          catchThrowable(() -> rows.addAll(bob.queryRows(statement.formatted("lake.db." + name))));
+      server.interceptReads("db." + name, Supplier::get);
+
+      assertThat(rows).as("rows with requestCount=%d, error=%s", requestCount, error).isEmpty();
+      if (server.getBackend().tableExists(TableIdentifier.of("db", name + "_source"))) {
+        assertThat(requestCount).isGreaterThan(1);
+        return;
+      }
+      assertRows("TABLE lake.db." + name, "1");
+      bob.assertDenied("TABLE lake.db." + name, "SELECT");
+    }
   }
 }

@@ -87,6 +87,7 @@ public final class RestCatalogServer implements AutoCloseable {
   private final Map<String, Interceptor> interceptors = new ConcurrentHashMap<>();
 
   private final Map<Namespace, Interceptor> namespaceInterceptors = new ConcurrentHashMap<>();
+  private final Map<String, Interceptor> readInterceptors = new ConcurrentHashMap<>();
   private volatile Interceptor defaultInterceptor = Supplier::get;
   private volatile Runnable loadListener = () -> {};
 
@@ -147,6 +148,11 @@ public final class RestCatalogServer implements AutoCloseable {
 
   public void interceptNextCommit(String table, Interceptor interceptor) {
     interceptors.put(table, interceptor);
+  }
+
+  /** Intercepts each load of the table, or each listing of the namespace, {@code name}. */
+  public void interceptReads(String name, Interceptor interceptor) {
+    readInterceptors.put(name, interceptor);
   }
 
   void interceptEveryCommit(Interceptor interceptor) {
@@ -248,7 +254,8 @@ public final class RestCatalogServer implements AutoCloseable {
               .handleCommit(() -> CatalogHandlers.createTable(catalog, namespace, request));
     }
     if (path.size() == 3) {
-      return CatalogHandlers.listTables(catalog, namespace);
+      return interceptRead(
+          namespace.toString(), () -> CatalogHandlers.listTables(catalog, namespace));
     }
     TableIdentifier table = TableIdentifier.of(namespace, path.get(3));
     if (path.size() > 4) {
@@ -262,7 +269,13 @@ public final class RestCatalogServer implements AutoCloseable {
       return interceptChange(table, () -> CatalogHandlers.dropTable(catalog, table));
     }
     loadListener.run();
-    return CatalogHandlers.loadTable(catalog, table, RESTCatalogProperties.SnapshotMode.ALL);
+    return interceptRead(
+        table.toString(),
+        () -> CatalogHandlers.loadTable(catalog, table, RESTCatalogProperties.SnapshotMode.ALL));
+  }
+
+  private Object interceptRead(String name, Supplier<Object> read) throws IOException {
+    return readInterceptors.getOrDefault(name, Supplier::get).handleCommit(read);
   }
 
   private Object interceptChange(TableIdentifier table, Runnable change) throws IOException {

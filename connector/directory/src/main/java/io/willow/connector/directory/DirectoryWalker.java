@@ -3,6 +3,7 @@ package io.willow.connector.directory;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.connector.directory.PartitionNames.Segment;
+import io.willow.filesystem.BackupLocations;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
@@ -148,14 +149,21 @@ final class DirectoryWalker {
     ConcurrentIo.Call<Stream<FileEntry>> lister =
         () ->
             (kept == null ? directoryLister.apply(directory) : kept.stream())
-                .filter(this::isVisible)
+                .filter(entry -> isVisible(node, entry))
                 .filter(entry -> entry.isDirectory() || node.isCommitted.test(entry.getName()));
     PinnedListing listing = pinnedListings.apply(directory);
     return (isPinned || listing.isPinned() ? listing.listEntries(directory, lister) : lister.call())
         .map(entry -> createChild(node, entry));
   }
 
-  private boolean isVisible(FileEntry entry) {
+  private boolean isVisible(Node parent, FileEntry entry) {
+    if (entry.getName().equals(BackupLocations.MARKER)
+        && parent.segments.size() + parent.plainDepth > 0) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "The file %s marks a location of cluster backups, which jobs cannot replace or read as a part of another directory. Use another directory, or move the backups"
+              .formatted(entry.location()));
+    }
     ForeignLogs.rejectTableFormat(store, entry);
     return !isHidden(entry.getName()) && (entry.isDirectory() || isData(entry));
   }

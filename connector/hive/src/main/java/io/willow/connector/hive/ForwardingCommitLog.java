@@ -34,6 +34,11 @@ abstract class ForwardingCommitLog implements CommitLog {
   }
 
   @Override
+  public Set<String> listExternalDirectories(String location) {
+    return delegate.listExternalDirectories(location);
+  }
+
+  @Override
   public List<TableRecord> listOtherRecords() {
     return delegate.listOtherRecords();
   }

@@ -440,6 +440,13 @@ record HiveCatalog(
   }
 
   @Override
+  public @Nullable String findDatabaseLocation(String database) {
+    return metastore.findDatabase(parseDatabase(getName(), database)) instanceof Database found
+        ? metastore.toStoreLocation(Metastore.toUri(found.getLocationUri()))
+        : null;
+  }
+
+  @Override
   public boolean hasDatabase(String database) {
     return metastore.findDatabase(parseDatabase(getName(), database)) != null;
   }

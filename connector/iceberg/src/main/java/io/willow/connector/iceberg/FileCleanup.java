@@ -68,10 +68,11 @@ record FileCleanup(StoreFileIo io, CommitLog log) {
     FileStore store = io.getStore();
     OtherTables others = new OtherTables(table, io, log);
     LongPredicate isReferenced = collectReferences(table, others.listIcebergTables());
+    Set<String> externalDirectories = others.listExternalDirectories();
     Deque<String> directories = new ArrayDeque<>(List.of(FileStores.toLocation(table.location())));
     while (!directories.isEmpty()) {
       String directory = directories.pop();
-      if (others.mayOwnDirectory(directory)
+      if (others.mayOwnDirectory(directory, externalDirectories)
           || store.findEntry(directory + "/" + BackupLocations.MARKER) != null
           || BackupLocations.findEnclosingMarker(store, directory) != null) {
         continue;

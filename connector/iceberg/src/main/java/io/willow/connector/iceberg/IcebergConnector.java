@@ -19,6 +19,7 @@ import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -239,9 +240,13 @@ public final class IcebergConnector implements Connector {
     return new IcebergTransaction(
         handle,
         writer.getTarget(),
+        List.of(),
         handle::openOperations,
         (operations, files) -> {
           TableMetadata base = operations.current();
+          ValidationException.check(
+              Objects.equals(base.uuid(), existing.uuid()),
+              "another table has taken its name while the job was running");
           TableMetadata start = replace.apply(base);
           if (!start.schema().sameSchema(writer.planned().schema())
               || !start.spec().equals(writer.planned().spec())) {
@@ -268,6 +273,7 @@ public final class IcebergConnector implements Connector {
       return new IcebergTransaction(
           handle,
           writer.getTarget(),
+          TableDirectories.listDirectories(metadata),
           opener,
           (operations, files) -> {
             var transaction =

@@ -298,6 +298,7 @@ final class IcebergTable implements TableSnapshot {
     return new IcebergTransaction(
         handle,
         writer.getTarget(),
+        List.of(),
         handle::openOperations,
         (operations, written) -> {
           if (!requireNonNull(operations.current()).uuid().equals(metadata.uuid())) {

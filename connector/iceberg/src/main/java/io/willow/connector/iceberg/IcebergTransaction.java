@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 record IcebergTransaction(
     TableHandle handle,
     TableTarget getTarget,
+    List<String> listNewDirectories,
     Function<CommitLog, TableOperations> opener,
     BiConsumer<TableOperations, List<WrittenFile>> update)
     implements ExternalTransaction {

@@ -25,10 +25,12 @@ final class OtherTables {
   private final List<TableRecord> records;
   private final List<String> registeredLocations;
   private final Set<String> directories;
+  private final CommitLog log;
 
   OtherTables(TableMetadata table, StoreFileIo io, CommitLog log) {
     this.table = table;
     this.io = io;
+    this.log = log;
     root = resolvePath(table.location());
     records = log.listOtherRecords();
     registeredLocations =
@@ -70,13 +72,19 @@ final class OtherTables {
                         || !Objects.equals(version.uuid(), table.uuid())));
   }
 
+  /** Returns the resolved directories of other catalogs' tables around this one. */
+  Set<String> listExternalDirectories() {
+    return log.listExternalDirectories(root);
+  }
+
   /**
-   * Returns whether {@code directory} is the location of a directory table or of a nested Iceberg
-   * table.
+   * Returns whether {@code directory} is the location of a directory table, of a nested Iceberg
+   * table, or among {@code externalDirectories}.
    */
-  boolean mayOwnDirectory(String directory) throws IOException {
+  boolean mayOwnDirectory(String directory, Set<String> externalDirectories) throws IOException {
     String resolved = resolvePath(directory);
     return directories.contains(resolved)
+        || externalDirectories.contains(resolved)
         || (!resolved.equals(root) && listMetadataFiles(resolved).findAny().isPresent());
   }
 

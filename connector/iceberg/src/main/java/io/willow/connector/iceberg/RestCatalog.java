@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
@@ -89,13 +90,31 @@ final class RestCatalog {
   }
 
   private TableIdentifier parseName(String table) {
-    TableIdentifier identifier = TableIdentifier.parse(table.substring(name.length() + 1));
+    TableIdentifier identifier = TableIdentifier.of(parseParts(table));
     if (!identifier.hasNamespace()) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY,
           "Table " + table + " needs a database, as in " + name + ".db." + identifier.name());
     }
     return identifier;
+  }
+
+  /** Splits {@code qualifiedName}, which starts with the catalog's name, into the other parts. */
+  private String[] parseParts(String qualifiedName) {
+    return Stream.of(qualifiedName.substring(name.length() + 1).split("\\.", -1))
+        .map(part -> part.replace("%2e", ".").replaceAll("%25(?=2e|25)", "%"))
+        .toArray(String[]::new);
+  }
+
+  /** The inverse of {@link #parseParts}. A dot within a part is percent-encoded. */
+  private String formatName(Stream<String> parts) {
+    return parts
+        .map(part -> part.replaceAll("%(?=2e|25)", "%25").replace(".", "%2e"))
+        .collect(Collectors.joining(".", name + ".", ""));
+  }
+
+  private String formatDatabase(Namespace namespace) {
+    return formatName(Stream.of(namespace.levels()));
   }
 
   /** Returns null if the table does not exist. */
@@ -118,9 +137,9 @@ final class RestCatalog {
   }
 
   private Stream<String> listEntries(String database) {
-    Namespace namespace = Namespace.of(database.substring(name.length() + 1).split("\\."));
-    return getClient().listTables(session, namespace).stream()
-        .map(table -> database + "." + table.name());
+    String[] levels = parseParts(database);
+    return getClient().listTables(session, Namespace.of(levels)).stream()
+        .map(table -> formatName(Stream.concat(Stream.of(levels), Stream.of(table.name()))));
   }
 
   /** Returns whether {@code table} exists, and was not created by {@link #occupyName}. */
@@ -196,13 +215,13 @@ final class RestCatalog {
 
   List<String> listDatabases() {
     return getClient().listNamespaces(session, Namespace.empty()).stream()
-        .map(namespace -> name + "." + namespace)
+        .map(this::formatDatabase)
         .sorted()
         .toList();
   }
 
   List<String> listAllDatabases() {
-    return streamNamespaces(Namespace.empty()).map(namespace -> name + "." + namespace).toList();
+    return streamNamespaces(Namespace.empty()).map(this::formatDatabase).toList();
   }
 
   private Stream<Namespace> streamNamespaces(Namespace parent) {

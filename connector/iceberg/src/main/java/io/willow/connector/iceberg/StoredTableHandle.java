@@ -56,6 +56,9 @@ record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
                     && !TableRecord.FORMER_DIRECTORY_PROPERTY.matcher(key).matches());
     properties.put(TableRecord.LOCATION, metadata.location());
     properties.put(METADATA_LOCATION, metadataLocation);
+    if (!metadataLocation.equals(registeredLocation)) {
+      properties.put(TableRecord.HAS_ALL_DIRECTORIES, metadata.location());
+    }
     // Field ids are never reused.
     int droppedFieldCount =
         metadata.lastColumnId() - TypeUtil.indexById(metadata.schema().asStruct()).size();

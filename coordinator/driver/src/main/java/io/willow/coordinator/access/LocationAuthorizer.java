@@ -3,8 +3,14 @@ package io.willow.coordinator.access;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.catalog.CatalogManager;
+import io.willow.coordinator.catalog.ExternalTableLocations.Overlaps;
 import io.willow.coordinator.dependency.LocationLock;
+import io.willow.coordinator.dependency.LocationOwner;
 import io.willow.coordinator.state.TableLocations;
+import io.willow.filesystem.BackupLocations;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.FileStore;
 import io.willow.filesystem.FileStores;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
@@ -12,21 +18,23 @@ import io.willow.sql.access.Grant;
 import io.willow.sql.access.Privilege;
 import io.willow.sql.access.Securable;
 import io.willow.sql.session.TableScope;
-import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Keeps paths and tables from bypassing each other's privileges. A path needs a privilege on its
- * location, and one on each table whose files it reaches.
+ * location, and one on each table whose files it reaches. Thread-safe.
  */
-public record LocationAuthorizer(Privileges privileges, TableLocations tables) {
+public final class LocationAuthorizer {
   /** Such as Iceberg's {@code write.data.path} and Avro's {@code avro.schema.url}. */
   private static final Pattern LOCATION_PROPERTY = Pattern.compile("(?is).*(path|location|ur[il])");
 
@@ -38,6 +46,33 @@ public record LocationAuthorizer(Privileges privileges, TableLocations tables) {
 
   /** File systems disagree on whether these are resolved before or after links, or at all. */
   private static final Pattern PARENT_SEGMENT = Pattern.compile("(^|/)\\s*\\.\\.\\s*(/|$)");
+
+  /** What a job does with a location. */
+  private enum UseKind {
+    /** The statement names it. */
+    NAMED,
+    /** A table gets it, be it from the statement or from its catalog. */
+    ASSIGNED
+  }
+
+  /**
+   * @param location as the user knows it
+   * @param privilege needed on each table other than {@code exemptTable} with files at {@code
+   *     resolved}
+   */
+  private record Use(
+      UseKind kind, String location, String resolved, Privilege privilege, String exemptTable) {}
+
+  private final Privileges privileges;
+  private final LocationOwners owners;
+
+  /** The uses that {@link #confirmUses} checks again. */
+  private final Set<Use> uses = ConcurrentHashMap.newKeySet();
+
+  public LocationAuthorizer(Privileges privileges, TableLocations tables) {
+    this.privileges = privileges;
+    owners = new LocationOwners(privileges.catalogs(), tables);
+  }
 
   /** {@code privilege} is SELECT or MODIFY. */
   void checkPath(String location, Privilege privilege) {
@@ -53,6 +88,54 @@ public record LocationAuthorizer(Privileges privileges, TableLocations tables) {
       throw createRegistrationError();
     }
     checkLocation(location, Privilege.MODIFY, Privilege.OWNERSHIP, table);
+  }
+
+  /**
+   * Checks a {@code resolved} location that {@code table} gets. One that its catalog has chosen
+   * needs no grant.
+   *
+   * @param exists whether the table exists, so that it may keep a location whoever shares it
+   */
+  void checkAssignment(String resolved, String table, boolean exists) {
+    if (!exists
+        || owners.findOverlaps(resolved).owners().stream()
+            .noneMatch(owner -> isOwner(table, owner) && owner.location().equals(resolved))) {
+      checkBackups(resolved, resolved, Privilege.MODIFY);
+      checkUse(new Use(UseKind.ASSIGNED, resolved, resolved, Privilege.OWNERSHIP, table));
+    }
+  }
+
+  boolean hasUses() {
+    return !uses.isEmpty();
+  }
+
+  /**
+   * Checks all uses again. Call once the job's files are listed and its own claims are logged, with
+   * the {@code claims} of the other jobs at that time. A table's files appear only after its claim,
+   * and the claim lasts until the table is indexed, so no listed file is without its owner.
+   */
+  void confirmUses(List<LocationClaim> claims) {
+    for (Use use : uses) {
+      claims.forEach(claim -> checkClaim(use, claim));
+      checkOwners(use);
+    }
+  }
+
+  private void checkClaim(Use use, LocationClaim claim) {
+    if (claim.userName().equals(privileges.user().userName())
+        || !LocationLock.mayOverlap(use.resolved, claim.location())) {
+      return;
+    }
+    if (claim.isForTable()) {
+      Securable table = Securable.ofTable(claim.target());
+      if (!permits(table, use)) {
+        throw createOverlapError(use, List.of(table));
+      }
+    } else if (use.kind == UseKind.ASSIGNED) {
+      throw Privileges.createError(
+          "%s overlaps %s, which a job of user %s is writing"
+              .formatted(use.location, claim.location(), claim.userName()));
+    }
   }
 
   /** Checks the locations among the options of {@code table}, which is empty for a path. */
@@ -107,8 +190,8 @@ public record LocationAuthorizer(Privileges privileges, TableLocations tables) {
     return location -> {
       String resolved = resolveChecked(location);
       if (prefixes.stream().noneMatch((resolved + "/")::startsWith)
-          && listOverlappingTables(resolved, /* isAboveOnly= */ true).stream()
-              .noneMatch(names -> names.contains(table))) {
+          && owners.findOverlaps(resolved).owners().stream()
+              .noneMatch(owner -> isOwner(table, owner) && contains(owner.location(), resolved))) {
         try {
           checkResolved(resolved, resolved, privilege, privilege, table);
         } catch (WillowException denied) {
@@ -156,69 +239,145 @@ public record LocationAuthorizer(Privileges privileges, TableLocations tables) {
       String exemptTable) {
     privileges.checkPrivilege(privilege, getDirectory(resolved));
     checkBackups(location, resolved, privilege);
-    for (List<String> names : listOverlappingTables(resolved, /* isAboveOnly= */ false)) {
-      if (names.stream()
-          .noneMatch(
-              name ->
-                  name.equals(exemptTable)
-                      || privileges.hasPrivilege(tablePrivilege, Securable.ofTable(name)))) {
-        throw Privileges.createError(
-            "%s overlaps the files of table %s, on which user %s needs %s"
-                .formatted(
-                    location,
-                    Collections.min(names),
-                    privileges.user().userName(),
-                    tablePrivilege));
+    checkUse(new Use(UseKind.NAMED, location, resolved, tablePrivilege, exemptTable));
+  }
+
+  private void checkUse(Use use) {
+    checkOwners(use);
+    uses.add(use);
+  }
+
+  private void checkOwners(Use use) {
+    Overlaps overlaps = owners.findOverlaps(use.resolved);
+    List<Securable> denied = findDeniedOwners(use, overlaps);
+    Set<Securable> reloaded = new HashSet<>();
+    // Another engine, or a job under another name of the catalog, may have dropped an owner.
+    while (!denied.isEmpty()) {
+      if (!reloaded.addAll(denied)) {
+        throw createOverlapError(use, denied);
       }
+      privileges.catalogs().getExternalLocations().expireOwners(denied);
+      overlaps = owners.findOverlaps(use.resolved);
+      denied = findDeniedOwners(use, overlaps);
     }
+    if (use.kind == UseKind.NAMED) {
+      overlaps.refusals().forEach((owner, reason) -> checkRefusedOwner(use, owner, reason));
+    }
+  }
+
+  /** Returns owners with the same files, none of which permits {@code use}, or an empty list. */
+  private List<Securable> findDeniedOwners(Use use, Overlaps overlaps) {
+    return overlaps.owners().stream()
+        // A database has no files, but its later tables would be in a table at or above it.
+        .filter(
+            owner ->
+                owner.securable().kind() == Securable.Kind.TABLE
+                    || (use.kind == UseKind.ASSIGNED && contains(use.resolved, owner.location())))
+        .collect(
+            Collectors.groupingBy(
+                owner -> owner.securable().kind() + owner.location() + "/" + owner.fileSetId(),
+                TreeMap::new,
+                Collectors.mapping(LocationOwner::securable, Collectors.toList())))
+        .values()
+        .stream()
+        .filter(group -> group.stream().noneMatch(owner -> permits(owner, use)))
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private boolean permits(Securable owner, Use use) {
+    return owner.equals(Securable.ofTable(use.exemptTable))
+        || privileges.hasPrivilege(use.privilege, owner);
+  }
+
+  private void checkRefusedOwner(Use use, Securable owner, String reason) {
+    if (!permits(owner, use)) {
+      throw Privileges.createError(
+          "%s may have files of %s, which its catalog refuses to describe (%s). Give the cluster access to it, or user %s %s on its database or catalog"
+              .formatted(
+                  use.location,
+                  describeOwner(owner),
+                  reason,
+                  privileges.user().userName(),
+                  use.privilege));
+    }
+  }
+
+  private WillowException createOverlapError(Use use, List<Securable> denied) {
+    return Privileges.createError(
+        "%s overlaps the files of %s, on which user %s needs %s"
+            .formatted(
+                use.location,
+                describeOwner(Collections.min(denied)),
+                privileges.user().userName(),
+                use.privilege));
+  }
+
+  private static String describeOwner(Securable owner) {
+    return owner.kind() == Securable.Kind.TABLE
+        ? "table " + owner.name()
+        : "database " + TableScope.formatDatabase(owner.name());
+  }
+
+  private static boolean isOwner(String table, LocationOwner owner) {
+    return owner.securable().equals(Securable.ofTable(table));
+  }
+
+  /** Returns whether {@code inner} may be at or below {@code outer}, which may be a pattern. */
+  private static boolean contains(String outer, String inner) {
+    return (inner + "/").startsWith(LocationLock.getLiteralPrefix(outer));
+  }
+
+  /**
+   * Returns a check of each file that a scan reads. It finds the backups that no command has named
+   * at their location, such as a copy, and those that have appeared inside a table.
+   */
+  Consumer<String> createBackupCheck() {
+    Set<String> directories = new HashSet<>();
+    FileStore store = privileges.catalogs().getStorage();
+    return file -> {
+      String directory = file.substring(0, file.lastIndexOf('/') + 1);
+      if (directories.add(directory)
+          && ConcurrentIo.callUnchecked(
+                      () ->
+                          Optional.ofNullable(
+                              BackupLocations.findEnclosingMarker(store, directory)))
+                  .orElse(null)
+              instanceof FileEntry marker) {
+        checkBackup(
+            file,
+            resolveLocation(privileges.catalogs(), file),
+            Privilege.SELECT,
+            marker.location().substring(0, marker.location().lastIndexOf('/')));
+      }
+    };
+  }
+
+  private void checkBackups(String location, String resolved, Privilege privilege) {
+    privileges
+        .control()
+        .listBackupLocations()
+        .forEach(stored -> checkBackup(location, resolved, privilege, stored));
   }
 
   /** A backup has the rows of all managed tables, so no grant above its location covers it. */
-  private void checkBackups(String location, String resolved, Privilege privilege) {
+  private void checkBackup(String location, String resolved, Privilege privilege, String stored) {
     String path = getDirectory(resolved).name();
-    for (String stored : privileges.control().listBackupLocations()) {
-      String backup = resolveLocation(privileges.catalogs(), stored);
-      Securable inner =
-          new Securable(Securable.Kind.LOCATION, path.length() > backup.length() ? path : backup);
-      if (LocationLock.mayOverlap(resolved, backup)
-          && !(privileges.findGrant(privileges.user().userName(), privilege, inner)
-                  instanceof Grant grant
-              && grant.securable().name().length() >= backup.length())) {
-        throw Privileges.createError(
-            "%s overlaps the backups in %s, which only a grant on that location or below it covers"
-                .formatted(location, stored));
-      }
+    String backup = resolveLocation(privileges.catalogs(), stored);
+    Securable inner =
+        new Securable(Securable.Kind.LOCATION, path.length() > backup.length() ? path : backup);
+    if (LocationLock.mayOverlap(resolved, backup)
+        && !(privileges.findGrant(privileges.user().userName(), privilege, inner)
+                instanceof Grant grant
+            && grant.securable().name().length() >= backup.length())) {
+      throw Privileges.createError(
+          "%s overlaps the backups in %s, which only a grant on that location or below it covers"
+              .formatted(location, stored));
     }
   }
 
-  /** Groups the tables with one location. Each gives access to the same files, so one suffices. */
-  private Collection<List<String>> listOverlappingTables(String location, boolean isAboveOnly) {
-    return Stream.concat(
-            tables.listOverlappingTables(location, this::listLocations).stream(),
-            privileges
-                .catalogs()
-                .getExternalLocations()
-                .listOverlappingTables(location, tables)
-                .stream())
-        .filter(
-            table ->
-                !isAboveOnly
-                    || (location + "/").startsWith(LocationLock.getLiteralPrefix(table.location())))
-        .collect(
-            Collectors.groupingBy(
-                LocationLock::location,
-                TreeMap::new,
-                Collectors.mapping(LocationLock::name, Collectors.toList())))
-        .values();
-  }
-
   List<String> listLocations(TableRecord record) {
-    return Stream.concat(
-            privileges.catalogs().getFileConnector().listLocations(record).stream(),
-            TableRecord.listDirectories(record.properties()).stream())
-        .distinct()
-        .map(location -> resolveLocation(privileges.catalogs(), location))
-        .toList();
+    return owners.listLocations(record);
   }
 
   /** Returns the same text for all spellings of {@code location}. */

@@ -15,7 +15,10 @@ import io.willow.sql.syntax.IfExists;
 import io.willow.sql.syntax.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,7 @@ public final class StatementAuthorizer {
   private final LocationAuthorizer locations;
   private final Predicate<String> hasEntry;
   private final Predicate<String> hasDatabase;
+  private final Set<String> claimedLocations = new TreeSet<>();
   private @Nullable String lastTarget;
 
   /** The predicates tell whether a table, view or database exists, regardless of privileges. */
@@ -83,6 +87,47 @@ public final class StatementAuthorizer {
     return locations.createTableCheck(table, listDirectories(record, snapshot), Privilege.SELECT);
   }
 
+  /** Returns the check that each file of a scan, of a path too, is in no backup without a grant. */
+  public Consumer<String> createBackupCheck() {
+    return locations.createBackupCheck();
+  }
+
+  /** Returns whether any job may have to be kept from the files of another. */
+  public boolean needsClaims() {
+    return !privileges.control().isEmpty();
+  }
+
+  /** Checks and claims the {@code directories} that the job gives {@code table}. */
+  public void assignLocations(String table, List<String> directories) {
+    for (String directory : needsClaims() ? directories : List.<String>of()) {
+      String resolved = LocationAuthorizer.resolveLocation(privileges.catalogs(), directory);
+      if (claimedLocations.add(resolved) && !isAdministrator()) {
+        locations.checkAssignment(resolved, table, hasEntry.test(table));
+      }
+    }
+  }
+
+  /** Claims {@code directories} that the job's user is known to have the privileges for. */
+  public void claimLocations(List<String> directories) {
+    directories.stream()
+        .map(directory -> LocationAuthorizer.resolveLocation(privileges.catalogs(), directory))
+        .forEach(claimedLocations::add);
+  }
+
+  /**
+   * Logs the job's claims, and repeats its checks of locations. Call when the job is planned.
+   *
+   * @param claimer logs claims, and then returns those of the other jobs
+   * @return the locations that the job claims
+   */
+  public List<String> confirmLocations(Function<List<String>, List<LocationClaim>> claimer) {
+    List<String> claimed = List.copyOf(claimedLocations);
+    if (!claimed.isEmpty() || locations.hasUses()) {
+      locations.confirmUses(claimer.apply(claimed));
+    }
+    return claimed;
+  }
+
   /** Checks where the links lead that a write to {@code table} would follow. */
   public void checkWrittenLinks(
       String table, @Nullable TableRecord record, TableSnapshot snapshot) {
@@ -115,8 +160,14 @@ public final class StatementAuthorizer {
   public void checkExport(String table, String directory) {
     if (!isAdministrator()) {
       checkRead(table);
-      locations.checkPath(directory, Privilege.MODIFY);
+      checkWritePath(directory);
     }
+  }
+
+  /** The commit deletes the files that it finds, so no table may get the location meanwhile. */
+  private void checkWritePath(String directory) {
+    locations.checkPath(directory, Privilege.MODIFY);
+    claimLocations(List.of(directory));
   }
 
   /** The submission has derived {@code target} from its own parse, and the commit changes it. */
@@ -161,7 +212,7 @@ public final class StatementAuthorizer {
             .forEach(location -> locations.checkDeclaration(location, add.target()));
       }
       case Statement.WriteDirectory write -> {
-        locations.checkPath(write.target(), Privilege.MODIFY);
+        checkWritePath(write.target());
         locations.checkProperties(write.spec().properties(), "");
       }
       case Statement.CallProcedure call ->
@@ -222,7 +273,6 @@ public final class StatementAuthorizer {
     checkCreate(table, ifExists);
     locations.checkProperties(spec.properties(), table);
     if (spec.location() instanceof String location) {
-
       locations.checkDeclaration(location, table);
     }
   }

@@ -1,8 +1,9 @@
 package io.willow.coordinator.catalog;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.coordinator.dependency.LocationLock;
+import io.willow.coordinator.dependency.LocationOwner;
 import io.willow.coordinator.dependency.TableLocationIndex;
 import io.willow.coordinator.state.TableLocations;
 import io.willow.spi.ExternalCatalog;
@@ -10,14 +11,21 @@ import io.willow.spi.ExternalEntry;
 import io.willow.spi.JobContext;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableSnapshot;
+import io.willow.sql.DatabaseTargets;
+import io.willow.sql.access.Securable;
 import io.willow.sql.session.TableScope;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Gatherers;
@@ -25,20 +33,35 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the tables of external catalogs whose files a path reaches. No catalog can be searched by
- * location, so the first lookup loads every table. Later ones load those that jobs have changed,
- * those that other engines have added, and after each listing some of the others, in turn, which
- * other engines may have moved. Thread-safe.
+ * Finds the tables and databases of external catalogs whose files a path reaches. No catalog can be
+ * searched by location, so the first lookup loads every table. Later ones load those that jobs have
+ * changed, those that other engines have added, and after each listing some of the others, in turn,
+ * which other engines may have moved. A table loses its locations only when its catalog answers
+ * that it does not exist. Thread-safe.
  */
 public final class ExternalTableLocations {
-  private static final Duration LISTING_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration MAX_LISTING_INTERVAL = Duration.ofMinutes(1);
+
+  /** The interval after a listing is this many times its duration, so small catalogs stay fresh. */
+  private static final int LISTING_INTERVAL_FACTOR = 20;
+
   private static final Duration RELOAD_TIME_LIMIT = Duration.ofSeconds(2);
   private static final int NAMES_PER_RELOAD = 64;
   private static final int NAMES_PER_BATCH = 1_000;
   private static final int CONCURRENT_TABLE_COUNT = 16;
 
+  /**
+   * @param refusals the errors for the listed tables and databases whose files may be anywhere,
+   *     because their catalog refuses to describe them
+   */
+  public record Overlaps(List<LocationOwner> owners, Map<Securable, String> refusals) {}
+
+  /** With an {@code error}, the table may have further locations. */
+  private record LoadResult(List<LocationOwner> owners, @Nullable WillowException error) {}
+
   private final CatalogManager catalogs;
 
+  /** The key of a database is the target of its CREATE DATABASE. */
   @GuardedBy("this")
   private final TableLocationIndex index = new TableLocationIndex();
 
@@ -50,6 +73,17 @@ public final class ExternalTableLocations {
   @GuardedBy("this")
   private final SequencedSet<String> loadOrder = new LinkedHashSet<>();
 
+  /** The least recently tried first. Each lookup tries some of them again. */
+  @GuardedBy("this")
+  private final SequencedMap<Securable, String> refusals = new LinkedHashMap<>();
+
+  /**
+   * The names that were listed or loaded. A catalog may also refuse a name that does not exist, so
+   * a refusal counts only for these.
+   */
+  @GuardedBy("this")
+  private final Set<String> existingNames = new HashSet<>();
+
   @GuardedBy("this")
   private long nextListingNanos = System.nanoTime();
 
@@ -58,24 +92,54 @@ public final class ExternalTableLocations {
   }
 
   /** Throws if a catalog cannot be reached. {@code changes} knows what jobs have changed. */
-  public synchronized List<LocationLock> listOverlappingTables(
-      String location, TableLocations changes) {
+  public synchronized Overlaps findOverlaps(String location, TableLocations changes) {
     if (catalogs.listCatalogs().isEmpty()) {
-      return List.of();
+      return new Overlaps(List.of(), Map.of());
     }
     if (changes.takeExternalChanges() instanceof Set<String> names) {
       staleNames.addAll(names);
     } else {
       staleNames.addAll(index.listTables());
-      nextListingNanos = System.nanoTime();
+      expireListing();
     }
-    if (System.nanoTime() - nextListingNanos >= 0) {
+    for (Securable refused : refusals.keySet().stream().limit(CONCURRENT_TABLE_COUNT).toList()) {
+      if (refused.kind() == Securable.Kind.TABLE) {
+        staleNames.add(refused.name());
+      } else if (catalogs.findCatalog(refused.name()) instanceof ExternalCatalog catalog) {
+        listDatabase(catalog, refused.name());
+      }
+    }
+    long startNanos = System.nanoTime();
+    if (startNanos - nextListingNanos >= 0) {
       compareListings();
       reloadOldestTables();
-      nextListingNanos = System.nanoTime() + LISTING_INTERVAL.toNanos();
+      long endNanos = System.nanoTime();
+      nextListingNanos =
+          endNanos
+              + Math.min(
+                  LISTING_INTERVAL_FACTOR * (endNanos - startNanos),
+                  MAX_LISTING_INTERVAL.toNanos());
     }
     loadStaleTables();
-    return index.listOverlappingTables(location);
+    return new Overlaps(index.listOverlappingTables(location), new LinkedHashMap<>(refusals));
+  }
+
+  /** Makes the next lookup find the tables that other engines have created until now. */
+  public synchronized void expireListing() {
+    nextListingNanos = System.nanoTime();
+  }
+
+  /** Makes the next lookup load {@code owners} again, which other engines may have dropped. */
+  public synchronized void expireOwners(Collection<Securable> owners) {
+    for (Securable owner : owners) {
+      String key =
+          owner.kind() == Securable.Kind.TABLE
+              ? owner.name()
+              : DatabaseTargets.formatCreateTarget(owner.name());
+      if (index.hasTable(key)) {
+        staleNames.add(key);
+      }
+    }
   }
 
   @GuardedBy("this")
@@ -93,95 +157,216 @@ public final class ExternalTableLocations {
 
   @GuardedBy("this")
   private void loadStaleTables() {
-    staleNames.removeIf(name -> !catalogs.isExternalName(name));
-    for (ExternalCatalog catalog : catalogs.listCatalogs()) {
-      for (List<String> batch :
-          staleNames.stream()
-              .filter(name -> catalog.equals(catalogs.findCatalog(name)))
-              .gather(Gatherers.windowFixed(NAMES_PER_BATCH))
-              .toList()) {
-        loadTables(catalog, batch);
-        batch.forEach(staleNames::remove);
+    while (!staleNames.isEmpty()) {
+      Map<ExternalCatalog, List<String>> namesByCatalog = new LinkedHashMap<>();
+      for (String name : List.copyOf(staleNames)) {
+        boolean isDatabase =
+            DatabaseTargets.isCreateTarget(name) || DatabaseTargets.isDropTarget(name);
+        String database = TableScope.getDatabase(name);
+        if (!(catalogs.findCatalog(isDatabase ? database : name)
+            instanceof ExternalCatalog catalog)) {
+          staleNames.remove(name);
+        } else if (isDatabase) {
+          loadDatabase(catalog, database);
+          staleNames.remove(name);
+        } else {
+          namesByCatalog.computeIfAbsent(catalog, _ -> new ArrayList<>()).add(name);
+        }
       }
+      namesByCatalog.forEach(this::loadTables);
     }
   }
 
   @GuardedBy("this")
   private void compareListings() {
-    Set<String> listed = new HashSet<>();
+    Set<String> unlisted = new HashSet<>(index.listTables());
+    Set<String> databases = new HashSet<>();
     for (ExternalCatalog catalog : catalogs.listCatalogs()) {
-      for (String database : catalog.listAllDatabases()) {
-        try {
-          listed.addAll(catalog.listTables(TableScope.resolveDatabase(List.of(database))));
-        } catch (WillowException _) {
-          // The database has just been dropped, or the catalog hides it from this cluster.
+      for (String listed : catalog.listAllDatabases()) {
+        // A catalog with upper-case names may tell them from lower-case ones.
+        String database =
+            isLowerCase(listed) ? TableScope.resolveDatabase(List.of(listed)) : listed;
+        databases.add(database);
+        listDatabase(catalog, database).forEach(unlisted::remove);
+        String key = DatabaseTargets.formatCreateTarget(database);
+        if (catalog.storesDatabases() && !unlisted.remove(key)) {
+          staleNames.add(key);
         }
       }
     }
-    Set<String> indexed = index.listTables();
-    for (String name : indexed) {
-      if (!listed.contains(name)) {
-        index.removeTable(name);
-        loadOrder.remove(name);
+    refusals
+        .keySet()
+        .removeIf(
+            refused ->
+                refused.kind() == Securable.Kind.DATABASE && !databases.contains(refused.name()));
+    existingNames.removeAll(unlisted);
+    staleNames.addAll(unlisted);
+  }
+
+  /** Returns the tables of {@code database}, and marks those that are new as stale. */
+  @GuardedBy("this")
+  private List<String> listDatabase(ExternalCatalog catalog, String database) {
+    Securable securable = Securable.ofDatabase(database);
+    try {
+      List<String> names = catalog.listTables(database);
+      for (String name : names) {
+        if (existingNames.add(name)) {
+          staleNames.add(name);
+        }
       }
+      refusals.remove(securable);
+      return names;
+    } catch (WillowException error) {
+      // Another error means that the database has just been dropped.
+      setRefusal(securable, isRefusal(error) ? error : null);
+      return List.of();
     }
-    listed.removeAll(indexed);
-    staleNames.addAll(listed);
+  }
+
+  /** These are the statuses 400, 401 and 403, which a gateway or an expired token causes too. */
+  private static boolean isRefusal(WillowException error) {
+    return error.code() == ErrorCode.PERMISSION_DENIED || error.code() == ErrorCode.INVALID_QUERY;
+  }
+
+  @GuardedBy("this")
+  private void setRefusal(Securable securable, @Nullable WillowException error) {
+    refusals.remove(securable);
+    if (error != null) {
+      refusals.put(securable, String.valueOf(error.getMessage()));
+    }
+  }
+
+  @GuardedBy("this")
+  private void loadDatabase(ExternalCatalog catalog, String database) {
+    LoadResult result;
+    try {
+      result =
+          new LoadResult(
+              createOwners(
+                  Securable.ofDatabase(database),
+                  Stream.ofNullable(catalog.findDatabaseLocation(database)),
+                  ""),
+              null);
+    } catch (WillowException error) {
+      result = new LoadResult(List.of(), error);
+    }
+    putResult(DatabaseTargets.formatCreateTarget(database), result);
   }
 
   @GuardedBy("this")
   private void loadTables(ExternalCatalog catalog, List<String> names) {
-    Map<String, ExternalEntry> entries = catalog.describeEntries(names);
-    List<List<String>> locations =
-        names.stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    CONCURRENT_TABLE_COUNT,
-                    name ->
-                        streamLocations(catalog, name, entries.get(name))
-                            .map(TableScope::formatPathName)
-                            .map(catalogs::resolveLocation)
-                            .distinct()
-                            .toList()))
-            .toList();
-    for (int position = 0; position < names.size(); position++) {
-      index.putTable(names.get(position), locations.get(position));
-      loadOrder.addLast(names.get(position));
+    for (List<String> batch :
+        names.stream().gather(Gatherers.windowFixed(NAMES_PER_BATCH)).toList()) {
+      Map<String, ExternalEntry> entries = catalog.describeEntries(batch);
+      List<LoadResult> results =
+          batch.stream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      CONCURRENT_TABLE_COUNT, name -> loadTable(catalog, name, entries.get(name))))
+              .toList();
+      boolean hasListed = false;
+      for (int position = 0; position < batch.size(); position++) {
+        String name = batch.get(position);
+        WillowException error = results.get(position).error();
+        // With an entry, the catalog has answered, and the error is that of the table's storage.
+        boolean isRefused = error != null && isRefusal(error) && !entries.containsKey(name);
+        if (isRefused && !hasListed && !index.hasTable(name) && !existingNames.contains(name)) {
+          compareListings();
+          hasListed = true;
+        }
+        putResult(name, results.get(position));
+        setRefusal(
+            Securable.ofTable(name), isRefused && existingNames.contains(name) ? error : null);
+        staleNames.remove(name);
+      }
+    }
+  }
+
+  @GuardedBy("this")
+  private void putResult(String key, LoadResult result) {
+    List<LocationOwner> owners =
+        result.error() == null
+            ? result.owners()
+            : Stream.concat(index.listEntries(key).stream(), result.owners().stream())
+                .distinct()
+                .toList();
+    if (owners.isEmpty() && result.error() == null) {
+      // Another engine may create the name again before the next listing.
+      existingNames.remove(key);
+    } else if (result.error() == null) {
+      existingNames.add(key);
+    }
+    if (owners.isEmpty() && !existingNames.contains(key)) {
+      index.removeTable(key);
+      loadOrder.remove(key);
+    } else {
+      index.putTable(key, owners);
+      loadOrder.addLast(key);
     }
   }
 
   /** An entry has only the locations of files that a path can read, so none for Iceberg. */
-  private Stream<String> streamLocations(
+  private LoadResult loadTable(
       ExternalCatalog catalog, String name, @Nullable ExternalEntry entry) {
-    if (entry != null && (entry.view() != null || !entry.locations().isEmpty())) {
-      return Stream.concat(entry.locations().stream(), streamRelocatedPartitions(entry));
-    }
+    Securable table = Securable.ofTable(name);
     try {
-      return catalog.loadTable(
-                  name,
-                  new HashMap<>(),
-                  catalogs.getFileConnector().restoreListings(""),
-                  new JobContext("", Instant.now()))
-              instanceof TableSnapshot table
-          ? table.listDirectories().stream()
-          : Stream.of();
-    } catch (WillowException unreadable) {
-      // Such as a table outside the allowed paths, which no path reaches either.
-      return Stream.ofNullable(entry).map(ExternalEntry::managedLocation);
+      if (entry != null && (entry.view() != null || !entry.locations().isEmpty())) {
+        return new LoadResult(
+            createOwners(
+                table,
+                Stream.concat(entry.locations().stream(), streamRelocatedPartitions(entry)),
+                ""),
+            null);
+      }
+      if (!(catalog.loadTable(
+              name,
+              new HashMap<>(),
+              catalogs.getFileConnector().restoreListings(""),
+              new JobContext("", Instant.now()))
+          instanceof TableSnapshot snapshot)) {
+        return new LoadResult(List.of(), null);
+      }
+      String identity = String.valueOf(catalog.findIdentity(name));
+      String lowerCaseName = name.toLowerCase(Locale.ROOT);
+      // Grants have lower-case names, under which a case-insensitive catalog has the same table.
+      boolean hasAlias = !isLowerCase(name) && identity.equals(catalog.findIdentity(lowerCaseName));
+      return new LoadResult(
+          createOwners(
+              hasAlias ? Securable.ofTable(lowerCaseName) : table,
+              snapshot.listDirectories().stream(),
+              identity),
+          null);
+    } catch (WillowException error) {
+      Stream<String> known =
+          Stream.ofNullable(entry)
+              .map(
+                  described ->
+                      described.locations().isEmpty()
+                          ? described.managedLocation()
+                          : described.locations().getFirst());
+      return new LoadResult(createOwners(table, known, name), error);
     }
   }
 
+  private static boolean isLowerCase(String name) {
+    return name.equals(name.toLowerCase(Locale.ROOT));
+  }
+
+  private List<LocationOwner> createOwners(
+      Securable securable, Stream<String> locations, String fileSetId) {
+    return locations
+        .map(TableScope::formatPathName)
+        .map(catalogs::resolveLocation)
+        .distinct()
+        .map(location -> new LocationOwner(securable, location, fileSetId))
+        .toList();
+  }
+
   private static Stream<String> streamRelocatedPartitions(ExternalEntry entry) {
-    if (!(entry.partitionFinder() instanceof ExternalEntry.PartitionFinder finder)) {
-      return Stream.of();
-    }
-    try {
-      return finder.listRelocatedPartitions(Set.of(RowScope.ALL)).stream()
-          .map(ExternalEntry.RelocatedPartition::location)
-          .filter(location -> !location.startsWith(entry.locations().getFirst() + "/"));
-    } catch (WillowException unreadable) {
-      // The table has just been dropped, or the catalog hides its partitions from this cluster.
-      return Stream.of();
-    }
+    return entry.partitionFinder() instanceof ExternalEntry.PartitionFinder finder
+        ? finder.listRelocatedPartitions(Set.of(RowScope.ALL)).stream()
+            .map(ExternalEntry.RelocatedPartition::location)
+            .filter(location -> !location.startsWith(entry.locations().getFirst() + "/"))
+        : Stream.of();
   }
 }

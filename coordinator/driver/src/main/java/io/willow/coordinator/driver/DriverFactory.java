@@ -93,15 +93,15 @@ public final class DriverFactory {
 
   JobDriver createDriver(
       Job job, QueueShares.Share<JobDriver> share, Consumer<JobDriver> changeListener) {
-    ExternalCommit externalCommit =
-        new ExternalCommit(loop, preparer, job, new DriverLog(loop, state, proposer, job));
+    DriverLog log = new DriverLog(loop, state, proposer, job);
+    ExternalCommit externalCommit = new ExternalCommit(loop, preparer, job, log);
     return new JobDriver(
         loop,
         workers,
         job,
         state.getJobs().getRun(job).spec(),
         share,
-        new PreparationAttempts(loop, state, workers, preparer, job),
+        new PreparationAttempts(loop, state, workers, preparer, job, log),
         (plan, listener) -> startJob(job, share, plan, listener),
         counters -> new JobCommit(state, proposer, externalCommit, job, counters),
         changeListener);

@@ -9,10 +9,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a connector's thread wait for the event loop. */
-record BlockingCommitLog(DriverLog log) implements CommitLog {
+record BlockingCommitLog(DriverLog log, Function<String, Set<String>> directoryFinder)
+    implements CommitLog {
   private static final long MIN_EXCLUSION_MILLIS = 2000;
 
   @Override
@@ -59,6 +61,11 @@ record BlockingCommitLog(DriverLog log) implements CommitLog {
         .forEach(
             job -> settled.remove(JobContexts.createContext(job, /* isRestored= */ false).id()));
     return settled;
+  }
+
+  @Override
+  public Set<String> listExternalDirectories(String location) {
+    return directoryFinder.apply(location);
   }
 
   @Override

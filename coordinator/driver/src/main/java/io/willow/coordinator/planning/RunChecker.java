@@ -181,7 +181,8 @@ public final class RunChecker {
             startMillis,
             Map.of(),
             catalog.getDatabases(),
-            access),
+            access,
+            JobPreparer.LocationClaimer.UNLOGGED),
         catalogs,
         settings,
         catalog);

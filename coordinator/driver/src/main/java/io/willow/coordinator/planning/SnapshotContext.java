@@ -7,11 +7,13 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.access.GrantValidator;
+import io.willow.coordinator.access.LocationOwners;
 import io.willow.coordinator.access.Privileges;
 import io.willow.coordinator.access.StatementAuthorizer;
 import io.willow.coordinator.catalog.CatalogManager;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.driver.preparation.JobPreparer;
+import io.willow.coordinator.driver.preparation.PreparedJob;
 import io.willow.coordinator.driver.preparation.SplitList;
 import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.state.Catalog;
@@ -59,6 +61,8 @@ import io.willow.sql.session.SessionSettings;
 import io.willow.sql.session.TableScope;
 import io.willow.sql.statement.ExternalViews;
 import io.willow.sql.syntax.Statement;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -78,6 +82,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +115,9 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   private final Map<String, CatalogEntry.View> views = new HashMap<>();
   private final Map<String, Optional<ExternalView>> externalViews = new ConcurrentHashMap<>();
   private final Map<String, Optional<String>> identities = new ConcurrentHashMap<>();
+
+  /** External names that passed a check because they did not exist. They stay so for this job. */
+  private final Set<String> absentNames = ConcurrentHashMap.newKeySet();
 
   /** The table behind each name for a version of it, for some of its files or for its deletes. */
   private final Map<String, String> baseTables = new ConcurrentHashMap<>();
@@ -274,11 +282,44 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
       return request.tables().containsKey(name);
     }
     try {
-      return catalog.hasUnloadedEntry(name)
-          || catalog.loadTable(name, externalVersions, directories, job) != null;
+      if (!isAbsent(name)
+          && !catalog.hasUnloadedEntry(name)
+          && catalog.loadTable(name, externalVersions, directories, job) == null) {
+        absentNames.add(name);
+        identities.putIfAbsent(name, Optional.empty());
+      }
+      return !isAbsent(name);
     } catch (WillowException unreadable) {
       // The error may describe a table that the user cannot read.
       return true;
+    }
+  }
+
+  /** Returns whether {@link #hasEntry} has found that the external {@code name} does not exist. */
+  boolean isAbsent(String name) {
+    return absentNames.contains(name);
+  }
+
+  /**
+   * Confirms that the checks of the planned job apply to what it has loaded and listed since, and
+   * returns {@code prepared} with its claims.
+   */
+  PreparedJob confirmAccess(PreparedJob prepared) {
+    if (!getPrivileges().user().isAdministrator()) {
+      identities.forEach(this::confirmIdentity);
+    }
+    return prepared.withClaims(
+        authorizer.confirmLocations(
+            locations ->
+                ThreadEventLoop.joinUnwrapped(request.claimer().claimLocations(locations))));
+  }
+
+  /** The exception makes the driver plan the job again. */
+  private void confirmIdentity(String name, Optional<String> checked) {
+    if (findCatalog(name) instanceof ExternalCatalog catalog
+        && !checked.equals(Optional.ofNullable(catalog.findIdentity(name)))) {
+      String message = "Table " + name + " was created, dropped or renamed during the planning";
+      throw new UncheckedIOException(message, new IOException(message));
     }
   }
 
@@ -324,6 +365,13 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     return catalogs;
   }
 
+  /** See {@link io.willow.spi.CommitLog#listExternalDirectories}. */
+  Function<String, Set<String>> createDirectoryFinder() {
+    // The result outlives the planning, so it must not retain this context.
+    return new LocationOwners(catalogs, request.access().locations())
+        .createDirectoryFinder(String.valueOf(request.job().spec().target()));
+  }
+
   JobContext getJob() {
     return job;
   }
@@ -364,7 +412,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   private @Nullable TableSnapshot loadTable(String name) {
     if (findCatalog(name) instanceof ExternalCatalog catalog) {
       catalog.checkSpellings(name, this::joinJobTexts);
-      return catalog.loadTable(name, externalVersions, directories, job);
+      return isAbsent(name) ? null : catalog.loadTable(name, externalVersions, directories, job);
     }
     TableVersion version = request.tables().get(name);
     if (version == null || version.definition() instanceof TableDefinition.View) {
@@ -382,8 +430,11 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
 
   /** Returns the view {@code name} of an external catalog, as the job has first read it. */
   Optional<ExternalView> findExternalView(String name) {
-    return externalViews.computeIfAbsent(
-        name, _ -> Optional.ofNullable(findCatalog(name)).map(catalog -> catalog.findView(name)));
+    return isAbsent(name)
+        ? Optional.empty()
+        : externalViews.computeIfAbsent(
+            name,
+            _ -> Optional.ofNullable(findCatalog(name)).map(catalog -> catalog.findView(name)));
   }
 
   /** Returns all texts in which the job may spell a table's name. */
@@ -754,10 +805,16 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
 
   private Stream<ScanSplit> checkFiles(String scannedName, Stream<ScanSplit> splits) {
     String table = baseTables.getOrDefault(scannedName, scannedName);
-    if (!needsLocationCheck(table)) {
+    if (getPrivileges().user().isAdministrator() || getTable(table) instanceof ManagedTable) {
       return splits;
     }
-    Consumer<String> check = authorizer.createFileCheck(table, findRecord(table), getTable(table));
+    Consumer<String> check =
+        authorizer
+            .createBackupCheck()
+            .andThen(
+                needsLocationCheck(table)
+                    ? authorizer.createFileCheck(table, findRecord(table), getTable(table))
+                    : _ -> {});
     return splits.map(
         split -> {
           check.accept(split.file().location());

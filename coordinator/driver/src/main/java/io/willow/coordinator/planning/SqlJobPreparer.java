@@ -120,10 +120,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
             : ExternalUse.NONE;
     PinnedListings restored = catalogs.getFileConnector().restoreListings(use.getListings());
     try {
-      PreparedJob prepared = planJob(request, restored);
-      catalogs.verifyOutputEndpoint(prepared.externalUse());
-
-      return prepared;
+      return planJob(request, restored);
     } catch (UncheckedIOException e) {
       if (!restored.isOutdated()) {
         throw e;
@@ -136,11 +133,18 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   private PreparedJob planJob(Request request, PinnedListings directories) {
     Job job = request.job();
     try {
-      return new JobPreparation(
-              request,
-              new SnapshotContext(request, catalogs, settings, directories),
-              query -> choosePool(request).callWithSpareThread(() -> runSubquery(job, query)))
-          .prepareJob();
+      SnapshotContext context = new SnapshotContext(request, catalogs, settings, directories);
+      PreparedJob prepared =
+          new JobPreparation(
+                  request,
+                  context,
+                  query ->
+                      choosePool(request)
+                          .callWithSpareThread(
+                              () -> runSubquery(job, context.confirmAccess(query))))
+              .prepareJob();
+      catalogs.verifyOutputEndpoint(prepared.externalUse());
+      return context.confirmAccess(prepared);
     } catch (WillowException e) {
       // An earlier driver's CREATE cannot be fenced, and may arrive after its recovery.
       if (job.execution() instanceof Job.Execution execution
@@ -173,7 +177,13 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
             catalogs
                 .getConnector(commit.connector())
                 .recoverCommit(
-                    commit.intent(), catalogs.createJobContext(job), new BlockingCommitLog(log)),
+                    commit.intent(),
+                    catalogs.createJobContext(job),
+                    new BlockingCommitLog(
+                        log,
+                        _ -> {
+                          throw new IllegalStateException("A recovery removes no orphan files");
+                        })),
         TransactionCommitter.EXECUTOR);
   }
 

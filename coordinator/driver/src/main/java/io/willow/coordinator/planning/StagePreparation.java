@@ -93,7 +93,8 @@ final class StagePreparation {
             stages,
             fallbacks,
             new CatalogChange.None(),
-            new TransactionCommitter((ExternalTransaction) transaction),
+            new TransactionCommitter(
+                (ExternalTransaction) transaction, context.createDirectoryFinder()),
             use,
             result);
   }

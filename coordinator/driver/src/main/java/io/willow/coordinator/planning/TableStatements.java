@@ -16,6 +16,7 @@ import io.willow.spi.CompactionRequest;
 import io.willow.spi.Connector;
 import io.willow.spi.DirectoryMode;
 import io.willow.spi.ExternalCatalog;
+import io.willow.spi.ExternalEntry;
 import io.willow.spi.FileConnector;
 import io.willow.spi.ScanRequest;
 import io.willow.spi.TableChange;
@@ -61,26 +62,38 @@ final class TableStatements {
   boolean hasEntry(String name) {
     return request.tables().containsKey(name)
         || (context.findCatalog(name) instanceof ExternalCatalog catalog
+            && !context.isAbsent(name)
             && (catalog.hasUnloadedEntry(name) || context.findTable(name) != null));
   }
 
   /** Creates or replaces the target. {@code plan} writes its rows, or is {@link #NO_STAGES}. */
   PreparedJob createTable(JobPlan plan, TableSpec spec) {
+    // First, because a connector reads the files that are already there.
+    assignLocations(Stream.ofNullable(spec.location()).toList());
+    assignLocations(TableRecord.listDirectories(spec.properties()));
+    Transaction transaction = beginCreate(spec);
+    assignLocations(transaction.listNewDirectories());
+    return prepareWrite(plan, transaction);
+  }
+
+  private void assignLocations(List<String> directories) {
+    context.getAuthorizer().assignLocations(getTargetName(), directories);
+  }
+
+  private Transaction beginCreate(TableSpec spec) {
     String name = getTargetName();
     // Only Willow understands the options of an attached table.
     if (context.findCatalog(name) instanceof ExternalCatalog catalog
         && !(isInDefaultCatalog(name) && spec.format().equals(FileConnector.ATTACHED_FORMAT))) {
-      return prepareWrite(plan, catalog.beginCreate(name, spec, hasEntry(name), context.getJob()));
+      return catalog.beginCreate(name, spec, hasEntry(name), context.getJob());
     }
     TableRecord replaced =
         request.tables().get(name) instanceof TableVersion table
             ? table.definition().findRecord()
             : null;
-    return prepareWrite(
-        plan,
-        context.getCatalogs().findConnector(spec) instanceof Connector connector
-            ? connector.beginCreate(name, spec, hasEntry(name), replaced, context.getJob())
-            : ManagedTable.beginCreate(spec));
+    return context.getCatalogs().findConnector(spec) instanceof Connector connector
+        ? connector.beginCreate(name, spec, hasEntry(name), replaced, context.getJob())
+        : ManagedTable.beginCreate(spec);
   }
 
   /** Drops a table or a view that exists. */
@@ -182,8 +195,40 @@ final class TableStatements {
         }
         return PreparedJob.ofChange(new CatalogChange.Rename(rename.name()));
       }
+      claimRenamedFiles(rename.name());
     }
+    assignLocations(listNewDirectories(change));
     return prepareWrite(NO_STAGES, context.getTable(getTargetName()).beginChange(change));
+  }
+
+  private static List<String> listNewDirectories(TableChange change) {
+    return switch (change) {
+      case TableChange.SetLocation(String location) -> List.of(location);
+      case TableChange.AddPartitions add ->
+          add.locations().values().stream().filter(location -> !location.isEmpty()).toList();
+      case TableChange.AlterProperties alter -> TableRecord.listDirectories(alter.updates());
+      case TableChange.AlterColumns alter -> listNewDirectories(alter.properties());
+      default -> List.of();
+    };
+  }
+
+  /**
+   * Until the job ends, its target's files may be known under neither name. A metastore also moves
+   * those of a managed table.
+   */
+  private void claimRenamedFiles(String newName) {
+    String name = getTargetName();
+    if (!context.getAuthorizer().needsClaims()
+        || !(context.findCatalog(name) instanceof ExternalCatalog catalog)) {
+      return;
+    }
+    context.getAuthorizer().claimLocations(context.getTable(name).listDirectories());
+    Map<String, ExternalEntry> entries = catalog.describeEntries(List.of(name, newName));
+    if (entries.get(name) instanceof ExternalEntry current
+        && current.locations().contains(current.managedLocation())
+        && entries.get(newName) instanceof ExternalEntry renamed) {
+      assignLocations(List.of(renamed.managedLocation()));
+    }
   }
 
   /**

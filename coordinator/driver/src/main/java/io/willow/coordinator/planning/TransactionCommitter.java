@@ -9,14 +9,18 @@ import io.willow.spi.ExternalTransaction;
 import java.io.IOException;
 import java.util.AbstractList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a connector's commit on a thread of its own. */
-record TransactionCommitter(ExternalTransaction transaction) implements Committer {
+record TransactionCommitter(
+    ExternalTransaction transaction, Function<String, Set<String>> directoryFinder)
+    implements Committer {
   private static final Logger LOG = LoggerFactory.getLogger(TransactionCommitter.class);
 
   /** Platform threads, since writing manifests would occupy the carrier of virtual threads. */
@@ -38,7 +42,7 @@ record TransactionCommitter(ExternalTransaction transaction) implements Committe
           }
         };
     return CompletableFuture.runAsync(
-        () -> transaction.commit(files, new BlockingCommitLog(log)), EXECUTOR);
+        () -> transaction.commit(files, new BlockingCommitLog(log, directoryFinder)), EXECUTOR);
   }
 
   @Override

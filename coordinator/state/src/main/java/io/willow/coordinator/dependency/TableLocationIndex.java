@@ -7,21 +7,27 @@ import java.util.Set;
 
 /** The resolved locations of tables. Not thread-safe. */
 public final class TableLocationIndex {
-  private final Map<String, List<LocationLock>> entriesByTable = new HashMap<>();
-  private final LocationIndex<LocationLock> index = new LocationIndex<>();
+  private final Map<String, List<LocationOwner>> entriesByTable = new HashMap<>();
+  private final LocationIndex<LocationOwner> index = new LocationIndex<>();
 
-  public void putTable(String table, List<String> locations) {
+  public void putTable(String table, List<LocationOwner> entries) {
     removeTable(table);
-    List<LocationLock> entries =
-        locations.stream().map(location -> new LocationLock(table, location, false)).toList();
     entriesByTable.put(table, entries);
-    entries.forEach(entry -> index.computeIfAbsent(entry, () -> entry));
+    entries.forEach(
+        entry -> index.computeIfAbsent(createKey(table, entry.location()), () -> entry));
   }
 
   public void removeTable(String table) {
-    if (entriesByTable.remove(table) instanceof List<LocationLock> entries) {
-      entries.forEach(index::remove);
-    }
+    listEntries(table).forEach(entry -> index.remove(createKey(table, entry.location())));
+    entriesByTable.remove(table);
+  }
+
+  public List<LocationOwner> listEntries(String table) {
+    return entriesByTable.getOrDefault(table, List.of());
+  }
+
+  public boolean hasTable(String table) {
+    return entriesByTable.containsKey(table);
   }
 
   public Set<String> listTables() {
@@ -29,7 +35,11 @@ public final class TableLocationIndex {
   }
 
   /** Returns the tables at, above and below {@code location}, which may be a pattern. */
-  public List<LocationLock> listOverlappingTables(String location) {
-    return index.findOverlapping(new LocationLock("", location, false), _ -> true);
+  public List<LocationOwner> listOverlappingTables(String location) {
+    return index.findOverlapping(createKey("", location), _ -> true);
+  }
+
+  private static LocationLock createKey(String table, String location) {
+    return new LocationLock(table, location, /* isWrite= */ false);
   }
 }

@@ -45,6 +45,10 @@ public record ExternalUse(
     return new ExternalUse(versions, outputDirectory, formerSchemas, accessChanges);
   }
 
+  public ExternalUse withTableVersions(Map<String, String> versions) {
+    return new ExternalUse(versions, outputDirectory, formerSchemas, accessChanges);
+  }
+
   public ExternalUse markPlannedQuery() {
     Map<String, String> versions = new TreeMap<>(tableVersions);
     versions.put(PLANNED_QUERY, "");

@@ -1,7 +1,7 @@
 package io.willow.coordinator.state;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.willow.coordinator.dependency.LocationLock;
+import io.willow.coordinator.dependency.LocationOwner;
 import io.willow.coordinator.dependency.TableLocationIndex;
 import io.willow.spi.TableRecord;
 import java.util.HashMap;
@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +32,10 @@ public final class TableLocations {
   @GuardedBy("queueLock")
   private @Nullable Set<String> externalChanges;
 
+  /** They stay here until they are indexed, so a lookup that fails is continued by the next. */
+  @GuardedBy("this")
+  private final Map<String, Optional<TableRecord>> pendingRecords = new HashMap<>();
+
   @GuardedBy("this")
   private final TableLocationIndex index = new TableLocationIndex();
 
@@ -49,16 +53,19 @@ public final class TableLocations {
   /**
    * Returns the tables at, above and below the resolved {@code location}, which may be a pattern.
    *
-   * @param resolver returns the resolved locations of a table, and does not throw
+   * @param resolver returns the resolved locations of a table from its name and record
    */
-  public synchronized List<LocationLock> listOverlappingTables(
-      String location, Function<TableRecord, List<String>> resolver) {
-    for (Map.Entry<String, Optional<TableRecord>> entry : takeQueuedRecords().entrySet()) {
-      if (entry.getValue().orElse(null) instanceof TableRecord record) {
-        index.putTable(entry.getKey(), resolver.apply(record));
+  public synchronized List<LocationOwner> listOverlappingTables(
+      String location, BiFunction<String, TableRecord, List<LocationOwner>> resolver) {
+    pendingRecords.putAll(takeQueuedRecords());
+    for (String table : List.copyOf(pendingRecords.keySet())) {
+      if (pendingRecords.getOrDefault(table, Optional.empty()).orElse(null)
+          instanceof TableRecord record) {
+        index.putTable(table, resolver.apply(table, record));
       } else {
-        index.removeTable(entry.getKey());
+        index.removeTable(table);
       }
+      pendingRecords.remove(table);
     }
     return index.listOverlappingTables(location);
   }

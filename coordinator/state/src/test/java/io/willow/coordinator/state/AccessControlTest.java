@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
 import io.willow.columnar.Schema;
-import io.willow.coordinator.dependency.LocationLock;
+import io.willow.coordinator.dependency.LocationOwner;
 import io.willow.coordinator.runtime.StateCodec;
 import io.willow.spi.TableRecord;
 import io.willow.sql.access.AccessChange;
@@ -91,9 +91,14 @@ class AccessControlTest {
     return state
         .getAccessState()
         .locations()
-        .listOverlappingTables(path, record -> List.copyOf(record.properties().values()))
+        .listOverlappingTables(
+            path,
+            (table, record) ->
+                record.properties().values().stream()
+                    .map(location -> new LocationOwner(Securable.ofTable(table), location, ""))
+                    .toList())
         .stream()
-        .map(LocationLock::name)
+        .map(owner -> owner.securable().name())
         .toList();
   }
 

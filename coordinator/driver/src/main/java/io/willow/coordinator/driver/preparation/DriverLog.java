@@ -3,6 +3,7 @@ package io.willow.coordinator.driver.preparation;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.WillowException;
+import io.willow.coordinator.access.LocationClaim;
 import io.willow.coordinator.dependency.AccessSet;
 import io.willow.coordinator.dependency.AccessSet.Conflict;
 import io.willow.coordinator.dependency.LocationLock;
@@ -10,6 +11,7 @@ import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.TableVersion;
@@ -91,6 +93,33 @@ public final class DriverLog {
     return propose(
         new Command.Barrier(),
         () -> Optional.ofNullable(job.spec().target()).map(state.getCatalog()::findRecord));
+  }
+
+  /** See {@link JobPreparer.LocationClaimer}. */
+  CompletableFuture<List<LocationClaim>> claimLocations(List<String> locations) {
+    return CompletableFuture.supplyAsync(() -> createClaimCommand(locations), loop)
+        .thenCompose(
+            command ->
+                propose(
+                    command,
+                    () ->
+                        state.getJobs().listRunningJobs().stream()
+                            .filter(other -> other.id() != job.id())
+                            .flatMap(LocationClaim::streamClaims)
+                            .toList()));
+  }
+
+  /** Keeps what an earlier driver has logged, except for its listings, which may be too large. */
+  private Command createClaimCommand(List<String> locations) {
+    if (isCurrentDriver()) {
+      ExternalUse logged =
+          requireNonNull(state.getJobs().getJob(job.id()).execution()).externalUse();
+      ExternalUse use = LocationClaim.addClaims(logged, locations);
+      if (!use.equals(logged)) {
+        return new Command.SetExternalUse(job.id(), epoch, use.withListings(""));
+      }
+    }
+    return new Command.Barrier();
   }
 
   public CompletableFuture<List<Job>> listCommittingJobs() {
@@ -303,7 +332,10 @@ public final class DriverLog {
       return false;
     }
     Collection<String> versions =
-        requireNonNull(other.execution()).externalUse().tableVersions().values();
+        requireNonNull(other.execution()).externalUse().tableVersions().entrySet().stream()
+            .filter(version -> !LocationClaim.isClaimKey(version.getKey()))
+            .map(Map.Entry::getValue)
+            .toList();
     String catalogPrefix = target.substring(0, target.indexOf('.') + 1);
     // Until a job is planned, any of its names in that catalog may be a former one of the table.
     return versions.isEmpty()

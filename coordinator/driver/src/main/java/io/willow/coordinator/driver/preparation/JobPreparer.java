@@ -1,6 +1,7 @@
 package io.willow.coordinator.driver.preparation;
 
 import io.willow.columnar.Schema;
+import io.willow.coordinator.access.LocationClaim;
 import io.willow.coordinator.state.AccessState;
 import io.willow.coordinator.state.Database;
 import io.willow.coordinator.state.Job;
@@ -8,6 +9,7 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,8 @@ public interface JobPreparer {
       long statementStartMillis,
       Map<String, Schema> formerSchemas,
       Map<String, Database> databases,
-      AccessState access) {
+      AccessState access,
+      LocationClaimer claimer) {
     /** For a job of the administrator that does not list the catalog. */
     public Request(
         Job job,
@@ -47,8 +50,19 @@ public interface JobPreparer {
           statementStartMillis,
           formerSchemas,
           Map.of(),
-          AccessState.EMPTY);
+          AccessState.EMPTY,
+          LocationClaimer.UNLOGGED);
     }
+  }
+
+  /** Callable from any thread. */
+  @FunctionalInterface
+  interface LocationClaimer {
+    /** For a job that is planned, but never runs. */
+    LocationClaimer UNLOGGED = _ -> CompletableFuture.completedFuture(List.of());
+
+    /** Logs the job's claims of {@code locations}, and then returns those of the other jobs. */
+    CompletableFuture<List<LocationClaim>> claimLocations(List<String> locations);
   }
 
   /** No worker with a copy of an input file is reachable now. The driver tries again later. */

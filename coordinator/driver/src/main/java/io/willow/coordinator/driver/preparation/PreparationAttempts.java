@@ -2,6 +2,7 @@ package io.willow.coordinator.driver.preparation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.coordinator.access.LocationClaim;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.ClusterState;
@@ -38,11 +39,18 @@ public final class PreparationAttempts {
   private final WorkerRegistry workers;
   private final JobPreparer preparer;
   private final Job job;
+  private final DriverLog log;
   private int readFailureCount;
   private @Nullable CompletableFuture<PreparedJob> attempt;
 
   public PreparationAttempts(
-      EventLoop loop, ClusterState state, WorkerRegistry workers, JobPreparer preparer, Job job) {
+      EventLoop loop,
+      ClusterState state,
+      WorkerRegistry workers,
+      JobPreparer preparer,
+      Job job,
+      DriverLog log) {
+    this.log = log;
     this.loop = loop;
     this.state = state;
     this.workers = workers;
@@ -64,6 +72,8 @@ public final class PreparationAttempts {
     Members members = state.getMembers();
     long minPoolBytes =
         members.getWorkers().stream().mapToLong(worker -> worker.poolBytes()).min().orElse(0);
+    // Frees the planner's thread if the driver ends before the log has applied the claims.
+    CompletableFuture<List<LocationClaim>> ended = new CompletableFuture<>();
     attempt =
         preparer.prepareJob(
             new JobPreparer.Request(
@@ -75,10 +85,12 @@ public final class PreparationAttempts {
                 findStatementStartMillis(),
                 state.getJobs().getFormerSchemas().getSchemas(),
                 listsCatalog ? state.getCatalog().listDatabases() : Map.of(),
-                state.getAccessState()));
+                state.getAccessState(),
+                locations -> log.claimLocations(locations).applyToEither(ended, claims -> claims)));
     var _ =
         attempt.whenComplete(
             (result, failure) -> {
+              ended.cancel(/* mayInterruptIfRunning= */ false);
               if (failure == null) {
                 loop.execute(() -> onSuccess.accept(result));
               } else {

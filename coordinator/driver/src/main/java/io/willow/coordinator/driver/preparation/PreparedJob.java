@@ -1,6 +1,7 @@
 package io.willow.coordinator.driver.preparation;
 
 import io.willow.columnar.Schema;
+import io.willow.coordinator.access.LocationClaim;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.ExternalUse;
 import io.willow.plan.node.FallbackTrigger;
@@ -64,6 +65,11 @@ public record PreparedJob(
             externalUse.outputDirectory(),
             externalUse.formerSchemas(),
             changes));
+  }
+
+  /** See {@link LocationClaim}. */
+  public PreparedJob withClaims(List<String> locations) {
+    return withExternalUse(LocationClaim.addClaims(externalUse, locations));
   }
 
   private PreparedJob withExternalUse(ExternalUse use) {

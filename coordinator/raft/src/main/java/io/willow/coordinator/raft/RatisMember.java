@@ -130,6 +130,9 @@ final class RatisMember implements AutoCloseable {
   private volatile boolean isLogStalled;
   private volatile boolean isCandidacyDeferred;
 
+  /** A leader has handed over to this member, so the first election is past. */
+  private volatile boolean isSuccessor;
+
   /** Null while a leader was known at the last check. */
   private volatile @Nullable Long leaderLostAtNanos = System.nanoTime();
 
@@ -444,7 +447,8 @@ final class RatisMember implements AutoCloseable {
       throw new IOException("The log of " + options.nodeId() + " is stalled");
     }
     if (request.kind() == RaftRequest.Kind.REQUEST_VOTE) {
-      if (!options.nodeId().equals(options.memberIds().getFirst())
+      if (!isSuccessor
+          && !options.nodeId().equals(options.memberIds().getFirst())
           && System.nanoTime() - rejoinedAtNanos < FIRST_MEMBER_HEAD_START.toNanos()) {
         throw new IOException(options.nodeId() + " leaves the first election to the first member");
       }
@@ -528,10 +532,12 @@ final class RatisMember implements AutoCloseable {
         yield extendLog(
             List.of(configuration), () -> server.installSnapshot(install).toByteArray());
       }
-      case START_ELECTION ->
-          server
-              .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload))
-              .toByteArray();
+      case START_ELECTION -> {
+        isSuccessor = true;
+        yield server
+            .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload))
+            .toByteArray();
+      }
       case GET_STATUS -> {
         StatusExchange.Request caller = StatusExchange.Request.decode(payload);
         long previous = peerIncarnations.recordRequest(caller.nodeId(), caller.incarnation());

@@ -213,8 +213,10 @@ class RaftNodeTest {
         .allMatch(member -> member.state().values.equals(Set.of("first", "second", "third")));
   }
 
-  @Test
-  void replacedMembersDoNoHarmAndAnOldDiskFindsTheNewOnes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedMembersDoNoHarmAndAnOldDiskFindsTheNewOnes(boolean missesLastMember)
+      throws Exception {
     startAllMembers();
     for (int index = 0; index < 12; index++) {
       commitValue(ATTACHED_PREFIX + index, 400_000);
@@ -225,9 +227,15 @@ class RaftNodeTest {
     joinMember("d", "a", "b", "c", "d");
     stopMember("b");
     setVoters("a", "c", "d");
-    joinMember("e", "a", "c", "d", "e");
-    commitValue("with-all-new-members", 0);
-    stopMember("c");
+    if (missesLastMember) {
+      commitValue("before-removal", 0);
+      stopMember("c");
+      joinMember("e", "a", "c", "d", "e");
+    } else {
+      joinMember("e", "a", "c", "d", "e");
+      commitValue("before-removal", 0);
+      stopMember("c");
+    }
     setVoters("a", "d", "e");
     commitValue("after-replacement", 0);
     assertThat(members.values()).allMatch(member -> member.state().values.size() == 14);
@@ -241,7 +249,7 @@ class RaftNodeTest {
     waitUntil(
         () ->
             String.valueOf(oldNode.getRejoinWaitReason())
-                .contains("d does not answer, e does not answer"));
+                .contains("d does not answer" + (missesLastMember ? "." : ", e does not answer")));
     assertThat(members.values()).allMatch(member -> member.node().getLeaderId() == null);
     startMember("d", "d");
     startMember("e", "e");
@@ -1090,6 +1098,36 @@ class RaftNodeTest {
       assertThat(electionRequestTargetIds).isSubsetOf(namedIds);
     }
     assertThat(electionRequestTargetIds).isNotEmpty();
+  }
+
+  /** A failed election of the successor would let the third member win. */
+  @Test
+  void successorRequestsVotesInTheNextTermDuringTheFirstMembersHeadStart() throws Exception {
+    onlyCandidateId = "a";
+    startAllMembers();
+    commitValue("first", 0);
+    Set<Long> requestedTerms = ConcurrentHashMap.newKeySet();
+    isDropped =
+        (_, request) -> {
+          if (request.kind() == RaftRequest.Kind.REQUEST_VOTE) {
+            RequestVoteRequestProto vote =
+                assertDoesNotThrow(() -> RequestVoteRequestProto.parseFrom(request.payload()));
+            if (!vote.getPreVote()) {
+              requestedTerms.add(vote.getCandidateTerm());
+            }
+          }
+          return false;
+        };
+    onlyCandidateId = "b";
+    RaftNode successor = members.get("b").node();
+    long term = getStatus(successor).term();
+    waitUntil(
+        () -> {
+          members.get("a").node().transferLeadership("b");
+          return "b".equals(successor.getLeaderId());
+        });
+
+    assertThat(requestedTerms).contains(term + 1);
   }
 
   private void startSingleMember(Path disk, RaftNode.StartMode startMode) throws IOException {

@@ -55,6 +55,17 @@ record AttachedBlobs(AttachmentStore attachments) implements BlobReader {
   }
 
   @Override
+  public byte[] readBlob(String id) throws IOException {
+    repairBlob(id);
+    return Files.readAllBytes(attachments.getPath(id));
+  }
+
+  @Override
+  public void repairBlob(String id) throws IOException {
+    attachments.repairFile(id);
+  }
+
+  @Override
   public byte[] readRange(String id, int offset, int maxLength) throws IOException {
     try (InputStream input = Files.newInputStream(attachments.getPath(id))) {
       input.skipNBytes(offset);

@@ -22,7 +22,9 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +46,7 @@ public final class AttachmentStore {
   private final Path mirrorDirectory;
 
   private volatile boolean isMirrored;
+  private volatile Function<String, byte @Nullable []> peerSource = _ -> null;
 
   /** The files of the latest loaded or encoded snapshot. */
   @GuardedBy("this")
@@ -73,6 +76,11 @@ public final class AttachmentStore {
 
   void setMirrored(boolean isMirrored) {
     this.isMirrored = isMirrored;
+  }
+
+  /** {@code peerSource} returns the verified content of a file, or null, and may block. */
+  void setPeerSource(Function<String, byte @Nullable []> peerSource) {
+    this.peerSource = peerSource;
   }
 
   boolean isMirrored() {
@@ -233,7 +241,7 @@ public final class AttachmentStore {
     return syncedIds.contains(id);
   }
 
-  /** Replaces each damaged or missing copy of the file, or throws. */
+  /** Replaces each damaged or missing copy of the file from the mirror or a peer, or throws. */
   public void repairFile(String id) throws IOException {
     repairCopies(id, isMirrored);
   }
@@ -241,10 +249,16 @@ public final class AttachmentStore {
   private void repairCopies(String id, boolean hasMirror) throws IOException {
     if (isDamaged(directory, id)) {
       LOG.warn("{} is missing or corrupt", getPath(id));
-      if (isDamaged(mirrorDirectory, id)) {
+      if (!isDamaged(mirrorDirectory, id)) {
+        restoreFile(mirrorDirectory.resolve(id), directory);
+      } else if (peerSource.apply(id) instanceof byte[] content) {
+        synchronized (this) {
+          replaceFile(directory, id, content);
+          syncDirectory(directory, List.of(id));
+        }
+      } else {
         throw new IOException(getPath(id) + " is missing or corrupt, and has no intact copy");
       }
-      restoreFile(mirrorDirectory.resolve(id), directory);
     } else if (hasMirror && isDamaged(mirrorDirectory, id)) {
       restoreFile(getPath(id), mirrorDirectory);
     }

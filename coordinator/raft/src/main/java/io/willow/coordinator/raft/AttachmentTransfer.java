@@ -2,13 +2,17 @@ package io.willow.coordinator.raft;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.List;
 
-/** Gives a follower the attachments of a snapshot, before Ratis sends the snapshot itself. */
+/**
+ * Gives a follower the attachments of a snapshot, before Ratis sends the snapshot itself, and any
+ * member the replacement of a damaged one.
+ */
 record AttachmentTransfer(AttachmentStore store, PeerTransport transport) {
   /** The follower reads and syncs this many files within the timeout of one call. */
   private static final int IDS_PER_CALL = 4;
@@ -32,6 +36,7 @@ record AttachmentTransfer(AttachmentStore store, PeerTransport transport) {
   }
 
   private void sendFile(String peerId, String id) throws IOException {
+    store.repairFile(id);
     try (InputStream input = Files.newInputStream(store.getPath(id))) {
       for (long offset = 0; ; offset += PART_BYTES) {
         byte[] content = input.readNBytes(PART_BYTES);
@@ -42,6 +47,32 @@ record AttachmentTransfer(AttachmentStore store, PeerTransport transport) {
           return;
         }
       }
+    }
+  }
+
+  /** Throws unless the content that {@code peerId} returns matches {@code id}. */
+  byte[] fetchFile(String peerId, String id) throws IOException {
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    byte[] part;
+    do {
+      ByteBuffer request = ByteBuffer.allocate(ID_LENGTH + Long.BYTES);
+      request.put(id.getBytes(US_ASCII)).putLong(content.size());
+      part =
+          transport.call(peerId, new RaftRequest(RaftRequest.Kind.GET_ATTACHMENT, request.array()));
+      content.writeBytes(part);
+    } while (part.length == PART_BYTES);
+    byte[] bytes = content.toByteArray();
+    if (!AttachmentStore.computeId(bytes).equals(id)) {
+      throw new IOException("its copy is corrupt too");
+    }
+    return bytes;
+  }
+
+  byte[] readPart(byte[] payload) throws IOException {
+    try (InputStream input =
+        Files.newInputStream(store.getPath(new String(payload, 0, ID_LENGTH, US_ASCII)))) {
+      input.skipNBytes(ByteBuffer.wrap(payload).getLong(ID_LENGTH));
+      return input.readNBytes(PART_BYTES);
     }
   }
 

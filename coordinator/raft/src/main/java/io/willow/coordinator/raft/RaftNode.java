@@ -156,6 +156,7 @@ public final class RaftNode implements AutoCloseable {
     if (closed.getCount() == 0) {
       throw new IOException(options.nodeId() + " is closed");
     }
+    attachments.setPeerSource(id -> member.fetchAttachment(id));
     member.start();
     supervisor.start();
     scrubber.start();

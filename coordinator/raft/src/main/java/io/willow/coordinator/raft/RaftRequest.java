@@ -19,6 +19,9 @@ public record RaftRequest(Kind kind, byte[] payload) {
     PUT_ATTACHMENT,
     /** Has the id of a voter that the peer does not list; see {@link RollbackDetector}. */
     @Since(9)
-    ANNOUNCE_VOTER
+    ANNOUNCE_VOTER,
+    /** Asks for a part of an attachment whose local copy is damaged. */
+    @Since(9)
+    GET_ATTACHMENT
   }
 }

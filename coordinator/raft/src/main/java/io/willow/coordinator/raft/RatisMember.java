@@ -422,6 +422,20 @@ final class RatisMember implements AutoCloseable {
         : new Voters(Set.copyOf(options.memberIds()), Set.of());
   }
 
+  /** Returns the verified content of the attachment {@code id} from any voter, or null. */
+  byte @Nullable [] fetchAttachment(String id) {
+    for (String peerId : getVoters().getAllIds()) {
+      try {
+        if (!peerId.equals(options.nodeId())) {
+          return attachmentTransfer.fetchFile(peerId, id);
+        }
+      } catch (IOException e) {
+        LOG.warn("Cannot get the attachment {} from {}: {}", id, peerId, e.toString());
+      }
+    }
+    return null;
+  }
+
   @Nullable Set<String> findVoterIds() {
     return division instanceof RaftServer.Division current
         ? voterChanger.findVoterIds(current)
@@ -550,6 +564,7 @@ final class RatisMember implements AutoCloseable {
         yield new byte[0];
       }
       case RESERVE_ATTACHMENTS -> attachmentTransfer.handleReservation(payload);
+      case GET_ATTACHMENT -> attachmentTransfer.readPart(payload);
       case PUT_ATTACHMENT -> {
         attachmentTransfer.handlePart(payload);
         yield new byte[0];

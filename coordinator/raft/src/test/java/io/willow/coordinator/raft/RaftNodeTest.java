@@ -1291,6 +1291,21 @@ class RaftNodeTest {
   }
 
   @Test
+  void runningMemberReplacesADamagedAttachmentFromAPeerWithAnIntactCopy() throws Exception {
+    startAllMembers();
+    byte[] content = encodeValue(ATTACHED_PREFIX + "large", 3 << 20);
+    commitValue(ATTACHED_PREFIX + "large", 3 << 20);
+    String id = AttachmentStore.computeId(content);
+    for (String memberId : List.of("a", "b")) {
+      Files.writeString(members.get(memberId).state().attachments.getPath(id), "corrupt");
+    }
+    AttachmentStore attachments = members.get("a").state().attachments;
+    attachments.repairFile(id);
+
+    assertThat(attachments.getPath(id)).hasBinaryContent(content);
+  }
+
+  @Test
   void memberStopsIfTheAttachmentsOfItsStateAreErased() throws Exception {
     startAllMembers();
     commitAttachedValues(3);

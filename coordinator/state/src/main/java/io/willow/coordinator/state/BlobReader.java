@@ -33,6 +33,9 @@ public interface BlobReader {
   /** Decodes the concatenation of the blobs {@code ids}. */
   ClusterState.Snapshot readSnapshot(List<String> ids) throws IOException;
 
+  /** Replaces the blob's file if it is damaged. Call before a failed range is read again. */
+  default void repairBlob(String id) throws IOException {}
+
   default byte[] readBlob(String id) throws IOException {
     return readRange(id, 0, LogEntry.MAX_COMMAND_BYTES);
   }

@@ -201,6 +201,15 @@ public record JobSpec(
     }
 
     public Sql readSql(BlobReader reader) throws IOException {
+      try {
+        return inflateSql(reader);
+      } catch (IOException damaged) {
+        reader.repairBlob(blobId);
+        return inflateSql(reader);
+      }
+    }
+
+    private Sql inflateSql(BlobReader reader) throws IOException {
       try (InputStream text =
           new InflaterInputStream(
               new ByteArrayInputStream(reader.readRange(blobId, offset, length)))) {

@@ -35,7 +35,8 @@ public record StatementSummary(
     @Nullable Overwrite overwrite,
     TargetFiles targetFiles,
     Map<String, String> impliedInputs,
-    boolean isRefresh) {
+    boolean isRefresh,
+    OrderingNames ordering) {
   /**
    * What the text says about the partitions that an overwrite replaces.
    *
@@ -62,7 +63,8 @@ public record StatementSummary(
         null,
         targetFiles,
         Map.of(),
-        false);
+        false,
+        new OrderingNames(List.of(), List.of(), !targetFiles.locations().isEmpty()));
   }
 
   /** Returns the summary without the inputs that are implied only by names that {@code isTable}. */
@@ -86,7 +88,8 @@ public record StatementSummary(
         overwrite,
         targetFiles,
         Map.of(),
-        isRefresh);
+        isRefresh,
+        ordering);
   }
 
   /** The input of a statement that lists the catalog. No table can have this name. */

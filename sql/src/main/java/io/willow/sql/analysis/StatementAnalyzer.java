@@ -55,7 +55,8 @@ public final class StatementAnalyzer {
         statement.query() instanceof QueryNode query
             ? session.wrapQuery(query).findImpliedTables()
             : Map.of(),
-        isRefresh(statement));
+        isRefresh(statement),
+        OrderingRules.findNames(statement, findTargetFiles(statement)));
   }
 
   /** A table with the name of a database's target would get that target's locks. */
@@ -103,11 +104,13 @@ public final class StatementAnalyzer {
               session.wrapQuery(change.operands()).listTableNames(), List.of(change.target()));
       case Statement.CreateFunction create ->
           session.getParser().parseView(create.text()).listTableNames();
-      // A GRANT follows the job that creates its table.
+      // A GRANT follows the job that creates its table. A REVOKE only looks for the table.
       case Statement.ChangeAccess(_, Securable table, List<AccessChange> changes)
-          when table.kind() == Securable.Kind.TABLE
-              && changes.getFirst() instanceof AccessChange.AddGrant ->
-          List.of(table.name());
+          when table.kind() == Securable.Kind.TABLE ->
+          List.of(
+              changes.getFirst() instanceof AccessChange.AddGrant
+                  ? table.name()
+                  : StatementSummary.CATALOG_LISTING);
       case Statement.DescribeFunction describe ->
           List.of(FunctionNames.resolveName(describe.name(), session.getTableScope()));
       case Statement.InspectCatalog _, Statement.ShowFunctions _, Statement.DropDatabase _ ->

@@ -134,7 +134,8 @@ final class JobNode extends DependencyGraph.Vertex<JobNode> {
             summary.writeScope(),
             summary.newName(),
             Stream.concat(locationLocks.stream(), coveringLocks.stream()).toList(),
-            summary.keepsRows() || mayOverwriteDynamically),
+            summary.keepsRows() || mayOverwriteDynamically,
+            summary.ordering()),
         new JobSpec.Origin(file.key(), statementHash, 0));
   }
 

@@ -293,7 +293,8 @@ public final class JobOrdering {
         summary.writeScope(),
         summary.newName(),
         List.of(),
-        summary.keepsRows());
+        summary.keepsRows(),
+        summary.ordering());
   }
 
   /** Returns the names whose size {@link #createSpecs} asks for. */

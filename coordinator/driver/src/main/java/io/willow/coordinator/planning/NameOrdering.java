@@ -3,9 +3,11 @@ package io.willow.coordinator.planning;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.spi.RowScope;
 import io.willow.sql.DatabaseTargets;
+import io.willow.sql.OrderingNames;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -32,9 +34,13 @@ final class NameOrdering {
     Map<String, NavigableMap<Integer, JobNode>> writersByTable = new HashMap<>();
     Map<String, List<String>> latestViewInputs = new HashMap<>(earlierViewInputs);
     Set<JobNode> ownRefreshes = findOwnRefreshes(nodes);
+    Map<String, NavigableMap<Integer, JobNode>> refreshesByTable = new HashMap<>();
     for (JobNode node : nodes) {
+      if (node.summary.isRefresh() && !ownRefreshes.contains(node)) {
+        refreshesByTable.computeIfAbsent(node.name, _ -> new TreeMap<>()).put(node.index, node);
+      }
       for (String target :
-          ownRefreshes.contains(node)
+          node.summary.isRefresh()
               ? List.<String>of()
               : listWrittenNames(node, earlierViewInputs.keySet())) {
         NavigableMap<Integer, JobNode> writers =
@@ -65,6 +71,11 @@ final class NameOrdering {
         addReader(refresh, refresh.name, writers);
       }
     }
+    refreshesByTable.forEach(
+        (table, refreshes) ->
+            addRefreshes(
+                refreshes, writersByTable.getOrDefault(table, Collections.emptyNavigableMap())));
+    addNameHolders(nodes);
     for (JobNode reader : nodes) {
       JobSpec expanded =
           reader
@@ -81,6 +92,12 @@ final class NameOrdering {
                           : earlierViewInputs.getOrDefault(name, List.of()));
       for (String input : expanded.inputs()) {
         NavigableMap<Integer, JobNode> writers = writersByTable.get(input);
+        if (refreshesByTable.get(input) instanceof NavigableMap<Integer, JobNode> refreshes) {
+          reader.optionalWriters.add(
+              writers != null && keepsPosition(reader, writers)
+                  ? refreshes.headMap(reader.index, false)
+                  : refreshes);
+        }
         if (writers != null
             && !writers.containsKey(reader.index)
             && mayWriteRows(writers.values(), definitions.findReadScope(expanded, input))) {
@@ -92,6 +109,36 @@ final class NameOrdering {
             reader.redefinedInputs.add(input);
           }
         }
+      }
+    }
+  }
+
+  /**
+   * A refresh writes no row, so it neither keeps a reader before the writers nor closes a cycle. It
+   * keeps its position among them where it can.
+   */
+  private static void addRefreshes(
+      NavigableMap<Integer, JobNode> refreshes, NavigableMap<Integer, JobNode> writers) {
+    for (JobNode refresh : refreshes.values()) {
+      refresh.optionalWriters.add(writers.headMap(refresh.index, false));
+      refresh.optionalWriters.add(refreshes.headMap(refresh.index, false));
+    }
+    writers
+        .values()
+        .forEach(writer -> writer.optionalWriters.add(refreshes.headMap(writer.index, false)));
+  }
+
+  /** Keeps the listed order of the jobs that share an {@link OrderingNames ordering name}. */
+  private static void addNameHolders(List<JobNode> nodes) {
+    Map<String, NavigableMap<Integer, JobNode>> holdersByName = new HashMap<>();
+    for (JobNode node : nodes) {
+      for (String name : node.summary.ordering().awaited()) {
+        if (holdersByName.get(name) instanceof NavigableMap<Integer, JobNode> holders) {
+          node.optionalWriters.add(holders.headMap(node.index, false));
+        }
+      }
+      for (String name : node.summary.ordering().held()) {
+        holdersByName.computeIfAbsent(name, _ -> new TreeMap<>()).put(node.index, node);
       }
     }
   }

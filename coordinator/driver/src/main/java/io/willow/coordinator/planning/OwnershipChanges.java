@@ -5,6 +5,7 @@ import io.willow.spi.TableChange;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.access.AccessChange;
 import io.willow.sql.access.Grant;
+import io.willow.sql.access.Privilege;
 import io.willow.sql.access.Securable;
 import io.willow.sql.session.CacheOwner;
 import java.util.List;
@@ -27,7 +28,9 @@ record OwnershipChanges(SnapshotContext context, TableStatements statements, Str
       case PlannedStatement.CreateDatabase create
           when !isAdministrator() && !context.getCatalogs().hasExternalDatabase(create.name()) ->
           List.of(new AccessChange.Create(Securable.ofDatabase(create.name())));
-      case PlannedStatement.DropDatabase(String name) when context.hasDatabase(name) ->
+      // Anyone who could create a missing database may drop it, but that must not erase its grants.
+      case PlannedStatement.DropDatabase(String name)
+          when context.hasDatabase(name) || isOwner(Securable.ofDatabase(name)) ->
           List.of(new AccessChange.Drop(Securable.ofDatabase(name)));
       default -> List.of();
     };
@@ -48,6 +51,10 @@ record OwnershipChanges(SnapshotContext context, TableStatements statements, Str
         ? List.of(creation)
         : List.of(
             creation, new AccessChange.AddGrant(Grant.createBinding(table, context.getJob().id())));
+  }
+
+  private boolean isOwner(Securable securable) {
+    return context.getAuthorizer().getPrivileges().hasPrivilege(Privilege.OWNERSHIP, securable);
   }
 
   private boolean isAdministrator() {

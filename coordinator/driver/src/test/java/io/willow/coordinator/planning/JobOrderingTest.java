@@ -340,6 +340,45 @@ class JobOrderingTest {
         .containsSubsequence(directory, table);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MSCK REPAIR TABLE t | CREATE TABLE r AS TABLE t | INSERT INTO t SELECT 1",
+        "MSCK REPAIR TABLE t; CREATE TABLE r AS TABLE stored_view | INSERT INTO t SELECT 1",
+        "CREATE TABLE r AS TABLE t; MSCK REPAIR TABLE t | INSERT INTO t SELECT 1",
+        "ALTER TABLE t ADD PARTITION (p = 1) | CREATE TABLE r AS TABLE t | INSERT INTO t SELECT 1",
+        "CREATE TABLE a AS TABLE r; MSCK REPAIR TABLE t | MSCK REPAIR TABLE t; CREATE TABLE r AS TABLE t | INSERT INTO t SELECT 1"
+      })
+  void refreshKeepsNoReaderBeforeTheWriter(String files) {
+    assertThat(orderFiles(files.split("\\|")))
+        .allMatch(job -> job.statement() instanceof JobSpec.Sql)
+        .extracting(job -> job.describeStatement().strip().substring(0, 14))
+        .containsSubsequence("INSERT INTO t ", "CREATE TABLE r");
+  }
+
+  @Test
+  void readerFollowsTheRefreshesOfOtherFiles() {
+    assertThat(
+            orderFiles(
+                "CREATE TABLE r AS TABLE t",
+                "CREATE TABLE a AS TABLE b; ALTER TABLE t ADD PARTITION (p = 1)",
+                "ALTER TABLE t ADD PARTITION (p = 2)",
+                "CREATE TABLE b AS SELECT 1"))
+        .extracting(JobSpec::name)
+        .containsExactly("b", "a", "t", "t", "r");
+  }
+
+  @Test
+  void revocationFollowsTheDelayedRenameOfAnEarlierFile() {
+    assertThat(
+            orderFiles(
+                "CREATE TABLE a AS TABLE b; ALTER TABLE a RENAME TO t",
+                "REVOKE SELECT ON t FROM bob",
+                "CREATE TABLE b AS SELECT 1"))
+        .extracting(JobSpec::name)
+        .containsExactly("b", "a", "a", "$grants:t:table");
+  }
+
   private static List<JobSpec> orderFiles(String... scripts) {
     return orderJobs(List.of(scripts), index -> "file" + index);
   }

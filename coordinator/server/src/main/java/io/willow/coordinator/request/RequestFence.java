@@ -6,13 +6,17 @@ import io.willow.api.ApiException;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.FenceTable;
+import io.willow.coordinator.state.Identity;
 import io.willow.coordinator.state.RunRetention;
 import io.willow.coordinator.state.RunSpec;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Keeps one copy of a request from taking effect after its client has got an answer to another.
@@ -20,10 +24,15 @@ import java.util.function.Supplier;
  * <p>The copy's commands are conditional on two registers. One holds the outcome of its call id.
  * The other changes with each answered request for the same subject, and is read before the
  * connection is checked, which fences the copies of a client that sends no call id.
+ *
+ * <p>The registers of a run id exist once for the administrator and once for each user. A user
+ * writes only its own, so it cannot stop the submissions of another, and is stopped by both.
  */
 public final class RequestFence {
   private static final long APPLIED = 1;
   private static final long FAILED = 2;
+  private static final String SUBJECT_PREFIX = "subject/";
+  private static final String CANCELLATION_PREFIX = "cancellation/";
 
   /** A cancellation's value is its time, followed by this many random bits. */
   private static final int RANDOM_BIT_COUNT = 20;
@@ -32,50 +41,89 @@ public final class RequestFence {
   private final ClusterState state;
   private final FenceTable registers;
   private final Caller caller = Caller.getCurrent();
-  private final String subjectKey;
-  private final String cancellationKey;
   private final String callKey;
-  private long subjectVersion;
-  private long cancellationVersion;
 
-  /** The value of a cancellation that is older than the retention of ids, or else 0. */
-  private long expiredCancellation;
+  /** The shared registers come first, and those of the caller last. */
+  private final List<String> subjects;
+
+  private boolean isLimitedToUser;
+  private Map<String, Long> subjectVersions = Map.of();
+  private Map<String, Long> cancellationVersions = Map.of();
+
+  /** The values of the cancellations that are older than the retention of ids, and else 0. */
+  private Map<String, Long> expiredCancellations = Map.of();
 
   /** {@code subject} names what the request changes. */
   public RequestFence(EventLoopClient access, ClusterState state, String subject) {
+    this(access, state, List.of(subject));
+  }
+
+  private RequestFence(EventLoopClient access, ClusterState state, List<String> subjects) {
     this.access = access;
     this.state = state;
+    this.subjects = subjects;
     registers = state.getJobs().getFences();
-    subjectKey = "subject/" + subject;
-    cancellationKey = "cancellation/" + subject;
-    callKey = "call/" + requireNonNullElse(caller.callId(), UUID.randomUUID()) + "/" + subject;
+    callKey =
+        "call/"
+            + requireNonNullElse(caller.callId(), UUID.randomUUID())
+            + "/"
+            + subjects.getFirst();
   }
 
   public static RequestFence forRun(EventLoopClient access, ClusterState state, String runId) {
-    return new RequestFence(access, state, "run/" + runId);
+    Identity user = Caller.getUser();
+    String subject = "run/" + runId;
+    return new RequestFence(
+        access,
+        state,
+        user.isAdministrator()
+            ? List.of(subject)
+            : List.of(subject, "user/" + user.userName() + "/" + subject));
+  }
+
+  /** Returns whether the caller writes registers of its own, which needs feature level 9. */
+  public boolean isLimitedToUser() {
+    return isLimitedToUser;
+  }
+
+  private String getSubjectKey() {
+    return SUBJECT_PREFIX + (isLimitedToUser ? subjects.getLast() : subjects.getFirst());
+  }
+
+  private String getCancellationKey() {
+    return CANCELLATION_PREFIX + (isLimitedToUser ? subjects.getLast() : subjects.getFirst());
+  }
+
+  public boolean isApplied() {
+    return readRegister(callKey) == APPLIED;
   }
 
   /** Commits the commands that {@code decision} derives from the latest state, once per call. */
   public void applyOnce(Supplier<List<Command>> decision) {
+    applyOnce(decision, access::commit);
+  }
+
+  /** As above. The decision is repeated if {@code committer} adds a condition that fails. */
+  public void applyOnce(Supplier<List<Command>> decision, Consumer<Command> committer) {
     access.commit(new Command.Barrier());
-    while (readRegister(callKey) != APPLIED) {
+    while (!isApplied()) {
       readVersions();
       caller.checkConnected();
       try {
         List<Command> commands = decision.get();
         checkCallHasNotFailed();
         caller.checkConnected();
-        access.commit(
+        committer.accept(
             new Command.CompareAndSet(
-                Map.of(subjectKey, subjectVersion, callKey, 0L),
-                Map.of(subjectKey, createVersion(), callKey, APPLIED),
+                addCallCondition(subjectVersions),
+                Map.of(getSubjectKey(), createVersion(), callKey, APPLIED),
                 commands));
       } catch (ApiException e) {
         if (e.getKind() != ApiException.Kind.UNAVAILABLE && caller.callId() != null) {
           access.commit(
               new Command.CompareAndSet(Map.of(callKey, 0L), Map.of(callKey, FAILED), List.of()));
         }
-        if (readRegister(callKey) != APPLIED) {
+        if (!isApplied()) {
           throw e;
         }
       }
@@ -84,23 +132,43 @@ public final class RequestFence {
 
   /** Fixes what the guards expect. Versions from a lagging replica only make them stricter. */
   public void readVersions() {
-    long[] versions =
+    record Versions(
+        Map<String, Long> subjects, Map<String, Long> cancellations, long timeMillis, int level) {}
+    Versions versions =
         access.waitForValue(
             () ->
                 Optional.of(
-                    new long[] {
-                      registers.getValue(subjectKey),
-                      registers.getValue(cancellationKey),
-                      state.getLastEntryMillis()
-                    }));
-    subjectVersion = versions[0];
-    cancellationVersion = versions[1];
+                    new Versions(
+                        getValues(SUBJECT_PREFIX),
+                        getValues(CANCELLATION_PREFIX),
+                        state.getLastEntryMillis(),
+                        state.getMembers().getFeatureLevel())));
+    isLimitedToUser = subjects.size() > 1 && versions.level() >= 9;
+    subjectVersions = versions.subjects();
+    cancellationVersions = versions.cancellations();
+    Map<String, Long> expired = new HashMap<>(cancellationVersions);
     // Before feature level 8 the values were negative, and had no time.
-    long ageMillis = versions[2] - (cancellationVersion >> RANDOM_BIT_COUNT);
-    expiredCancellation =
-        cancellationVersion > 0 && ageMillis > RunRetention.CHOSEN_ID_RETENTION.toMillis()
-            ? cancellationVersion
-            : 0;
+    expired.replaceAll(
+        (_, version) ->
+            version > 0
+                    && versions.timeMillis() - (version >> RANDOM_BIT_COUNT)
+                        > RunRetention.CHOSEN_ID_RETENTION.toMillis()
+                ? version
+                : 0);
+    expiredCancellations = expired;
+  }
+
+  private Map<String, Long> getValues(String prefix) {
+    return subjects.stream()
+        .map(subject -> prefix + subject)
+        .collect(Collectors.toMap(key -> key, registers::getValue));
+  }
+
+  /** Returns {@code versions} with the condition that this call has no outcome yet. */
+  private Map<String, Long> addCallCondition(Map<String, Long> versions) {
+    Map<String, Long> expected = new HashMap<>(versions);
+    expected.put(callKey, 0L);
+    return expected;
   }
 
   /**
@@ -109,22 +177,23 @@ public final class RequestFence {
    */
   public Command guardSubmission(RunSpec run, Command submission) {
     caller.checkConnected();
-    return new Command.CompareAndSet(
-        run.hasResultSession()
-            ? Map.of(cancellationKey, cancellationVersion)
-            : Map.of(cancellationKey, expiredCancellation, subjectKey, subjectVersion, callKey, 0L),
-        Map.of(),
-        List.of(submission));
+    if (run.hasResultSession()) {
+      return new Command.CompareAndSet(cancellationVersions, Map.of(), List.of(submission));
+    }
+    Map<String, Long> expected = addCallCondition(subjectVersions);
+    expected.putAll(expiredCancellations);
+    return new Command.CompareAndSet(expected, Map.of(), List.of(submission));
   }
 
   /** Throws the reason why a guarded submission of {@code run} has no effect, if there is one. */
   public void checkGuard(RunSpec run) {
-    if (readRegister(cancellationKey)
-        != (run.hasResultSession() ? cancellationVersion : expiredCancellation)) {
+    if (!access
+        .callOnLoop(() -> getValues(CANCELLATION_PREFIX))
+        .equals(run.hasResultSession() ? cancellationVersions : expiredCancellations)) {
       throw new ApiException(ApiException.Kind.CONFLICT, JobErrors.CANCELLATION_REASON);
     }
     checkCallHasNotFailed();
-    if (readRegister(subjectKey) != subjectVersion) {
+    if (!access.callOnLoop(() -> getValues(SUBJECT_PREFIX)).equals(subjectVersions)) {
       throw new ApiException(
           ApiException.Kind.UNAVAILABLE,
           "Another request with the same id has ended meanwhile. Repeat this one");
@@ -134,7 +203,7 @@ public final class RequestFence {
   /** Returns a command after which no guarded submission has an effect. */
   public Command createCancellation() {
     return new Command.CompareAndSet(
-        Map.of(), Map.of(cancellationKey, createTimedVersion()), List.of());
+        Map.of(), Map.of(getCancellationKey(), createTimedVersion()), List.of());
   }
 
   /** Stops the guarded submissions that have read their versions, unless this call has ended. */
@@ -143,8 +212,8 @@ public final class RequestFence {
         new Command.CompareAndSet(
             Map.of(callKey, 0L),
             isFinal
-                ? Map.of(cancellationKey, createTimedVersion())
-                : Map.of(subjectKey, createVersion()),
+                ? Map.of(getCancellationKey(), createTimedVersion())
+                : Map.of(getSubjectKey(), createVersion()),
             List.of()));
   }
 
@@ -152,7 +221,7 @@ public final class RequestFence {
   public void recordFailure() {
     access.commit(
         new Command.CompareAndSet(
-            Map.of(), Map.of(subjectKey, createVersion(), callKey, FAILED), List.of()));
+            Map.of(), Map.of(getSubjectKey(), createVersion(), callKey, FAILED), List.of()));
   }
 
   private void checkCallHasNotFailed() {

@@ -130,11 +130,28 @@ public final class RequestDeduplicator {
     // The jobs are ordered against every job that was submitted before this request.
     return access
         .readLatest(lookup)
-        .or(
-            () -> {
-              access.commit(fence.guardSubmission(spec, sealer.createSeal(spec, 1, jobs.get())));
-              return access.callOnLoop(lookup);
-            });
+        .or(() -> commitInOrder(fence, spec, jobs, lookup, /* isSealed= */ true));
+  }
+
+  /** Orders the jobs again for as long as other submissions redefine their names meanwhile. */
+  private Optional<Run> commitInOrder(
+      RequestFence fence,
+      RunSpec spec,
+      Supplier<List<JobSpec>> jobs,
+      Supplier<Optional<Run>> lookup,
+      boolean isSealed) {
+    while (true) {
+      DefinitionFence definitions = new DefinitionFence(access, state);
+      List<JobSpec> ordered = definitions.addJobs(jobs.get());
+      Command submission =
+          isSealed ? sealer.createSeal(spec, 1, ordered) : new Command.SubmitRun(spec, ordered);
+      if (definitions.tryCommit(
+          fence.guardSubmission(spec, submission),
+          isSealed,
+          () -> access.callOnLoop(lookup).isPresent())) {
+        return access.callOnLoop(lookup);
+      }
+    }
   }
 
   /** Usually takes one log entry, which also admits a single job to a cluster with few others. */
@@ -144,11 +161,14 @@ public final class RequestDeduplicator {
       Supplier<List<JobSpec>> jobs,
       Supplier<Optional<Run>> lookup) {
     if (spec.hasResultSession()) {
-      access.commit(fence.guardSubmission(spec, new Command.SubmitRun(spec, jobs.get())));
+      // A query waits for no lock.
+      List<JobSpec> queries = jobs.get().stream().map(JobSpec::withoutOrdering).toList();
+      access.commit(fence.guardSubmission(spec, new Command.SubmitRun(spec, queries)));
       return access.callOnLoop(lookup);
     }
-    long nextJobId = access.callOnLoop(state.getJobs()::getNextJobId);
-    List<JobSpec> ordered = jobs.get();
+    DefinitionFence definitions = new DefinitionFence(access, state);
+    long nextJobId = definitions.getObservedNextJobId();
+    List<JobSpec> ordered = definitions.addJobs(jobs.get());
     Command submission =
         fence.guardSubmission(spec, new Command.TrySubmitRun(spec, ordered, nextJobId));
     access.commit(
@@ -160,14 +180,10 @@ public final class RequestDeduplicator {
                         instanceof Members.Coordinator leader
                 ? List.of(new Command.AdmitIfIdle(spec.id(), leader.sessionId(), maxIdleJobCount))
                 : List.of());
+    // The local state now has every job that was submitted before this request.
     return access
         .callOnLoop(lookup)
-        .or(
-            () -> {
-              // The local state now has every job that was submitted before this request.
-              access.commit(fence.guardSubmission(spec, new Command.SubmitRun(spec, jobs.get())));
-              return access.callOnLoop(lookup);
-            });
+        .or(() -> commitInOrder(fence, spec, jobs, lookup, /* isSealed= */ false));
   }
 
   /** Returns the run of an earlier copy, or nothing if a new run fits. Call on the event loop. */

@@ -30,9 +30,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Submits, retries and cancels runs of job files. */
 public final class RunSubmitter {
@@ -171,16 +173,18 @@ public final class RunSubmitter {
     }
   }
 
-  private record Attempt(int number, Command command) {}
+  private record Attempt(int number, Command command, DefinitionFence definitions) {}
 
-  private Attempt createAttempt(RunSpec spec, int number, PendingRun run, List<JobSpec> jobs) {
-    limits.checkTextFits(spec, jobs);
+  private Attempt createAttempt(
+      RunSpec spec, int number, PendingRun run, DefinitionFence fence, List<JobSpec> ordered) {
+    List<JobSpec> jobs = fence.addJobs(limits.checkTextFits(spec, ordered));
     if (run.isSealed() && !jobs.isEmpty()) {
-      return new Attempt(number, sealer.createSeal(spec, number, jobs));
+      return new Attempt(number, sealer.createSeal(spec, number, jobs), fence);
     }
     return new Attempt(
         number,
-        number == 1 ? new Command.SubmitRun(spec, jobs) : new Command.RetryRun(spec, number, jobs));
+        number == 1 ? new Command.SubmitRun(spec, jobs) : new Command.RetryRun(spec, number, jobs),
+        fence);
   }
 
   private List<Attempt> commitNextAttempt(RequestFence fence, RunSpec spec, PendingRun run) {
@@ -190,6 +194,18 @@ public final class RunSubmitter {
           attempts.clear();
           createNextAttempt(spec, run).ifPresent(attempts::add);
           return attempts.stream().map(Attempt::command).toList();
+        },
+        command -> {
+          if (attempts.isEmpty()) {
+            access.commit(command);
+          } else {
+            // Without an effect, the fence asks for a new decision.
+            var _ =
+                attempts
+                    .getFirst()
+                    .definitions()
+                    .tryCommit(command, run.isSealed(), fence::isApplied);
+          }
         });
     return attempts;
   }
@@ -197,6 +213,7 @@ public final class RunSubmitter {
   /** Returns no attempt if the run is unfinished, or has committed all of {@code requested}. */
   private Optional<Attempt> createNextAttempt(RunSpec spec, PendingRun requested) {
     record FinishedRun(Run run, List<Job> jobs) {}
+    DefinitionFence fence = new DefinitionFence(access, state);
     JobTable table = state.getJobs();
     FinishedRun finished =
         access
@@ -209,7 +226,7 @@ public final class RunSubmitter {
     if (finished == null) {
       return access.callOnLoop(() -> requests.findRun(spec, requested.fileCount())).isPresent()
           ? Optional.empty()
-          : Optional.of(createAttempt(spec, 1, requested, orderJobs(requested)));
+          : Optional.of(createAttempt(spec, 1, requested, fence, orderJobs(requested)));
     }
     RunSpec earlier = finished.run().spec();
     if (!earlier.owner().equals(spec.owner())) {
@@ -240,51 +257,54 @@ public final class RunSubmitter {
             isSameRequest);
     return jobs.isEmpty() && hasCommitted
         ? Optional.empty()
-        : Optional.of(createAttempt(spec, finished.run().attempt() + 1, requested, jobs));
+        : Optional.of(createAttempt(spec, finished.run().attempt() + 1, requested, fence, jobs));
   }
 
   private static int findRunAttempt(JobTable jobs, String runId) {
     return RequestDeduplicator.findUnexpiredRun(jobs, runId).map(Run::attempt).orElse(0);
   }
 
+  /** A user's cancellation affects neither the runs of other users nor their use of the id. */
   public void cancelRun(String runId) {
     RequestFence fence = RequestFence.forRun(access, state, runId);
-    checkOwnsRequest(runId);
     fence.applyOnce(
         () -> {
-          if (!hasRunOfRequest(runId)) {
+          if (!hasCancellableRun(runId, fence)) {
+            // A user who has left a role can still cancel its runs.
+            requests.getAuthorizer().checkIdPrefix(Caller.getUser(), runId);
             // A submission that got status 503 may still be pending on its coordinator.
             // Only a chosen id must stay usable.
             fence.invalidateSubmissions(/* isFinal= */ RunIds.isGenerated(runId));
-            if (!hasRunOfRequest(runId)) {
+            if (!hasCancellableRun(runId, fence)) {
               throw new ApiException(
                   ApiException.Kind.NOT_FOUND, "Run " + runId + " does not exist");
             }
           }
           return List.of(
               fence.createCancellation(),
-              new Command.CancelRequest(runId, JobErrors.CANCELLATION_REASON));
+              new Command.CancelRequest(
+                  runId,
+                  JobErrors.CANCELLATION_REASON,
+                  fence.isLimitedToUser() ? Caller.getUser() : null));
         });
   }
 
-  /** A cancellation ends all runs of the request, and keeps its id from being used. */
-  private void checkOwnsRequest(String requestId) {
+  /** Throws if the request has runs, and the caller cannot cancel its own ones alone. */
+  private boolean hasCancellableRun(String requestId, RequestFence fence) {
     Identity user = Caller.getUser();
-    // A user who has left a role can still cancel its runs.
-    if (!hasRunOfRequest(requestId)) {
-      requests.getAuthorizer().checkIdPrefix(user, requestId);
-    }
-    if (!user.isAdministrator()
-        && access.readLatest(state.getJobs()::getRuns).stream()
+    Set<Identity> owners =
+        access.callOnLoop(state.getJobs()::getRuns).stream()
             .map(Run::spec)
-            .anyMatch(run -> run.isPartOfRequest(requestId) && !run.owner().equals(user))) {
-      throw RequestDeduplicator.createOtherUserError(requestId);
+            .filter(run -> run.isPartOfRequest(requestId))
+            .map(RunSpec::owner)
+            .collect(Collectors.toSet());
+    if (owners.isEmpty()) {
+      return access.callOnLoop(() -> state.getJobs().getRetention().isExpired(requestId));
     }
-  }
-
-  private boolean hasRunOfRequest(String requestId) {
-    return requests.isSubmitted(requestId)
-        || access.callOnLoop(state.getJobs()::getRuns).stream()
-            .anyMatch(run -> run.spec().isPartOfRequest(requestId));
+    if (user.isAdministrator()
+        || (owners.contains(user) && (owners.size() == 1 || fence.isLimitedToUser()))) {
+      return true;
+    }
+    throw RequestDeduplicator.createOtherUserError(requestId);
   }
 }

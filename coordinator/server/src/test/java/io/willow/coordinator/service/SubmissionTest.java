@@ -10,18 +10,25 @@ import io.willow.api.QueryRequest;
 import io.willow.api.RunRequest;
 import io.willow.coordinator.ConnectorWiring;
 import io.willow.coordinator.catalog.CatalogManager;
+import io.willow.coordinator.request.Caller;
 import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.runtime.ReplicatedLog;
+import io.willow.coordinator.runtime.StateCodec;
 import io.willow.coordinator.runtime.ThreadEventLoop;
+import io.willow.coordinator.state.BlobReader;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.DiskStore;
 import io.willow.coordinator.state.Identity;
 import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.JobPage;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.JobTable;
 import io.willow.coordinator.state.LogEntry;
+import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.RunRetention;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.SemanticsVersion;
@@ -34,12 +41,19 @@ import io.willow.coordinator.submission.SubmissionAuthorizer;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.format.table.FileCatalog;
 import io.willow.sql.script.Script;
+import io.willow.sql.statement.SqlPlanner;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -57,7 +71,31 @@ class SubmissionTest {
   private static final int DISPLACING_RUN_COUNT = 42_000;
 
   @AutoClose private final ThreadEventLoop loop = new ThreadEventLoop(Throwable::printStackTrace);
-  private final ClusterState state = new ClusterState(new StateListener() {});
+  private final Map<String, byte[]> blobs = new ConcurrentHashMap<>();
+  private final ClusterState state =
+      new ClusterState(
+          new StateListener() {},
+          new BlobReader() {
+            @Override
+            public byte[] readRange(String id, int offset, int maxLength) {
+              return Arrays.copyOfRange(blobs.get(id), offset, offset + maxLength);
+            }
+
+            @Override
+            public JobPage readJobPage(String id) {
+              return StateCodec.JOB_PAGE.decode(blobs.get(id));
+            }
+
+            @Override
+            public ClusterState.Snapshot readSnapshot(List<String> ids) {
+              throw new UnsupportedOperationException();
+            }
+          },
+          DiskStore.Options.HEAP_ONLY);
+
+  /** Runs on the event loop before each entry of a coordinator is applied. */
+  private Consumer<LogEntry> entryInterceptor = _ -> {};
+
   private long otherSequence;
 
   /** If {@code isPartitioned}, it loses its leader at its first entry, which stays pending. */
@@ -95,6 +133,12 @@ class SubmissionTest {
       if (isPartitioned) {
         pendingEntries.add(entry);
       } else {
+        for (Command command : entry.commands()) {
+          if (command instanceof Command.PutBlob put) {
+            blobs.put(put.id(), put.content());
+          }
+        }
+        entryInterceptor.accept(entry);
         state.applyEntry(entry);
         proposer.onSequenceApplied(entry.sequence());
       }
@@ -133,6 +177,93 @@ class SubmissionTest {
     assertThatThrownBy(() -> submitter.cancelRun("night")).hasMessageContaining("does not exist");
     submitter.submitRun(createRequest("night"));
     assertThat(loop.call(state.getJobs()::getRuns)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "1001, false", "1001, true"})
+  void runLocksTheTablesOfAViewThatIsRedefinedWhileItIsOrdered(int jobCount, boolean isRetry) {
+    applyCommands(Duration.ZERO, new Command.ActivateFeatureLevel(9));
+    Queue<String> definitions =
+        new ArrayDeque<>(
+            List.of(
+                "CREATE OR REPLACE VIEW v AS TABLE first",
+                "CREATE OR REPLACE VIEW v AS TABLE second",
+                "CREATE VIEW unrelated AS SELECT 1"));
+    entryInterceptor =
+        entry -> {
+          if (entry.toString().contains("id=night") && definitions.poll() instanceof String sql) {
+            applyOnLoop(
+                new Command.SubmitRun(
+                    RunSpec.createDefault(sql),
+                    List.of(
+                        QuerySubmitter.createJob(
+                            sql, SqlPlanner.summarizeStatement(sql, Map.of())))));
+          }
+        };
+    List<RunRequest.JobSource> files =
+        IntStream.range(0, jobCount)
+            .mapToObj(index -> new RunRequest.JobSource("f" + index, "SELECT * FROM v"))
+            .toList();
+
+    new Coordinator(1, false)
+        .submitter.submitRun(
+            new RunRequest("night", files, 0, 0, Map.of(), "default", 0, 0, isRetry, Map.of()));
+
+    JobTable jobs = state.getJobs();
+    assertThat(loop.call(() -> jobs.getJob(jobs.findRun("night").firstJobId())).spec().inputs())
+        .contains("first", "second");
+  }
+
+  @Test
+  void cancellationSparesTheRunAndThePendingSubmissionOfAnotherUser() {
+    applyCommands(Duration.ZERO, new Command.ActivateFeatureLevel(9));
+    Coordinator partitioned = new Coordinator(1, true);
+    RunRequest request =
+        new RunRequest(
+            "night", List.of(new RunRequest.JobSource("job", "SELECT 1")), 0, 0, Map.of());
+    assertThatThrownBy(() -> runAs("ann", () -> partitioned.submitter.submitRun(request)))
+        .hasMessageContaining("has no leader");
+    RunSubmitter submitter = new Coordinator(2, false).submitter;
+    assertThatThrownBy(() -> runAs("bob", () -> submitter.cancelRun("night")))
+        .hasMessageContaining("does not exist");
+
+    entryInterceptor =
+        entry -> {
+          if (entry.toString().contains("subject/")) {
+            partitioned.pendingEntries.forEach(state::applyEntry);
+          }
+        };
+    assertThatThrownBy(() -> runAs("bob", () -> submitter.cancelRun("night")))
+        .hasMessageContaining("belongs to another user");
+    assertThat(loop.call(state.getJobs()::listUnfinishedRuns)).hasSize(1);
+  }
+
+  @Test
+  void queryOfAnotherUserWithTheSameIdNeitherBlocksNorSharesACancellation() {
+    applyCommands(Duration.ZERO, new Command.ActivateFeatureLevel(9));
+    List<JobSpec> jobs = List.of(new JobSpec("query", new JobSpec.Sql(""), null, List.of(), 0));
+    RunSpec query =
+        new RunSpec(
+            "night#1", 0, 0, 0, Map.of(), 1, RunSpec.Scheduling.DEFAULT, new Identity("bob"));
+    applyCommands(
+        Duration.ZERO,
+        new Command.SubmitRun(RunSpec.createDefault("night").withOwner(new Identity("ann")), jobs),
+        new Command.SubmitRun(query, jobs));
+
+    runAs("ann", () -> new Coordinator(1, false).submitter.cancelRun("night"));
+
+    assertThat(loop.call(state.getJobs()::listUnfinishedRuns))
+        .extracting(Run::spec)
+        .containsExactly(query);
+  }
+
+  private static void runAs(String userName, Runnable action) {
+    ScopedValue.where(Caller.CURRENT, new Caller(new Identity(userName), null, () -> true))
+        .run(action);
+  }
+
+  private void applyOnLoop(Command command) {
+    state.applyEntry(new LogEntry(OTHER_SESSION_ID, ++otherSequence, 0, List.of(command)));
   }
 
   /** JDBC takes the kind {@code CONFLICT} for a cancellation, which has committed nothing. */

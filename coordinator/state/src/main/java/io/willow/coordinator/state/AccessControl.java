@@ -141,8 +141,14 @@ public final class AccessControl {
         }
         case AccessChange.RemoveGrant(Grant grant) ->
             removeGrants(grant.securable(), grant::equals);
-        case AccessChange.Create(Securable securable) ->
+        case AccessChange.Create(Securable securable) -> {
+          // CREATE DATABASE does not wait for the earlier job, whose table implies the database.
+          if (featureLevel < 9
+              || securable.kind() != Securable.Kind.DATABASE
+              || !jobs.hasEarlierWriterOfOtherUser(job, securable.name())) {
             createSecurable(securable, job.spec().owner(), catalog);
+          }
+        }
         case AccessChange.Drop(Securable securable) -> dropSecurable(securable, jobs);
         case AccessChange.RenameTable(String oldName, String newName) -> {
           Securable renamed = Securable.ofTable(newName);

@@ -162,7 +162,8 @@ public final class BackupSource {
         List.copyOf(new TreeSet<>(heldJobIds)),
         Map.of(),
         List.of(),
-        jobs.queueCaps());
+        jobs.queueCaps(),
+        List.of());
   }
 
   /**

@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -235,6 +237,13 @@ public final class ClusterState {
           jobs.getSubmissions().submitRun(submit, timeMillis);
         }
       }
+      case Command.IfNotRedefined guard -> {
+        Predicate<String> isUsed =
+            guard.names() instanceof List<String> names ? Set.copyOf(names)::contains : _ -> true;
+        if (!jobs.getDefinitions().hasDefinitionSince(guard.observedNextJobId(), isUsed)) {
+          applyCommand(guard.command(), timeMillis);
+        }
+      }
       case Command.AdmitIfIdle admit -> {
         if (jobs.getUnfinishedJobCount() <= admit.maxJobCount()
             && jobs.findRun(admit.runId()) instanceof Run run) {
@@ -262,6 +271,8 @@ public final class ClusterState {
           applyCommands(
               jobs.listUnfinishedRuns().stream()
                   .filter(run -> run.spec().isPartOfRequest(cancel.requestId()))
+                  .filter(
+                      run -> cancel.owner() == null || run.spec().owner().equals(cancel.owner()))
                   .map(
                       run ->
                           new Command.CancelRun(run.spec().id(), run.attempt(), cancel.reason())),

@@ -62,6 +62,14 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Applies {@code command} unless a job since {@code observedNextJobId} may have defined one of
+   * {@code names}, or any name if that is null.
+   */
+  @Since(9)
+  record IfNotRedefined(long observedNextJobId, @Nullable List<String> names, Command command)
+      implements Command {}
+
   /** Adds a blob to the {@link BlobTable}. {@code id} is the SHA-256 of {@code content}. */
   @Since(8)
   record PutBlob(String id, byte[] content) implements Command {}
@@ -94,8 +102,13 @@ public sealed interface Command {
   /** Cancels every unfinished job of one attempt of a run. */
   record CancelRun(String runId, int attempt, String reason) implements Command {}
 
-  /** Cancels the current attempt of the run {@code requestId}, or the runs of that script. */
-  record CancelRequest(String requestId, String reason) implements Command {}
+  /**
+   * Cancels the current attempt of the run {@code requestId}, or the runs of that script.
+   *
+   * @param owner unless it is null, the runs of other users go on
+   */
+  record CancelRequest(String requestId, String reason, @Since(9) @Nullable Identity owner)
+      implements Command {}
 
   /**
    * Writes {@code updates} to the {@link FenceTable} and applies {@code commands}, if its registers

@@ -6,6 +6,7 @@ import io.willow.columnar.Since;
 import io.willow.coordinator.dependency.AccessSet;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.RowScope;
+import io.willow.sql.OrderingNames;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,14 +68,29 @@ public record JobSpec(
    * @param locations the files outside the cluster behind the inputs and targets
    * @param keepsRows the job leaves earlier writers' rows, so it does not make up for their
    *     failure; false before format version 7
+   * @param ordering null if it is empty, and for a job that was submitted below feature level 9
    */
   public record Locks(
       Map<String, RowScope> readScopes,
       RowScope writeScope,
       @Nullable String secondTarget,
       List<LocationLock> locations,
-      boolean keepsRows) {
+      boolean keepsRows,
+      @Since(9) @Nullable OrderingNames ordering) {
     public static final Locks WHOLE_TABLES = new Locks(Map.of(), RowScope.ALL, null, List.of());
+
+    public Locks {
+      ordering = OrderingNames.NONE.equals(ordering) ? null : ordering;
+    }
+
+    public Locks(
+        Map<String, RowScope> readScopes,
+        RowScope writeScope,
+        @Nullable String secondTarget,
+        List<LocationLock> locations,
+        boolean keepsRows) {
+      this(readScopes, writeScope, secondTarget, locations, keepsRows, null);
+    }
 
     public Locks(
         Map<String, RowScope> readScopes,
@@ -82,6 +98,10 @@ public record JobSpec(
         @Nullable String secondTarget,
         List<LocationLock> locations) {
       this(readScopes, writeScope, secondTarget, locations, false);
+    }
+
+    public OrderingNames getOrdering() {
+      return Objects.requireNonNullElse(ordering, OrderingNames.NONE);
     }
 
     public RowScope getReadScope(String input) {
@@ -294,13 +314,27 @@ public record JobSpec(
         List.copyOf(Catalog.expandViews(inputs, viewInputs)),
         downstreamBytes,
         new Locks(
-            scopes, locks.writeScope(), locks.secondTarget(), locks.locations(), locks.keepsRows()),
+            scopes,
+            locks.writeScope(),
+            locks.secondTarget(),
+            locks.locations(),
+            locks.keepsRows(),
+            locks.ordering()),
         origin,
         semanticsVersion,
         owner);
   }
 
   public JobSpec withLocationLocks(List<LocationLock> locations) {
+    return withLocks(locations, locks.ordering());
+  }
+
+  /** Returns the job as feature level 8 can log it. */
+  public JobSpec withoutOrdering() {
+    return withLocks(locks.locations(), null);
+  }
+
+  private JobSpec withLocks(List<LocationLock> locations, @Nullable OrderingNames ordering) {
     return new JobSpec(
         name,
         statement,
@@ -312,7 +346,8 @@ public record JobSpec(
             locks.writeScope(),
             locks.secondTarget(),
             locations,
-            locks.keepsRows()),
+            locks.keepsRows(),
+            ordering),
         origin,
         semanticsVersion,
         owner);

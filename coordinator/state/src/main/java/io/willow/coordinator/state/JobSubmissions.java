@@ -140,7 +140,9 @@ record JobSubmissions(
     for (JobSpec job : page) {
       JobSpec expanded =
           job.expandViews(catalog::getViewInputs).withSubmission(timeMillis, spec.owner());
-      table.addJob(new Job(jobs.allocateId(), spec.id(), expanded, null, null, 0, 0));
+      Job queued = new Job(jobs.allocateId(), spec.id(), expanded, null, null, 0, 0);
+      table.addJob(queued);
+      table.getDefinitions().addJob(queued);
     }
   }
 

@@ -3,6 +3,7 @@ package io.willow.coordinator.state;
 import io.willow.api.JobState;
 import io.willow.columnar.Schema;
 import io.willow.columnar.Since;
+import io.willow.sql.DatabaseTargets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -32,7 +33,8 @@ public final class JobTable {
       @Since(8) List<Long> heldJobIds,
       @Since(8) Map<Long, List<String>> stagedListings,
       @Since(8) List<BlobTable.Blob> blobs,
-      @Since(8) Map<String, Integer> queueCaps) {}
+      @Since(8) Map<String, Integer> queueCaps,
+      @Since(9) List<DefinitionHistory.Entry> definitions) {}
 
   private final Catalog catalog;
   private final StateListener listener;
@@ -42,6 +44,7 @@ public final class JobTable {
   private final BlobTable blobs;
   private final QueueTable queues = new QueueTable();
   private final FenceTable fences = new FenceTable();
+  private final DefinitionHistory definitions = new DefinitionHistory();
   private final FormerSchemas formerSchemas = new FormerSchemas();
   private final JobExecutions executions = new JobExecutions(jobs, formerSchemas);
   private final ReadyQueue readyQueue;
@@ -124,6 +127,10 @@ public final class JobTable {
     return fences;
   }
 
+  public DefinitionHistory getDefinitions() {
+    return definitions;
+  }
+
   public FormerSchemas getFormerSchemas() {
     return formerSchemas;
   }
@@ -187,6 +194,14 @@ public final class JobTable {
 
   public List<Job> listUnfinishedWriters(String table) {
     return readyQueue.getLocks().getWriters(table).stream().map(this::getJob).toList();
+  }
+
+  /** Returns whether an unfinished job of another user before {@code job} writes in a database. */
+  boolean hasEarlierWriterOfOtherUser(Job job, String database) {
+    return readyQueue
+        .getLocks()
+        .streamDatabaseWriters(DatabaseTargets.formatDropTarget(database))
+        .anyMatch(id -> id < job.id() && !getJob(id).spec().owner().equals(job.spec().owner()));
   }
 
   public boolean hasUnfinishedCompaction(String table) {
@@ -360,12 +375,14 @@ public final class JobTable {
         executions.listHeldJobIds(),
         executions.copyStagedListings(),
         blobs.createSnapshot(),
-        queues.copyCaps());
+        queues.copyCaps(),
+        definitions.createSnapshot());
   }
 
   void restoreSnapshot(Snapshot snapshot) {
     queues.restoreSettings(snapshot.queueWeights(), snapshot.queueCaps());
     fences.restoreSnapshot(snapshot.fences());
+    definitions.restoreSnapshot(snapshot.definitions());
     formerSchemas.restoreSnapshot(snapshot.formerSchemas());
     executions.restoreSnapshot(snapshot.heldJobIds(), snapshot.stagedListings());
     readyQueue.clearLocks();

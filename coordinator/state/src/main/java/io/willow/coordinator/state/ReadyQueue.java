@@ -2,6 +2,7 @@ package io.willow.coordinator.state;
 
 import io.willow.api.JobState;
 import io.willow.coordinator.dependency.AccessSet.Conflict;
+import io.willow.sql.DatabaseTargets;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,10 @@ final class ReadyQueue {
     Job successor = jobs.getJob(successorId);
     return !isQuery(successor)
         && (successor.runId().equals(writer.runId())
+            || (TableLocks.writesWholeDatabase(writer.spec())
+                && successor.spec().inputs().stream()
+                    .map(DatabaseTargets::findDropTarget)
+                    .anyMatch(dropTarget -> dropTarget.equals(writer.spec().target())))
             || successor
                 .spec()
                 .getAccessSet()

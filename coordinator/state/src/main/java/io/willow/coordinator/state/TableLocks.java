@@ -6,6 +6,7 @@ import io.willow.coordinator.dependency.LocationIndex;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.RowScope;
 import io.willow.sql.DatabaseTargets;
+import io.willow.sql.OrderingNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>DROP DATABASE conflicts with every job that names anything in its database. CREATE DATABASE is
  * idempotent, so it conflicts only with that, and with a job that has its target as an input.
  *
+ * <p>A job also waits for the earlier holders of its {@link OrderingNames}, whatever their outcome.
+ *
  * <p>A compaction changes no row, so only writers of the whole table wait for it: they may name
  * files by position. They also wait for every job that the compaction waits for, so it never makes
  * one job depend on another.
@@ -45,6 +48,7 @@ final class TableLocks {
 
   private final Map<String, NavigableMap<Long, RowScope>> compactions = new HashMap<>();
   private final Map<String, NavigableMap<Long, RowScope>> databaseCreations = new HashMap<>();
+  private final Map<String, NavigableMap<Long, RowScope>> nameHolders = new HashMap<>();
   private final LocationIndex<NavigableSet<Long>> locationReaders = new LocationIndex<>();
   private final LocationIndex<NavigableSet<Long>> locationWriters = new LocationIndex<>();
 
@@ -65,6 +69,9 @@ final class TableLocks {
       getWriteQueues(job)
           .computeIfAbsent(target, _ -> new TreeMap<>())
           .put(job.id(), job.spec().locks().writeScope());
+    }
+    for (String name : job.spec().locks().getOrdering().held()) {
+      nameHolders.computeIfAbsent(name, _ -> new TreeMap<>()).put(job.id(), RowScope.ALL);
     }
     job.spec()
         .locks()
@@ -107,6 +114,11 @@ final class TableLocks {
     if (findDatabaseBlocker(job) instanceof Long blocker) {
       return blocker;
     }
+    for (String name : job.spec().locks().getOrdering().awaited()) {
+      if (getQueue(nameHolders, name).lowerKey(job.id()) instanceof Long holder) {
+        return holder;
+      }
+    }
     for (String input : job.spec().inputs()) {
       if (findConflict(getQueue(writers, input), job, getReadScope(job, input))
           instanceof Long writer) {
@@ -131,6 +143,25 @@ final class TableLocks {
         .filter(Objects::nonNull)
         .max(Long::compare)
         .orElse(null);
+  }
+
+  Stream<Long> streamDatabaseWriters(String dropTarget) {
+    return streamDatabaseNames(dropTarget, Stream.of(writers))
+        .filter(name -> !name.equals(dropTarget))
+        .flatMap(name -> getWriters(name).stream());
+  }
+
+  private static Stream<String> streamDatabaseNames(
+      String dropTarget, Stream<Map<String, NavigableMap<Long, RowScope>>> queues) {
+    return queues
+        .flatMap(queuesByName -> queuesByName.keySet().stream())
+        .filter(name -> DatabaseTargets.findDropTarget(name).equals(dropTarget))
+        .distinct();
+  }
+
+  /** Below feature level 9, DROP DATABASE has no ordering names and skips only the next one. */
+  static boolean writesWholeDatabase(JobSpec spec) {
+    return DatabaseTargets.isDropTarget(spec.target()) && spec.locks().ordering() != null;
   }
 
   private @Nullable Long findDatabaseBlocker(Job job) {
@@ -181,7 +212,16 @@ final class TableLocks {
     RowScope scope = job.spec().locks().writeScope();
     List<Long> successors = new ArrayList<>();
     Stream.ofNullable(nextStatementIds.get(job.id())).forEach(successors::add);
-    for (String target : job.spec().listTargets()) {
+    List<String> targets = job.spec().listTargets();
+    if (writesWholeDatabase(job.spec())) {
+      String dropTarget = targets.getFirst();
+      successors.addAll(
+          getQueue(databaseCreations, DatabaseTargets.findCreateTarget(dropTarget))
+              .tailMap(job.id(), false)
+              .keySet());
+      targets = streamDatabaseNames(dropTarget, Stream.of(readers, writers)).sorted().toList();
+    }
+    for (String target : targets) {
       // As DROP TABLE is skipped, so that a retry still finds the failed job's tables.
       successors.addAll(
           getWriters(DatabaseTargets.findDropTarget(target)).tailSet(job.id(), false));
@@ -226,6 +266,7 @@ final class TableLocks {
   List<Long> releaseAllLocks(Job job) {
     nextStatementIds.remove(job.getPredecessorId());
     job.spec().listTargets().forEach(target -> dequeue(getWriteQueues(job), target, job.id()));
+    job.spec().locks().getOrdering().held().forEach(name -> dequeue(nameHolders, name, job.id()));
     releaseLocations(job, true);
     return releaseReadLocks(job);
   }

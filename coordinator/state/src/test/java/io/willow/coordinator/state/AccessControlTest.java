@@ -7,6 +7,7 @@ import io.willow.columnar.Schema;
 import io.willow.coordinator.dependency.LocationOwner;
 import io.willow.coordinator.runtime.StateCodec;
 import io.willow.spi.TableRecord;
+import io.willow.sql.DatabaseTargets;
 import io.willow.sql.access.AccessChange;
 import io.willow.sql.access.Grant;
 import io.willow.sql.access.Privilege;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AccessControlTest {
   private static final Securable TABLE = Securable.ofTable("t");
@@ -40,6 +43,23 @@ class AccessControlTest {
         .containsExactly(new Grant(TABLE, "ann", Privilege.OWNERSHIP));
     assertThat(state.getAccessControl().listGrants(TABLE))
         .containsExactly(new Grant(TABLE, "bob", Privilege.OWNERSHIP));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ann, 9, 0", "bob, 9, 1", "ann, 8, 1"})
+  void creatorOwnsNoDatabaseThatAnEarlierJobOfAnotherUserImplies(
+      String writer, int featureLevel, int expectedGrantCount) {
+    applyCommand(new Command.ActivateFeatureLevel(featureLevel));
+    Securable database = Securable.ofDatabase("staging");
+    startJob(writer, "staging.t");
+    commitJob(
+        startJob(
+            "bob",
+            DatabaseTargets.formatCreateTarget("staging"),
+            new AccessChange.Create(database)),
+        new CatalogChange.CreateDatabase("staging", Map.of()));
+
+    assertThat(state.getAccessControl().listGrants(database)).hasSize(expectedGrantCount);
   }
 
   @Test

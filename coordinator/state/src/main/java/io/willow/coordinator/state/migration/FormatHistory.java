@@ -195,7 +195,8 @@ public final class FormatHistory {
           List.of(),
           Map.of(),
           List.of(),
-          Map.of());
+          Map.of(),
+          List.of());
     }
   }
 
@@ -384,7 +385,8 @@ public final class FormatHistory {
           List.of(),
           Map.of(),
           List.of(),
-          Map.of());
+          Map.of(),
+          List.of());
     }
   }
 

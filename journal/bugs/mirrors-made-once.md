@@ -10,3 +10,6 @@ Found on real processes by a model that did not write the code.
 - **Rejected:** Rebuilding the mirror with the next snapshot: Ratis takes none without a new entry. Stopping at irreparable damage: the state in memory may be the last copy, and the file may be that of a finished run.
 - **Test:** `RaftNodeTest.attachmentThatIsDamagedBeforeItsFirstSnapshotIsNotMirrored`, `lastMemberMirrorsItsLogAndAttachmentsWithoutARestart`, `mirrorIsRebuiltAfterAFailedWrite`.
 - **Cost:** One more hash of each new attachment, three for a single coordinator, and one read of all of them each hour. No entry is applied while the log mirror is rebuilt.
+- **Regressions:** A second model found two in the first fix. A snapshot that was refused for a damaged file was tried again after every entry, and the log grew without a bound. A failed snapshot now waits 5 s,
+  [a peer replaces the file](damaged-attachment-stops-coordinator.md), and failing that one of several coordinators stops, so that its log writes the file again (`memberStopsAndReplaysItsLogIfANewAttachmentHasNoIntactCopy`).
+  And a file whose write had failed on a full disk counted as [erased](erased-directory-while-running.md); it is now in use only once it is written (`memberResumesAfterAFailedWriteOfAnAttachment`).

@@ -46,6 +46,7 @@ public final class AttachmentStore {
   private final Path mirrorDirectory;
 
   private volatile boolean isMirrored;
+  private volatile @Nullable String blockingFailure;
   private volatile Function<String, byte @Nullable []> peerSource = _ -> null;
 
   /** The files of the latest loaded or encoded snapshot. */
@@ -114,12 +115,12 @@ public final class AttachmentStore {
   /** Call while an entry is applied. Returns the file's id. */
   public synchronized String writeFile(byte[] content) throws IOException {
     String id = computeId(content);
-    recentIds.add(id);
     // Replacing a synced file by an unsynced one would expose its snapshots to a power loss.
     if (!isIntact(directory, id)) {
       syncedIds.remove(id);
       replaceFile(directory, id, content);
     }
+    recentIds.add(id);
     mirrorNewFile(id);
     return id;
   }
@@ -128,12 +129,12 @@ public final class AttachmentStore {
   public String linkFile(Path file) throws IOException {
     String id = computeId(file);
     synchronized (this) {
-      pinnedIds.add(id);
       if (!isIntact(directory, id)) {
         syncedIds.remove(id);
         Files.move(
             Files.createLink(prepareTemporaryFile(directory), file), getPath(id), ATOMIC_MOVE);
       }
+      pinnedIds.add(id);
       mirrorNewFile(id);
     }
     return id;
@@ -226,7 +227,12 @@ public final class AttachmentStore {
     }
     boolean hasMirror = isMirrored;
     for (String id : unsyncedIds) {
-      repairCopies(id, hasMirror);
+      if (!tryRepairCopies(id, hasMirror)) {
+        String reason = describeLoss(id);
+        // A single member keeps running, since its state in memory may be the last copy.
+        blockingFailure = hasMirror ? null : reason;
+        throw new IOException(reason);
+      }
     }
     syncDirectory(directory, unsyncedIds);
     if (hasMirror) {
@@ -243,10 +249,22 @@ public final class AttachmentStore {
 
   /** Replaces each damaged or missing copy of the file from the mirror or a peer, or throws. */
   public void repairFile(String id) throws IOException {
-    repairCopies(id, isMirrored);
+    if (!tryRepairCopies(id, isMirrored)) {
+      throw new IOException(describeLoss(id));
+    }
   }
 
-  private void repairCopies(String id, boolean hasMirror) throws IOException {
+  private String describeLoss(String id) {
+    return getPath(id) + " is missing or corrupt, and has no intact copy";
+  }
+
+  /** Returns why only a restart, which rebuilds the state, allows another snapshot, or null. */
+  @Nullable String findBlockingFailure() {
+    return blockingFailure;
+  }
+
+  /** Returns false if no copy is intact. */
+  private boolean tryRepairCopies(String id, boolean hasMirror) throws IOException {
     if (isDamaged(directory, id)) {
       LOG.warn("{} is missing or corrupt", getPath(id));
       if (!isDamaged(mirrorDirectory, id)) {
@@ -257,11 +275,12 @@ public final class AttachmentStore {
           syncDirectory(directory, List.of(id));
         }
       } else {
-        throw new IOException(getPath(id) + " is missing or corrupt, and has no intact copy");
+        return false;
       }
     } else if (hasMirror && isDamaged(mirrorDirectory, id)) {
       restoreFile(getPath(id), mirrorDirectory);
     }
+    return true;
   }
 
   private synchronized void restoreFile(Path file, Path parent) throws IOException {

@@ -171,6 +171,11 @@ public final class RaftNode implements AutoCloseable {
           sleepUnlessClosed(CHECK_INTERVAL);
           failure = member.findFailure();
           member.checkWriteProgress();
+          if (failure == null && attachments.findBlockingFailure() instanceof String reason) {
+            failure = reason + "; start the coordinator again";
+            member.closeCleanly();
+            return;
+          }
           if (failure == null) {
             member.maintainMirrors();
             member.callFormerMembers(currentOptions.get().otherIds());

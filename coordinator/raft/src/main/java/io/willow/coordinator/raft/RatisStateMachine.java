@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +44,8 @@ final class RatisStateMachine extends BaseStateMachine {
   /** No entry is applied during {@link #takeSnapshot}, so a longer encoding continues beside it. */
   private static final long MAX_ENCODING_WAIT_MILLIS = 100;
 
+  private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(5);
+
   private record PendingSnapshot(TermIndex position, CompletableFuture<byte[]> content) {}
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
@@ -59,6 +62,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private volatile @Nullable Throwable logFailure;
   private volatile AppliedHistory history = AppliedHistory.EMPTY;
   private volatile AppliedHistory leaderHistory = AppliedHistory.EMPTY;
+  private long nextSnapshotAttemptNanos = System.nanoTime();
   private long snapshotBytes;
   private long bytesSinceSnapshot;
 
@@ -188,8 +192,21 @@ final class RatisStateMachine extends BaseStateMachine {
     }
   }
 
+  /** Ratis asks again after every entry, and each attempt captures the whole state. */
   @Override
   public long takeSnapshot() throws IOException {
+    if (System.nanoTime() - nextSnapshotAttemptNanos < 0) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    try {
+      return storeSnapshot();
+    } catch (IOException e) {
+      nextSnapshotAttemptNanos = System.nanoTime() + SNAPSHOT_RETRY_DELAY.toNanos();
+      throw e;
+    }
+  }
+
+  private long storeSnapshot() throws IOException {
     if (getLastAppliedTermIndex().getIndex() < consumedIndex.get()) {
       return RaftLog.INVALID_LOG_INDEX; // The consumer is ahead of a reopened log's replay.
     }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +78,11 @@ class RaftNodeTest {
     public void applyEntry(byte[] entry) {
       String value = new String(entry, StandardCharsets.UTF_8).strip();
       if (value.startsWith(ATTACHED_PREFIX)) {
-        attachmentIds.add(assertDoesNotThrow(() -> attachments.writeFile(entry)));
+        try {
+          attachmentIds.add(attachments.writeFile(entry));
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
       } else if (value.equals(DETACHMENT)) {
         attachmentIds.clear();
         values.removeIf(other -> other.startsWith(ATTACHED_PREFIX));
@@ -1303,6 +1308,40 @@ class RaftNodeTest {
     attachments.repairFile(id);
 
     assertThat(attachments.getPath(id)).hasBinaryContent(content);
+  }
+
+  @Test
+  void memberResumesAfterAFailedWriteOfAnAttachment() throws Exception {
+    startSingleMember(directory.resolve("a"), RaftNode.StartMode.BOOTSTRAP);
+    commitValue("first", 0);
+    Path blocker = Files.createFile(findAttachment("a", 0).getParent());
+    RaftNode node = members.get("a").node();
+    waitUntil(
+        () -> {
+          node.append(() -> encodeValue(ATTACHED_PREFIX + 0, 0));
+          return hasWaitReason("Cannot write");
+        });
+    Files.delete(blocker);
+    commitValue("second", 0);
+
+    assertThat(members.get("a").state().values).contains(ATTACHED_PREFIX + 0);
+  }
+
+  @Test
+  void memberStopsAndReplaysItsLogIfANewAttachmentHasNoIntactCopy() throws Exception {
+    encodingPermit = new CompletableFuture<>();
+    isDropped = (_, request) -> request.kind() == RaftRequest.Kind.GET_ATTACHMENT;
+    startAllMembers();
+    commitAttachedValues(1);
+    Files.writeString(findAttachment("a", 0), "corrupt");
+    encodingPermit.complete(true);
+    waitUntil(members.get("a").node()::hasStopped);
+    assertThat(members.get("a").node().getRejoinWaitReason()).contains("has no intact copy");
+
+    stopMember("a");
+    startMember("a", "a");
+    commitValue("restarted", 0);
+    assertThat(findAttachment("a", 0)).hasBinaryContent(encodeValue(ATTACHED_PREFIX + 0, 400_000));
   }
 
   @Test

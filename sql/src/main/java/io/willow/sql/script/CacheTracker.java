@@ -49,6 +49,9 @@ public final class CacheTracker {
 
   private final Set<String> tables = new LinkedHashSet<>();
 
+  /** The other tables are from a SET statement or a parameter, which may name any. */
+  private final Set<String> derivedTables = new HashSet<>();
+
   /** Stands for the session statements so far, which stay the same in a retry. */
   private String latestTable;
 
@@ -83,6 +86,12 @@ public final class CacheTracker {
     }
     session.setCachedViews(session.getCachedViews().assignTables(latestTable));
     tables.addAll(session.getCachedViews().listTables());
+    derivedTables.add(latestTable);
+  }
+
+  /** Returns whether the name {@code table} was derived from this script and its scope. */
+  boolean isDerivedTable(String table) {
+    return derivedTables.contains(table);
   }
 
   /** Returns the statements of {@code parts}, up to the first one that is invalid. */

@@ -60,6 +60,7 @@ public record Script(
     private final CachedViews cachedViews;
     private final Map<String, String> unpinnedViews;
     private final int statementIndex;
+    private final boolean storesOwnCache;
 
     private Job(
         CharSequence prefix,
@@ -68,7 +69,9 @@ public record Script(
         int branchCount,
         CachedViews cachedViews,
         Map<String, String> unpinnedViews,
-        int statementIndex) {
+        int statementIndex,
+        boolean storesOwnCache) {
+      this.storesOwnCache = storesOwnCache;
       this.unpinnedViews = unpinnedViews;
       this.statementIndex = statementIndex;
       this.branchCount = branchCount;
@@ -97,6 +100,11 @@ public record Script(
     /** Returns the cached views before this job. It stores the rows of their target, if any. */
     public CachedViews getCachedViews() {
       return cachedViews;
+    }
+
+    /** Returns whether this job stores a view in a hidden table that is named after its script. */
+    public boolean storesOwnCache() {
+      return storesOwnCache;
     }
 
     /** Tells a job that stores a cached view from the script's others, whichever of those exist. */
@@ -167,7 +175,14 @@ public record Script(
     List<Job> wholeText =
         List.of(
             new Job(
-                "", () -> new Part(script, 0, 0), Part::text, 1, CachedViews.EMPTY, Map.of(), 0));
+                "",
+                () -> new Part(script, 0, 0),
+                Part::text,
+                1,
+                CachedViews.EMPTY,
+                Map.of(),
+                0,
+                false));
     Script whole = new Script(wholeText, List.of(), CachedViews.EMPTY, CachedViews.EMPTY, false);
     try {
       List<SplitStatement> statements = new ArrayList<>();
@@ -319,7 +334,9 @@ public record Script(
               branchCount,
               cachedViews,
               session.getUnpinnedViews(),
-              statementIndex));
+              statementIndex,
+              cachedViews.findTarget() instanceof CachedViews.Entry target
+                  && caches.isDerivedTable(target.table())));
       totalLength += jobs.getLast().length;
     }
 

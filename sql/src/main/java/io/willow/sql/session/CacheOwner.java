@@ -2,6 +2,8 @@ package io.willow.sql.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,13 @@ public enum CacheOwner {
 
   public boolean ownsTable(String name) {
     return name.startsWith(prefix) && isCacheTable(name);
+  }
+
+  /** Whoever took the name of a run's table first would make that run fail. */
+  public static WillowException createReservedNameError(String table) {
+    return new WillowException(
+        ErrorCode.INVALID_QUERY,
+        "The table name " + table + " is reserved for the CACHE TABLE statement of a run");
   }
 
   public static boolean isCacheTable(@Nullable String name) {

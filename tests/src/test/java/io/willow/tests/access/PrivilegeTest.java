@@ -13,6 +13,7 @@ import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
 import io.willow.api.RunSummary;
 import io.willow.api.TableInfo;
+import io.willow.api.TableSource;
 import io.willow.api.UserInfo;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
@@ -534,6 +535,48 @@ class PrivilegeTest {
     cluster.queryRows("GRANT SELECT ON CATALOG spark_catalog TO " + bob.name());
     bob.assertDenied(session + "; TABLE c", "$cache_session_");
     assertThat(ann.queryColumn(session + "; TABLE c", 0)).containsExactly("1");
+  }
+
+  @Test
+  void hiddenTableOfARunCannotBeTaken() {
+    String hidden = "$cache_run_" + "0".repeat(32);
+    String history = "CACHED|%24temporary.v|" + hidden.replace("$", "%24") + "|false|true|,";
+    for (String script :
+        List.of(
+            "CREATE TABLE `" + hidden + "` AS SELECT 1 AS n",
+            "CREATE TEMPORARY VIEW v AS SELECT 1 AS n;SET willow.cacheHistory=%s;TABLE v"
+                .formatted(history))) {
+      assertThatThrownBy(() -> bob.queryRows(script)).hasMessageContaining("is reserved");
+      assertThat(bob.awaitRun(bob.submitRun(1, script)).jobs().getFirst().error())
+          .contains("is reserved");
+    }
+    assertThat(bob.awaitRun(bob.submitRun(1, "CACHE TABLE c AS SELECT 1 AS n; TABLE c")).jobs())
+        .allMatch(job -> job.state() == JobState.COMMITTED);
+  }
+
+  @Test
+  void jobDoesNotShowTheInputsOfADeniedView() {
+    String view = ann.name() + ".report";
+    ann.queryRows("CREATE VIEW %s AS TABLE %s".formatted(view, table));
+    for (TestUser user : List.of(ann, bob)) {
+      String jobId = user.awaitRun(user.submitRun(1, "TABLE " + view)).jobs().getFirst().id();
+      assertThat(user.client().getJob(jobId).inputs())
+          .isEqualTo(user.equals(ann) ? List.of(view, table) : List.of(view));
+    }
+  }
+
+  @Test
+  void repeatedImportDoesNotDescribeAnotherUsersTable() throws IOException {
+    String name = ann.name() + ".reused";
+    Path file = Files.writeString(Files.createDirectories(directory).resolve("a.csv"), "a\n1\n");
+    grantLocationToBob("SELECT", directory);
+    grantToBob(ann, "CREATE ON DATABASE " + ann.name());
+    TableSource source =
+        new TableSource(UUID.randomUUID().toString(), name, file.toString(), Map.of(), false);
+    assertThat(bob.client().importTable(source).columns()).hasSize(1);
+    ann.queryRows("DROP TABLE %1$s; CREATE VIEW %1$s AS SELECT 'secret' AS rate".formatted(name));
+
+    assertThat(bob.client().importTable(source).toString()).doesNotContain("secret", "rate");
   }
 
   @Test

@@ -15,8 +15,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each engine reads what the other has defined and written. */
 @EnabledIfSystemProperty(named = "willow.spark.python", matches = ".+")
@@ -245,6 +248,73 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
         "INSERT OVERWRITE DIRECTORY '"
             + directory
             + "/spread_1' USING parquet SELECT max(id) AS a FROM range(6000000)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"inner_alias, warehouse/inner_alias/p=1", "outer_alias, outer_alias"})
+  void ordersJobsOfPartitionsThatShareADirectory(String table, String path) {
+    String location = " LOCATION '" + directory.resolve(path) + "'";
+    execute(
+        "CREATE TABLE " + table + " (a BIGINT, p INT) USING parquet PARTITIONED BY (p)",
+        "ALTER TABLE " + table + " ADD PARTITION (p=1)" + location + " PARTITION (p=2)" + location,
+        "INSERT INTO " + table + " PARTITION (p=1) VALUES (0)");
+    for (int written = 1; written <= 2; written++) {
+      String writerId =
+          cluster.submitJobs(
+              List.of(
+                  "INSERT OVERWRITE %s PARTITION (p=%d) SELECT max(id %% 2) + %d FROM range(2000000) WHERE sha2(string(id), 256) > '8'"
+                      .formatted(table, written, 10 * written)));
+      String result = table + "_" + written;
+      execute(
+          "CREATE TABLE %s AS SELECT a FROM %s WHERE p = %d".formatted(result, table, 3 - written));
+      assertThat(cluster.awaitRun(writerId).jobs().getFirst().error()).isNull();
+      assertThat(queryRows("TABLE " + result)).containsExactly(written + "1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A second lock there would conflict with every job of the table")
+  void ordersJobsOfPartitionsThatShareAPlainSubdirectory() {
+    ordersJobsOfPartitionsThatShareADirectory("plain_alias", "warehouse/plain_alias/shared");
+  }
+
+  @Test
+  void dropOfAManagedTableFollowsTheReadersOfItsPartitions() {
+    execute(
+        "CREATE TABLE owning (a INT, p INT) USING parquet PARTITIONED BY (p)",
+        "INSERT INTO owning VALUES (1, 2)",
+        "CREATE TABLE borrowing (a INT, p INT) USING parquet PARTITIONED BY (p)",
+        "ALTER TABLE borrowing ADD PARTITION (p=2) LOCATION '%s/warehouse/owning/p=2'"
+            .formatted(directory),
+        "CREATE TABLE owning_too (a INT, p INT) USING parquet PARTITIONED BY (p)",
+        "ALTER TABLE owning_too ADD PARTITION (p=1) LOCATION '" + directory + "/owned_too'",
+        "INSERT INTO owning_too PARTITION (p=1) VALUES (100)");
+    assertOrdered("1", "SELECT sum(a) AS a FROM borrowing", "DROP TABLE owning");
+    assertOrdered(
+        "100",
+        formatPathQuery("owned_too") + ", delaying",
+        "DROP TABLE owning_too",
+        "CREATE TABLE delaying AS SELECT max(sha2(string(id), 256)) AS hash FROM range(2000000)");
+  }
+
+  @Test
+  void dropDeletesNoPartitionOutsideTheAllowedPaths(@TempDir Path outside) throws IOException {
+    Path file = Files.writeString(outside.resolve("rows"), "1");
+    execute(
+        "CREATE TABLE reaching (a INT, p INT) USING csv PARTITIONED BY (p)",
+        "INSERT INTO reaching VALUES (1, 1)");
+    callMetastore(
+        client -> {
+          var partition =
+              client.getPartitionsByNames("default", "reaching", List.of("p=1")).getFirst();
+          partition.setValues(List.of("2"));
+          partition.getSd().setLocation("file:" + outside);
+          return client.addPartitions(List.of(partition));
+        });
+
+    assertFails("DROP TABLE reaching", outside.toString());
+
+    assertThat(file).exists();
   }
 
   @Test

@@ -2,11 +2,14 @@ package io.willow.tests.hive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.api.CheckRequest;
+import io.willow.api.RunRequest;
 import io.willow.tests.access.TestUser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -157,6 +160,12 @@ class MetastorePrivilegeTest extends MetastoreFixture {
       bob.assertDenied("CREATE TABLE vacant (n INT) USING " + format, "files of database");
       bob.assertDenied("CREATE TABLE outer_table (n INT) USING " + format, "inner_table");
     }
+    CheckRequest check =
+        new CheckRequest(
+            List.of(new RunRequest.JobSource("file", "CREATE TABLE vacant (n INT)")),
+            Map.of(),
+            Map.of());
+    assertThat(bob.client().checkJobs(check).toString()).contains("files of database");
     for (int night = 0; night < 2; night++) {
       bob.queryRows("DROP TABLE IF EXISTS movable; CREATE TABLE movable AS SELECT 1 AS n");
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.MethodOrderer;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CatalogPrivilegeTest extends IcebergFixture {
@@ -247,6 +249,21 @@ class CatalogPrivilegeTest extends IcebergFixture {
       server.interceptReads("db." + table, Supplier::get);
     }
     stranger.assertDenied(read, "overlaps the files of table lake.db." + table);
+  }
+
+  @Test
+  @ExpectedToFail("Only the table's manifests name such a file")
+  void fileThatAnotherEngineAddsFromElsewhereIsProtected() throws IOException {
+    String location = cluster.getFilesDirectory() + "/added";
+    TestUser stranger = createUser("SELECT ON LOCATION '" + location + "'");
+    execute(
+        "CREATE TABLE lake.db.donor LOCATION '" + location + "' AS SELECT 1 AS n",
+        "CREATE TABLE lake.db.recipient (n INT)");
+    DataFile file = listFiles(server.loadTable("donor")).getFirst();
+    server.loadTable("recipient").newAppend().appendFile(file).commit();
+    execute("DROP TABLE lake.db.donor", "INSERT INTO lake.db.recipient SELECT 2");
+
+    stranger.assertDenied("TABLE parquet.`" + file.location() + "`", "lake.db.recipient");
   }
 
   @Test

@@ -12,12 +12,14 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.spi.CommitLog;
 import io.willow.spi.JobContext;
+import io.willow.spi.RowScope;
 import io.willow.spi.TableChange;
 import io.willow.spi.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -191,6 +193,12 @@ record EntryChanges(Metastore metastore, JobContext job) {
     }
     if (deletesFiles(table) && table.getSd().getLocation() instanceof String uri) {
       metastore.checkAllowed(uri);
+      if (table.getPartitionKeysSize() > 0) {
+        // The metastore also deletes the partitions that are elsewhere.
+        new TablePartitions(metastore, table)
+            .listRelocatedPartitions(metastore.toStoreLocation(uri), Set.of(RowScope.ALL))
+            .forEach(partition -> metastore.checkAllowed(partition.location()));
+      }
     }
     String identity = Metastore.getIdentity(table);
     return new EntryCommit(

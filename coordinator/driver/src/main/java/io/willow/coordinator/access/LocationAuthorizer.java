@@ -75,7 +75,7 @@ public final class LocationAuthorizer {
   }
 
   /** {@code privilege} is SELECT or MODIFY. */
-  void checkPath(String location, Privilege privilege) {
+  public void checkPath(String location, Privilege privilege) {
     checkLocation(location, privilege, privilege, "");
   }
 

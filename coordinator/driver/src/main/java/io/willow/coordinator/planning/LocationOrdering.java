@@ -225,7 +225,14 @@ final class LocationOrdering {
         NameOrdering.insertAmongWriters(
             reader, NameOrdering.findPosition(reader, selected), selected);
       } else {
-        reader.optionalWriters.add(selected);
+        int position = NameOrdering.findPosition(reader, selected);
+        reader.optionalWriters.add(selected.headMap(position, true));
+        // Only final drops follow the position, and they would leave nothing to read.
+        if (!PartitionLocks.isAlias(lock)
+            && !reader.redefinedInputs.contains(lock.name())
+            && requireNonNull(lock.findOverlap(alias.lock())).isExact()) {
+          NameOrdering.insertAmongWriters(reader, position, selected.tailMap(position, false));
+        }
       }
     }
   }
@@ -248,10 +255,11 @@ final class LocationOrdering {
 
   /** The other locations of a name hold single partitions, which the job may not use. */
   private static boolean isFirstLocation(JobNode node, LocationLock lock) {
-    return node.locationLocks.stream()
-        .filter(other -> other.name().equals(lock.name()) && other.isWrite() == lock.isWrite())
-        .limit(1)
-        .allMatch(lock::equals);
+    return !PartitionLocks.isAlias(lock)
+        && node.locationLocks.stream()
+            .filter(other -> other.name().equals(lock.name()) && other.isWrite() == lock.isWrite())
+            .limit(1)
+            .allMatch(lock::equals);
   }
 
   /** An overwrite that loads a subdirectory follows its writer, like any reader. */

@@ -230,7 +230,7 @@ public final class NameDefinitions {
       // No table name has a slash.
       (input.contains("/") ? List.of(input) : locations.getOrDefault(input, List.of()))
           .forEach(location -> locks.addAll(createLocks(input, location, rows, false)));
-      locks.addAll(createPartitionLocks(input, rows, false).exactLocks());
+      locks.addAll(addAliasLocks(createPartitionLocks(input, rows, false).exactLocks()));
     }
     RowScope writtenRows = job.locks().writeScope();
     boolean changesManagedFiles = changesManagedFiles(job, files);
@@ -241,10 +241,38 @@ public final class NameDefinitions {
             createLocks(target, location, writtenRows, changesManagedFiles || files.isWrite()));
       }
       if (mayWriteRelocatedPartition && files.equals(TargetFiles.OF_INSERT)) {
+        locks.addAll(addAliasLocks(createPartitionLocks(target, writtenRows, true).exactLocks()));
+      } else if (changesManagedFiles && files.managedEffect() == ManagedEffect.DELETE) {
         locks.addAll(createPartitionLocks(target, writtenRows, true).exactLocks());
       }
     }
     return expanded.withLocationLocks(List.copyOf(locks));
+  }
+
+  /**
+   * Jobs on different rows of one table never conflict under its name. So a relocated partition
+   * that may share its directory with another partition is also locked under a name of its own.
+   */
+  private List<LocationLock> addAliasLocks(List<LocationLock> relocated) {
+    return Stream.concat(
+            relocated.stream(),
+            relocated.stream().filter(this::needsAlias).map(PartitionLocks::createAlias))
+        .toList();
+  }
+
+  /**
+   * No default partition is in a plain subdirectory, where an alias would conflict with every job
+   * of the table. Outside the table's directory, an alias of the written partition suffices.
+   */
+  private boolean needsAlias(LocationLock partition) {
+    return locations.getOrDefault(partition.name(), List.of()).stream()
+        .limit(1)
+        .map(location -> new LocationLock(partition.name(), resolveLocation(location), false))
+        .anyMatch(
+            table ->
+                partition.findOverlap(table) instanceof LocationLock.Overlap overlap
+                    ? overlap.isInner() && overlap.isInPartition()
+                    : partition.isWrite());
   }
 
   private List<String> listTargetLocations(JobSpec job, TargetFiles files) {

@@ -32,6 +32,8 @@ final class PartitionLocks {
    */
   static final int MAX_UNCONDITIONAL_READ_COUNT = 64;
 
+  private static final String ALIAS_PREFIX = "$partition:";
+
   /** One job's use of a table, whose partitions {@code finder} lists. */
   record Access(String name, PartitionFinder finder, RowScope rows, boolean isWrite) {}
 
@@ -50,6 +52,15 @@ final class PartitionLocks {
   private final Map<Access, Selection> locksByAccess = new HashMap<>();
   private final LocationIndex<LocationLock> writeLocks = new LocationIndex<>();
   private boolean isLoaded;
+
+  /** Returns {@code lock} under a name that no table or path has. */
+  static LocationLock createAlias(LocationLock lock) {
+    return new LocationLock(ALIAS_PREFIX + lock.location(), lock.location(), lock.isWrite());
+  }
+
+  static boolean isAlias(LocationLock lock) {
+    return lock.name().startsWith(ALIAS_PREFIX);
+  }
 
   /** {@code lockFactory} returns the locks of one location. */
   Selection createLocks(Access access, Function<String, List<LocationLock>> lockFactory) {

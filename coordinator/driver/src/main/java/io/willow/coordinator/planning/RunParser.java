@@ -7,6 +7,7 @@ import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.script.Script;
 import io.willow.sql.script.ScriptTargets;
+import io.willow.sql.session.CacheOwner;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,7 +41,7 @@ public final class RunParser {
     for (Script.Job job : jobs) {
       String queryName =
           nodes.size() + 1 < jobs.size() ? file.name() + ":" + (nodes.size() + 1) : file.name();
-      nodes.add(parseNode(file, queryName, job.sql(), parameters));
+      nodes.add(parseNode(file, queryName, job, parameters));
     }
     return new ParsedFile(
         nodes,
@@ -50,10 +51,17 @@ public final class RunParser {
   }
 
   private static JobNode parseNode(
-      SourceFile file, String queryName, String sql, Map<String, String> parameters) {
+      SourceFile file, String queryName, Script.Job job, Map<String, String> parameters) {
+    String sql = job.sql();
     try {
-      return new JobNode(
-          file, queryName, new JobSpec.Sql(sql), SqlPlanner.summarizeStatement(sql, parameters));
+      StatementSummary summary = SqlPlanner.summarizeStatement(sql, parameters);
+      if (summary.target() instanceof String target
+          && CacheOwner.RUN.ownsTable(target)
+          && !summary.isDrop()
+          && !job.storesOwnCache()) {
+        throw CacheOwner.createReservedNameError(target);
+      }
+      return new JobNode(file, queryName, new JobSpec.Sql(sql), summary);
     } catch (WillowException e) {
       JobSpec.Invalid statement = new JobSpec.Invalid(sql, String.valueOf(e.getMessage()));
       return ScriptTargets.inferTargets(sql, parameters).stream()

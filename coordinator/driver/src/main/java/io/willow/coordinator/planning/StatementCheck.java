@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Plans one job of a check, and records in the {@link DryRunCatalog} what it would define. */
 record StatementCheck(JobSpec job, DryRunContext context, DryRunCatalog catalog) {
@@ -34,6 +35,9 @@ record StatementCheck(JobSpec job, DryRunContext context, DryRunCatalog catalog)
       case PlannedStatement.CreateTable create -> {
         if (DefinitionRules.shouldCreate(
             getTarget(), findKind(getTarget()), create.ifExists(), /* isView= */ false)) {
+          context
+              .getAuthorizer()
+              .assignLocations(getTarget(), Stream.ofNullable(create.spec().location()).toList());
           defineTable(create.spec());
         }
       }

@@ -330,7 +330,7 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public JobDetail getJob(String idOrName) {
-    return jobReporter.getJob(idOrName);
+    return jobReporter.getJob(idOrName, getPrivileges());
   }
 
   @Override
@@ -508,8 +508,8 @@ public final class CoordinatorService implements CoordinatorApi {
         access
             .readLatest(() -> Optional.ofNullable(state.getCatalog().findTable(name)))
             .orElse(null);
-    if (table == null) {
-      // The job has committed, so the request must not fail.
+    if (table == null || !getPrivileges().canRead(name)) {
+      // The job has committed, so the request must not fail. Another user may have the name by now.
       return new TableInfo(
           name,
           TableInfo.Kind.ATTACHED,
@@ -532,6 +532,8 @@ public final class CoordinatorService implements CoordinatorApi {
 
   private List<String> listImportWarnings(TableSource source) {
     try {
+      // A repeated request may follow a REVOKE.
+      submitter.getRequests().getAuthorizer().checkReadPath(Caller.getUser(), source.path());
       return files.listWarnings(source.path(), source.options());
     } catch (UncheckedIOException | WillowException _) {
       // The job has committed, so files that have since been removed must not fail the request.

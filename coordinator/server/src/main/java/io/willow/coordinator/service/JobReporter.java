@@ -6,6 +6,8 @@ import io.willow.api.ApiException;
 import io.willow.api.JobDetail;
 import io.willow.api.JobStatus;
 import io.willow.api.StageStatus;
+import io.willow.coordinator.access.LocationAuthorizer;
+import io.willow.coordinator.access.Privileges;
 import io.willow.coordinator.driver.JobProgress;
 import io.willow.coordinator.history.JobHistory;
 import io.willow.coordinator.monitoring.JobDatasets;
@@ -21,12 +23,15 @@ import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Identity;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobTable;
+import io.willow.sql.access.Privilege;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reports jobs from their replicated records, their drivers and the history. */
 final class JobReporter {
@@ -78,9 +83,37 @@ final class JobReporter {
     return views.stream().map(view -> view.createStatus(live)).toList();
   }
 
-  JobDetail getJob(String idOrName) {
+  /** The inputs include those of views, so the user sees only those that it names or may read. */
+  JobDetail getJob(String idOrName, Privileges privileges) {
+    JobView view = findView(idOrName);
+    JobDetail detail = loadDetail(idOrName, view);
+    String text = detail.sql().toLowerCase(Locale.ROOT);
+    String predecessorName =
+        view != null && view.predecessor() instanceof Job job ? job.spec().name() : null;
+    return new JobDetail(
+        detail.status(),
+        detail.sql(),
+        detail.inputs().stream()
+            .filter(
+                name ->
+                    name.equals(predecessorName)
+                        || (name.contains("/")
+                            ? privileges.hasPrivilege(
+                                Privilege.SELECT, LocationAuthorizer.getDirectory(name))
+                            : privileges.canRead(name))
+                        || text.contains(name.toLowerCase(Locale.ROOT)))
+            .toList(),
+        detail.outputs(),
+        detail.stages());
+  }
+
+  private @Nullable JobView findView(String idOrName) {
     Identity user = Caller.getUser();
-    JobView view = access.readLatest(() -> findJob(state.getJobs(), idOrName, user)).orElse(null);
+    return access.readLatest(() -> findJob(state.getJobs(), idOrName, user)).orElse(null);
+  }
+
+  private JobDetail loadDetail(String idOrName, @Nullable JobView view) {
+    Identity user = Caller.getUser();
     if (view == null) {
       return (idOrName.matches(JOB_ID_PATTERN)
               ? findStoredJob(Long.parseLong(idOrName))
@@ -164,7 +197,8 @@ final class JobReporter {
               resolved.set(Long.toString(jobId));
               return List.of(commandFactory.apply(jobId));
             });
-    return getJob(requireNonNull(resolved.get())).status();
+    String resolvedId = requireNonNull(resolved.get());
+    return loadDetail(resolvedId, findView(resolvedId)).status();
   }
 
   private static boolean isVisible(Job job, Identity user) {

@@ -75,7 +75,24 @@ public record SubmissionAuthorizer(
     }
   }
 
+  /** For a request that reads {@code path} outside any job. */
+  public void checkReadPath(Identity user, String path) {
+    if (!user.isAdministrator()) {
+      createLocationAuthorizer(getPrivileges(user)).checkPath(path, Privilege.SELECT);
+    }
+  }
+
+  private LocationAuthorizer createLocationAuthorizer(Privileges privileges) {
+    return new LocationAuthorizer(privileges, access.callOnLoop(state::getAccessState).locations());
+  }
+
+  /** Checks a job that is not part of a run. */
   JobSpec checkTargets(Identity user, JobSpec job, TargetFiles files) {
+    if (!user.isAdministrator()
+        && job.target() instanceof String target
+        && CacheOwner.RUN.ownsTable(target)) {
+      throw JobErrors.toException(CacheOwner.createReservedNameError(target));
+    }
     Map<String, Set<String>> locations =
         job.target() == null
                 || (job.statement() instanceof JobSpec.AddFiles source && source.isImport())
@@ -157,8 +174,7 @@ public record SubmissionAuthorizer(
 
   private Map<String, WillowException> findLocationErrors(
       Privileges privileges, List<String> targets, Map<String, Set<String>> declaredLocations) {
-    LocationAuthorizer locations =
-        new LocationAuthorizer(privileges, access.callOnLoop(state::getAccessState).locations());
+    LocationAuthorizer locations = createLocationAuthorizer(privileges);
     Map<String, WillowException> errors = new HashMap<>();
     for (String target : targets) {
       try {

@@ -1,0 +1,14 @@
+# A partition's own location was neither locked by a drop nor ordered within its table
+
+Found by a model that did not write the code (metastore-9, metastore-15).
+
+| Symptom | Cause | Fix | Test in `HiveMetastoreTest` |
+|---|---|---|---|
+| `DROP TABLE` deleted a partition outside `--allow-path` | It checked only the table's directory | It checks each relocated partition first | `dropDeletesNoPartitionOutsideTheAllowedPaths` |
+| An earlier reader of that directory committed NULL | Only inserts locked relocated partitions | A statement that deletes managed files locks them too | `dropOfAManagedTableFollowsTheReadersOfItsPartitions` |
+| A run's final drop preceded a reader of a partition in its directory | The reader followed every writer of a location other than its table's first | It stays before final drops | The same |
+| A reader missed an earlier write of its directory through another partition | Locks under one name conflict only by their rows | Such a partition is also locked under a name of its own | `ordersJobsOfPartitionsThatShareADirectory` |
+
+- **Rejected:** Changing `LocationIndex.findAliases`, on which the replay of existing logs depends. A second name for every relocated partition would serialize all jobs of a table whose partitions are in plain subdirectories.
+- **Cost:** The drop of a managed table lists its partitions at submission and when it is planned. A table with such a partition outside the allowed paths must be dropped in another engine, or lose that partition first.
+- **What remains:** Two partitions that share a plain subdirectory of their table's own directory are not ordered.

@@ -1,6 +1,9 @@
 """Checks cache(), persist() and CACHE TABLE. Spark 4.1.2 passes all but the test of random values."""
 
+import itertools
+import shutil
 import unittest
+from pathlib import Path
 
 from pyspark.errors import PySparkException
 from pyspark.sql import DataFrame
@@ -102,6 +105,41 @@ class CacheTest(SessionTest):
         self.assert_rows(outer, [(7,)])
         self.spark.range(5).write.mode("overwrite").saveAsTable(self.source)
         self.assertEqual(self.spark.table(self.source).count(), 5)
+
+    def test_order_of_options_does_not_change_the_name_of_a_cache(self) -> None:
+        Path(self.path).write_text("a\n1\n")
+        options = [("header", True), ("inferSchema", True), ("sep", ","), ("escape", '"'), ("multiLine", True)]
+        for chosen in itertools.combinations(options[1:], 2):
+            self.assertEqual(self.spark.read.csv(self.path, header=True, **dict(chosen)).cache().count(), 1)
+
+    def test_unpersist_of_an_input_keeps_its_readers(self) -> None:
+        source = self.spark.table(self.source).cache()
+        batch = self.create_batch().cache()
+        batch.count()
+        source.unpersist()
+        self.assert_batch_is_kept(batch)
+
+    def test_equal_view_keeps_its_readers(self) -> None:
+        self.spark.table(self.source).createTempView("source")
+        batch = self.spark.sql(self.batch_sql.replace(self.source, "source")).cache()
+        batch.write.insertInto(self.target)
+        self.spark.table(self.source).createOrReplaceTempView("source")
+        self.assertEqual(batch.count(), 3)
+
+    def test_pivot_is_cached(self) -> None:
+        batch = self.create_batch().groupBy("id").pivot("id").count().cache()
+        self.assert_batch_is_kept(batch.select("id"))
+
+    def test_cache_outlasts_changes_of_its_files(self) -> None:
+        directory = Path(self.path)
+        directory.mkdir()
+        (directory / "a.json").write_text('{"id": 1}')
+        batch = self.spark.read.json(self.path).cache()
+        batch.count()
+        (directory / "b.json").write_text('{"id": 2, "extra": 1}')
+        self.assert_rows(batch, [(1,)])
+        shutil.rmtree(directory)
+        self.assert_rows(batch.where(batch.id > 0), [(1,)])
 
     def test_cache_is_lazy(self) -> None:
         failing = self.spark.table(self.source).select(F.raise_error(F.col("id").cast("string"))).cache()

@@ -181,6 +181,16 @@ class QueryTest(SessionTest):
         self.assert_rows(self.spark.sql("SELECT '?', ? - ?", [5, 3]), [("?", 2)])
         self.assert_rows(self.spark.sql("SELECT max(id) FROM {people}", people=self.people), [(3,)])
 
+    def test_qualified_star_starts_with_the_join_key_after_a_rename(self) -> None:
+        joined = self.people.alias("p").join(self.spark.sql("SELECT 1 AS id, 2 AS x"), "id", "full")
+        self.assertEqual(joined.withColumnRenamed("x", "y").select("p.*").columns, self.people.columns)
+
+    def test_drop_takes_a_name_in_an_expression(self) -> None:
+        self.assertEqual(self.people.drop(F.expr("pay"), F.expr("id + 1")).columns, ["id", "name", "team"])
+
+    def test_frequent_items_include_null(self) -> None:
+        self.assertCountEqual(self.people.freqItems(["pay"], 0.3).first()[0], [10, 20, None])
+
     def test_errors_have_sparks_classes(self) -> None:
         with self.assertRaisesRegex(AnalysisException, "TABLE_OR_VIEW_NOT_FOUND.*line 2"):
             self.spark.sql("SELECT *\nFROM missing")
@@ -286,6 +296,20 @@ class StateTest(SessionTest):
         self.spark.sql(f"CREATE FUNCTION {self.table}(x INT) RETURNS INT RETURN x + 1")
         self.assert_rows(self.people.select(F.call_function(self.table, "id")), [(2,), (3,), (4,)])
 
+    def test_view_of_a_dataframe_keeps_the_inputs_of_a_sql_view(self) -> None:
+        self.spark.range(3).createTempView("base")
+        self.spark.sql("CREATE TEMPORARY VIEW middle AS SELECT * FROM base")
+        self.spark.table("middle").createTempView("top")
+        self.spark.range(5).createOrReplaceTempView("base")
+        self.spark.sql("CACHE TABLE middle")
+        self.assert_rows(self.spark.sql("SELECT (SELECT count(*) FROM top), (SELECT count(*) FROM middle)"), [(3, 5)])
+
+    def test_view_exists_without_its_table(self) -> None:
+        self.people.write.saveAsTable(self.table)
+        self.spark.sql(f"CREATE VIEW {self.table}_view AS SELECT * FROM {self.table}")
+        self.spark.sql(f"DROP TABLE {self.table}")
+        self.assertTrue(self.spark.catalog.tableExists(self.table + "_view"))
+
     def test_settings_belong_to_their_session(self) -> None:
         self.spark.conf.set("spark.sql.ansi.enabled", "false")
         self.spark.sql("SET spark.sql.session.timeZone=Asia/Tokyo")
@@ -354,6 +378,22 @@ class WriteTest(SessionTest):
         with self.assertRaisesRegex(AnalysisException, "different columns"):
             self.spark.read.csv(paths).collect()
 
+    def test_path_without_values_does_not_decide_a_type(self) -> None:
+        Path(self.path).mkdir()
+        for file_format, contents, expected in (
+            ("csv", ["a,b\n9,\n", "a,b\n", "a,b\n,\n"], [("a", "int"), ("b", "string")]),
+            ("json", ['{"a":[1],"b":null}', '{"a":[]}', '{"a":null}'], [("a", "array<bigint>"), ("b", "string")]),
+        ):
+            paths = [f"{self.path}/{index}.{file_format}" for index in range(len(contents))]
+            for path, content in zip(paths, contents):
+                Path(path).write_text(content)
+            self.assertEqual(self.spark.read.load(paths, file_format, header=True, inferSchema=True).dtypes, expected)
+
+    def test_single_file_has_local_rows_in_their_order(self) -> None:
+        self.spark.createDataFrame([("HEADER",), ("b",), ("a",), ("END",)]).coalesce(1).write.text(self.path)
+        (file,) = Path(self.path).glob("*.txt")
+        self.assertEqual(file.read_text(), "HEADER\nb\na\nEND\n")
+
     def test_modes_of_a_table(self) -> None:
         people = self.people.select("id", "team")
         people.write.mode("append").partitionBy("team").saveAsTable(self.table)
@@ -389,6 +429,10 @@ class WriteTest(SessionTest):
         del kept
         self.assert_rows(self.spark.table("kept"), [(1, "ann"), (2, "bob"), (3, "cy")])
         self.assertEqual([table.name for table in self.spark.catalog.listTables(pattern="*cache*")], [])
+
+    def test_checkpoint_keeps_an_untyped_null(self) -> None:
+        legacy = self.spark.range(1).select(F.lit(None).alias("zip")).localCheckpoint()
+        self.assert_rows(legacy.union(self.spark.sql("SELECT '01234'")), [(None,), ("01234",)])
 
     def test_observation_has_the_metrics_of_a_write(self) -> None:
         observation = Observation()

@@ -111,6 +111,17 @@ class ValueTest(unittest.TestCase):
         columns = [F.udf(lambda value=value: value, type, useArrow=False)() for value, type, _ in cases]
         self.assertEqual(list(spark.range(1).select(*columns).first()), [expected for *_, expected in cases])
 
+    def test_arrow_function_formats_a_float_as_python_does(self) -> None:
+        function = F.udf(lambda _: 12345678.9, "string", useArrow=True)
+        self.assertEqual(spark.range(1).select(function("id")).first()[0], "12345678.9")
+
+    def test_zoned_pandas_result_is_converted_to_utc(self) -> None:
+        def compute_midnight(days):
+            return pd.to_datetime(days, unit="D").dt.tz_localize("Asia/Tokyo")
+
+        results = [F.pandas_udf(compute_midnight, name)("id").cast("string") for name in ("timestamp_ntz", "date")]
+        self.assertEqual(spark.range(1, 2).select(results).first(), ("1970-01-01 15:00:00", "1970-01-01"))
+
     def test_registered_function_writes_a_table(self) -> None:
         spark.udf.register("triple", lambda value: print(value) or 3 * value, "long")
         spark.sql("SELECT triple(id) AS n FROM range(5000) WHERE triple(id) > 0").write.saveAsTable("tripled")

@@ -140,6 +140,10 @@ class OverwriteTest(SessionTest):
         with self.assertRaisesRegex(AnalysisException, "the table's columns are"):
             self.save_table(self.create_rows(TONIGHT).withColumn("extra", F.lit(1)), path=self.path)
         self.assert_table(MERGED)
+        self.save_table(self.create_rows(HISTORY), path=self.path, partitionOverwriteMode="static")
+        self.save_table(self.create_rows(TONIGHT).select("day", "id"), path=self.path)
+        self.create_rows(TONIGHT).write.insertInto(self.table, overwrite=True)
+        self.assert_table(MERGED)
         self.save_table(self.create_rows(TONIGHT), path=self.path + "_new")
         self.assert_table(TONIGHT)
 

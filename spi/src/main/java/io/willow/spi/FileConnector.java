@@ -1,7 +1,9 @@
 package io.willow.spi;
 
+import io.willow.plan.file.TableOptions;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The connector of plain directories, which also reads and writes paths without a table. */
 public interface FileConnector extends Connector {
@@ -19,6 +21,13 @@ public interface FileConnector extends Connector {
 
   /** Returns the files of {@code spec} as a table without a catalog entry. */
   TableSnapshot loadFiles(TableSpec spec, JobContext job, PinnedListings listings);
+
+  /**
+   * Returns the value of the option {@link TableOptions#LISTING} with which {@link #loadFiles}
+   * skips the files that arrive at the location of {@code spec} from now on. Null if it has too
+   * many.
+   */
+  @Nullable String encodeListing(TableSpec spec);
 
   /** Begins INSERT OVERWRITE DIRECTORY. */
   default Transaction beginDirectoryWrite(TableSpec spec, JobContext job) {

@@ -92,11 +92,8 @@ final class CachedFrames {
         .filter(view -> !CachedViews.isFrameName(view.getValue()))
         .map(view -> digestDefinition(view.getKey().getRoot()))
         .forEach(context::add);
-    // Random seeds derive from plan ids, and df["a"] refers to one.
-    boolean dependsOnPlanIds = ParsedQuery.callsRand(query);
     Set<String> words = new HashSet<>();
     for (Message message : Messages.listMessages(relation)) {
-      dependsOnPlanIds |= !(message instanceof RelationCommon) && hasPlanId(message);
       String text = new FragmentParser(session, 0).substituteVariables(getText(message));
       if (!text.equals(getText(message))) {
         context.add(text);
@@ -108,12 +105,19 @@ final class CachedFrames {
         context.add(digestDefinition(definition.getValue()));
       }
     }
-    if (dependsOnPlanIds) {
+    if (dependsOnPlanIds(relation, query)) {
       context.add(listPlanIds(relation).toString());
     }
     return CachedViews.FRAME_PREFIX
         + digestText(context.stream().distinct().sorted().toList().toString())
         + digestPlan(relation);
+  }
+
+  /** Random seeds derive from plan ids, and df["a"] refers to one. */
+  private static boolean dependsOnPlanIds(Message plan, QueryNode query) {
+    return ParsedQuery.callsRand(query)
+        || Messages.listMessages(plan).stream()
+            .anyMatch(message -> !(message instanceof RelationCommon) && hasPlanId(message));
   }
 
   private static boolean hasPlanId(Message message) {
@@ -142,6 +146,12 @@ final class CachedFrames {
 
   private String digestDefinition(Object definition) {
     Plan entry = requireNonNull(definingEntries.get(definition));
+    // Registering an equal DataFrame again keeps the caches that read the view.
+    if (SessionLog.findDefinedView(entry) instanceof String name
+        && definition instanceof QueryNode query
+        && !dependsOnPlanIds(entry, query)) {
+      return name + digestPlan(entry.getCommand().getCreateDataframeView().getInput());
+    }
     return digestPlan(entry) + listPlanIds(entry);
   }
 
@@ -163,6 +173,10 @@ final class CachedFrames {
                 case ByteString bytes -> digestBytes(bytes.toByteArray());
                 default -> digestText(item.toString());
               });
+        }
+        // A map's entries have another order after each serialization.
+        if (field.getKey().isMapField()) {
+          digests.sort(null);
         }
         valuesByFieldNumber.put(field.getKey().getNumber(), digests);
       }

@@ -15,11 +15,28 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The stored rows of a cached DataFrame: each distinct value of its frame once, including the
- * hidden keys of a join with USING.
+ * The stored rows of a cached DataFrame: the columns of its frame, including the hidden keys of a
+ * join with USING.
  */
 final class CachedRows {
+  private static final String OUTPUT_PREFIX = "output_";
+
   private CachedRows() {}
+
+  /** Returns the outputs in {@code stored} without a lineage, which only their source has. */
+  static Frame createFrame(BoundQuery stored) {
+    return new Frame(
+        stored,
+        stored.columns().stream()
+            .filter(column -> column.name().startsWith(OUTPUT_PREFIX))
+            .map(
+                column ->
+                    Column.createNew(column)
+                        .rename(column.name().substring(OUTPUT_PREFIX.length())))
+            .toList(),
+        List.of(),
+        List.of());
+  }
 
   static BoundRelation selectStoredColumns(Frame frame) {
     return new BoundRelation(
@@ -29,12 +46,9 @@ final class CachedRows {
 
   private static List<NamedColumn> listStoredColumns(Frame frame) {
     List<NamedColumn> columns = new ArrayList<>();
-    Map<Expression, Column> firstColumns = new HashMap<>();
     for (Column column : frame.columns) {
-      if (firstColumns.putIfAbsent(column.named().value(), column) == null) {
-        columns.add(
-            new NamedColumn("", columns.size() + "_" + column.getName(), column.named().value()));
-      }
+      String prefix = column.named().requiresQualifier() ? "key_" : OUTPUT_PREFIX;
+      columns.add(new NamedColumn("", prefix + column.getName(), column.named().value()));
     }
     // A table needs a column.
     return columns.isEmpty() ? List.of(new NamedColumn("", "none", Expressions.TRUE)) : columns;
@@ -51,7 +65,7 @@ final class CachedRows {
     }
     Map<Expression, Expression> storedValues = new HashMap<>();
     for (int index = 0; index < expected.size(); index++) {
-      storedValues.put(expected.get(index).value(), stored.columns().get(index).value());
+      storedValues.putIfAbsent(expected.get(index).value(), stored.columns().get(index).value());
     }
     List<Column> columns = new ArrayList<>();
     for (Column column : frame.columns) {

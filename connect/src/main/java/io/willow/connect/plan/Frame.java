@@ -66,7 +66,7 @@ final class Frame {
     this(binding, columns, droppedColumns, inputs, null);
   }
 
-  private Frame(
+  Frame(
       BoundQuery binding,
       List<Column> columns,
       List<Column> droppedColumns,
@@ -183,6 +183,14 @@ final class Frame {
     return new BoundRelation(
         NO_SPAN,
         new BoundQuery(binding.relation(), Lists.map(columns, Column::named), binding.order()));
+  }
+
+  /** Like {@link #toNode}, without the hidden keys of joins. */
+  BoundRelation selectOutputs() {
+    return new BoundRelation(
+        NO_SPAN,
+        new BoundQuery(
+            binding.relation(), Lists.map(listOutputs(), Column::named), binding.order()));
   }
 
   QueryNode toQuery() {

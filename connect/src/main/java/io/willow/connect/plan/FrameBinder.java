@@ -104,6 +104,14 @@ record FrameBinder(StepBinder binder, PlanIndex index, @Nullable ColumnReference
             new OrderedQuery(NO_SPAN, selectRows(ordered, List.of()), List.of(), limit, offset)));
   }
 
+  /** A query's last limit keeps rows by their arrival, unless it has a sort key. */
+  Frame requireOrder(Frame input) {
+    Frame ordered = input.withRows((BoundQuery) binder.keepInputOrder(input.toNode()).binding());
+    return ordered.binding.order().isEmpty()
+        ? sort(input, List.of(SortItem.createAscending(Syntax.createString(""))))
+        : ordered;
+  }
+
   /** Changes no row. See {@link OrderedQuery#isRepartitioned}. */
   Frame markRepartitioned(Frame input) {
     return input.withRows(

@@ -4,6 +4,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
+import io.willow.plan.file.TableOptions;
 import io.willow.plan.function.TypeCoercion;
 import io.willow.spi.TableSpec;
 import io.willow.sql.logical.Lists;
@@ -15,6 +16,9 @@ import java.util.List;
 
 /** Gives the paths of one reader one schema, as if it had been inferred from all their files. */
 record MultiplePaths(FrameBinder binder) {
+  /** See {@link TableOptions#MARKS_UNKNOWN_TYPES}. */
+  private static final DataType UNKNOWN_TEXT_TYPE = DataType.BINARY;
+
   /** Returns a frame for each of {@code tables}, which are all files if there are several. */
   List<Frame> bindPaths(List<RelationNode> tables) {
     List<Frame> frames = Lists.map(tables, table -> binder.bindRelation(table));
@@ -23,14 +27,42 @@ record MultiplePaths(FrameBinder binder) {
       return frames;
     }
     String format = ((FileTable) tables.getFirst()).files().format();
-    Schema merged =
-        new Schema(
+    if (isText(format)) {
+      schemas =
+          Lists.map(
+              tables,
+              table ->
+                  binder
+                      .bindRelation(
+                          Sources.addOption(
+                              (FileTable) table, TableOptions.MARKS_UNKNOWN_TYPES, "true"))
+                      .listFields());
+    }
+    DataType row =
+        DataType.struct(
             schemas.stream()
                 .reduce((left, right) -> mergeFields(left, right, format))
                 .orElseThrow());
+    Schema merged = new Schema((isText(format) ? resolveUnknownTypes(row) : row).children());
     // Casting a path's own types instead would lose the text of its values, such as that of 007.
     return Lists.map(
         tables, table -> binder.bindRelation(declareSchema((FileTable) table, merged)));
+  }
+
+  private static boolean isText(String format) {
+    return format.equals("csv") || format.equals("json");
+  }
+
+  private static DataType resolveUnknownTypes(DataType type) {
+    return type.equals(UNKNOWN_TEXT_TYPE)
+        ? DataType.VARCHAR
+        : new DataType(
+            type.kind(),
+            type.precision(),
+            type.scale(),
+            Lists.map(
+                type.children(),
+                child -> new Field(child.name(), resolveUnknownTypes(child.type()))));
   }
 
   private static FileTable declareSchema(FileTable table, Schema schema) {
@@ -66,6 +98,9 @@ record MultiplePaths(FrameBinder binder) {
 
   private static DataType mergeTypes(Field field, DataType right, String format) {
     DataType left = field.type();
+    if (isText(format) && (left.equals(UNKNOWN_TEXT_TYPE) || right.equals(UNKNOWN_TEXT_TYPE))) {
+      return left.equals(UNKNOWN_TEXT_TYPE) ? right : left;
+    }
     if (left.equals(right)
         || (left.isNumeric() && right.isNumeric())
         || (left.isDatetime() && right.isDatetime())) {
@@ -78,7 +113,7 @@ record MultiplePaths(FrameBinder binder) {
       return DataType.array(
           mergeTypes(new Field(field.name(), left.elementType()), right.elementType(), format));
     }
-    if (!format.equals("csv") && !format.equals("json")) {
+    if (!isText(format)) {
       throw PlanErrors.createInvalid(
           "Column %s has the type %s in one path and %s in another"
               .formatted(field.name(), left, right));

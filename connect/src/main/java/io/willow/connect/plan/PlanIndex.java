@@ -207,7 +207,7 @@ public final class PlanIndex {
         Span span = new Span(start, start);
         List<RelationNode> tables =
             relation.hasRead()
-                ? new Sources(settings).translateRead(span, relation.getRead())
+                ? new Sources(settings).translateRead(span, relation)
                 : List.of(
                     new RelationNode.TableName(
                         span,

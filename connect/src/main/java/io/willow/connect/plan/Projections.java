@@ -72,8 +72,9 @@ record Projections(RelationTranslator relations, FrameBinder binder) {
   /** As in Spark, the keys of both inputs of a join with USING stay available. */
   private static Frame keepJoinKeys(Frame input, Frame result) {
     List<Column> keys = Lists.filter(input.columns, column -> column.named().requiresQualifier());
+    // They come first in the expansion of a qualified star.
     return new Frame(
-        result.binding, Lists.concat(result.columns, keys), result.droppedColumns, result.inputs);
+        result.binding, Lists.concat(keys, result.columns), result.droppedColumns, result.inputs);
   }
 
   @SuppressWarnings("deprecation") // Clients before 4.0 send a map.
@@ -115,17 +116,25 @@ record Projections(RelationTranslator relations, FrameBinder binder) {
       Lists.filter(input.listOutputs(), column -> column.hasName(name))
           .forEach(column -> droppedIds.add(column.id()));
     }
-    for (Expression expression :
-        Lists.filter(drop.getColumnsList(), Expression::hasUnresolvedAttribute)) {
-      findColumns(input, expression.getUnresolvedAttribute())
-          .forEach(column -> droppedIds.add(column.id()));
+    for (Expression expression : drop.getColumnsList()) {
+      findColumns(input, expression).forEach(column -> droppedIds.add(column.id()));
     }
     return input.withColumns(
         Lists.filter(input.columns, column -> !droppedIds.contains(column.id())));
   }
 
-  private static List<Column> findColumns(Frame input, Expression.UnresolvedAttribute attribute) {
-    List<String> parts = ColumnReferences.splitName(attribute.getUnparsedIdentifier());
+  /** Returns nothing unless {@code expression} is a column's name. */
+  private List<Column> findColumns(Frame input, Expression expression) {
+    Expression.UnresolvedAttribute attribute = expression.getUnresolvedAttribute();
+    List<String> parts;
+    if (expression.hasUnresolvedAttribute()) {
+      parts = ColumnReferences.splitName(attribute.getUnparsedIdentifier());
+    } else if (expression.hasExpressionString()
+        && binder.index().getParsedNode(expression) instanceof ExpressionNode.ColumnName name) {
+      parts = name.parts();
+    } else {
+      return List.of();
+    }
     if (attribute.hasPlanId()) {
       Column column =
           new ColumnReferences(List.of(input), null).findColumn(attribute.getPlanId(), parts);
@@ -133,8 +142,7 @@ record Projections(RelationTranslator relations, FrameBinder binder) {
     }
     List<Column> columns = input.findColumns(parts.subList(0, parts.size() - 1), parts.getLast());
     if (columns.size() > 1) {
-      throw PlanErrors.createInvalid(
-          "Column " + attribute.getUnparsedIdentifier() + " is ambiguous");
+      throw PlanErrors.createInvalid("Column " + String.join(".", parts) + " is ambiguous");
     }
     return columns;
   }

@@ -5,8 +5,10 @@ import static io.willow.connect.plan.Syntax.createCall;
 import static io.willow.connect.plan.Syntax.createLong;
 
 import com.google.protobuf.Message;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.sql.binder.BoundQuery;
+import io.willow.sql.binder.ViewOutputs;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.RelationNode;
@@ -33,27 +35,62 @@ record RelationTranslator(FrameBinder binder, List<String> ignoredCaches) {
 
   BoundRelation translateOutputs(Relation relation) {
     Frame frame = translateRelation(relation);
-    return frame.withColumns(frame.listOutputs()).toNode();
+    BoundRelation outputs = frame.selectOutputs();
+    return Annotation.VIEW_COLUMNS.findValue(relation) instanceof String names
+        ? new BoundRelation(
+            NO_SPAN,
+            ViewOutputs.selectColumns((BoundQuery) outputs.binding(), Annotation.splitNames(names)))
+        : outputs;
   }
 
   Frame translateRelation(Relation occurrence) {
     Relation relation = binder.index().getFirstOccurrence(occurrence);
-    // Like the references to a CTE, the uses of one DataFrame must give the same rows.
-    Frame frame =
-        binder.index().isRepeated(relation) && binder.outer() == null
-            ? binder
-                .binder()
-                .bindDefinition(
-                    binder.index().getSpan(relation), () -> translateOperation(relation))
-            : translateOperation(relation);
-    if (binder.index().findCachedName(relation) instanceof String name
-        && !ignoredCaches.contains(name)
-        && binder.binder().findCachedRows(name) instanceof BoundRelation stored) {
-      frame = CachedRows.replaceRows(frame, (BoundQuery) stored.binding());
-    }
+    Frame frame = translateCached(relation);
     return relation.getCommon().hasPlanId()
         ? frame.withPlanId(relation.getCommon().getPlanId())
         : frame;
+  }
+
+  private Frame translateCached(Relation relation) {
+    Frame frame;
+    try {
+      frame = binder.binder().bindRepeatably(() -> translateShared(relation), Frame::selectOutputs);
+    } catch (WillowException error) {
+      // A program may archive its input once it has cached the rows.
+      if (error.code() == ErrorCode.FILE_NOT_FOUND
+          && findCachedRows(relation) instanceof BoundRelation stored) {
+        return CachedRows.createFrame((BoundQuery) stored.binding());
+      }
+      throw error;
+    }
+    BoundRelation stored = findCachedRows(relation);
+    if (stored == null && Annotation.WAS_CACHED.findValue(relation) == null) {
+      return frame;
+    }
+    Frame copy =
+        stored == null ? frame : CachedRows.replaceRows(frame, (BoundQuery) stored.binding());
+    return new Frame(
+        (BoundQuery) binder.binder().inheritRandomValues(copy.toNode(), frame.toNode()).binding(),
+        copy.columns,
+        copy.droppedColumns,
+        copy.inputs,
+        copy.planId);
+  }
+
+  private @Nullable BoundRelation findCachedRows(Relation relation) {
+    return binder.index().findCachedName(relation) instanceof String name
+            && !ignoredCaches.contains(name)
+        ? binder.binder().findCachedRows(name)
+        : null;
+  }
+
+  /** Like the references to a CTE, the uses of one DataFrame must give the same rows. */
+  private Frame translateShared(Relation relation) {
+    return binder.index().isRepeated(relation) && binder.outer() == null
+        ? binder
+            .binder()
+            .bindDefinition(binder.index().getSpan(relation), () -> translateOperation(relation))
+        : translateOperation(relation);
   }
 
   /**
@@ -104,16 +141,10 @@ record RelationTranslator(FrameBinder binder, List<String> ignoredCaches) {
           new LocalRows(binder)
               .bindRows(
                   new Sources(binder.index().settings).readLocalRows(relation.getLocalRelation()));
-      case CACHED_REMOTE_RELATION -> {
-        Checkpoint checkpoint =
-            Checkpoint.parseId(relation.getCachedRemoteRelation().getRelationId());
-        yield binder.bindRelation(
-            new RelationNode.AliasedRelation(
-                NO_SPAN,
-                binder.index().getReadTables(relation).getFirst(),
-                "",
-                checkpoint.columnNames()));
-      }
+      case CACHED_REMOTE_RELATION ->
+          Checkpoint.parseId(relation.getCachedRemoteRelation().getRelationId())
+              .restoreFrame(
+                  binder.bindRelation(binder.index().getReadTables(relation).getFirst()), binder);
       case COLLECT_METRICS -> translateRelation(relation.getCollectMetrics().getInput());
       case RANGE -> translateRange(relation.getRange());
       case UNRESOLVED_TABLE_VALUED_FUNCTION ->
@@ -139,11 +170,7 @@ record RelationTranslator(FrameBinder binder, List<String> ignoredCaches) {
       case TO_SCHEMA -> projections.translateSchema(relation.getToSchema());
       case FILTER -> rows.translateFilter(relation.getFilter());
       case SORT -> rows.translateSort(relation.getSort());
-      case LIMIT ->
-          binder.limit(
-              translateRelation(relation.getLimit().getInput()),
-              createLong(relation.getLimit().getLimit()),
-              null);
+      case LIMIT -> rows.translateLimit(relation);
       case OFFSET ->
           binder.limit(
               translateRelation(relation.getOffset().getInput()),

@@ -9,12 +9,14 @@ import static io.willow.connect.plan.Syntax.createOperation;
 import io.willow.connect.plan.Frame.Column;
 import io.willow.plan.expression.Expression.Literal;
 import io.willow.sql.binder.AggregationBinder;
+import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Constant;
 import io.willow.sql.syntax.Operator;
 import io.willow.sql.syntax.QueryNode.GroupBy;
 import io.willow.sql.syntax.QueryNode.Select;
+import io.willow.sql.syntax.RelationNode.BoundRelation;
 import io.willow.sql.syntax.SortItem;
 import io.willow.sql.syntax.WindowDefinition;
 import java.util.ArrayList;
@@ -100,6 +102,14 @@ record RowSelections(RelationTranslator relations, FrameBinder binder) {
     return outputs.get(position - 1).toNode();
   }
 
+  Frame translateLimit(Relation limit) {
+    Frame input = relations.translateRelation(limit.getLimit().getInput());
+    return binder.limit(
+        Annotation.WRITTEN_LIMIT.findValue(limit) == null ? input : binder.requireOrder(input),
+        createLong(limit.getLimit().getLimit()),
+        null);
+  }
+
   Frame translateDeduplicate(Deduplicate operation) {
     if (operation.getWithinWatermark()) {
       throw PlanErrors.createStreamingError();
@@ -132,12 +142,19 @@ record RowSelections(RelationTranslator relations, FrameBinder binder) {
     }
     // A window that is ordered only by its partition keys follows the order of its input.
     List<ExpressionNode> values = Lists.map(keys, Column::toNode);
+    ExpressionNode order = values.getFirst();
+    // Spark in practice keeps a row of a union's first input, which upserts rely on.
+    if (binder.binder().orderByUnionInput(input.toNode()) instanceof BoundRelation numbered) {
+      BoundQuery rows = (BoundQuery) numbered.binding();
+      order = new ExpressionNode.BoundColumn(NO_SPAN, "$input", rows.order().getFirst().column());
+      input = input.withRows(new BoundQuery(rows.relation(), rows.columns(), List.of()));
+    }
     ExpressionNode rowNumber =
         new ExpressionNode.Over(
             NO_SPAN,
             createCall("row_number"),
             new WindowDefinition.Specification(
-                null, values, List.of(SortItem.createAscending(values.getFirst())), null));
+                null, values, List.of(SortItem.createAscending(order)), null));
     Frame numbered = binder.project(input, List.of(Syntax.createAlias(rowNumber, "$number")));
     Frame first =
         binder.filter(

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.spark.connect.proto.CreateDataFrameViewCommand;
@@ -123,11 +124,21 @@ public record SessionLog(List<Message> entries) {
 
   /** Returns the entries that {@code plan} may depend on, followed by {@code plan}. */
   SessionLog prepareJob(Plan plan) {
-    List<Message> changes = listChanges();
+    Map<String, String> annotations = SessionRecords.ANNOTATIONS.readRecords(this);
+    // As in Spark, the job that fills a cache lists its paths again.
+    if (getCachedViews().findTarget() != null) {
+      annotations.keySet().removeIf(key -> key.startsWith(Annotation.LISTINGS.name()));
+    }
     return new SessionLog(
-        Lists.concat(
-            plan.getRoot().hasCatalog() ? changes : selectEntries(changes, listWords(plan)),
-            List.of(plan)));
+        Lists.map(
+            Lists.concat(listDependencies(plan), List.of(plan)),
+            entry -> Annotation.annotateRelations(entry, annotations)));
+  }
+
+  public List<Message> listDependencies(Plan plan) {
+    return plan.getRoot().hasCatalog()
+        ? listChanges()
+        : selectEntries(listChanges(), listWords(plan));
   }
 
   /** Returns the entries without those of {@link SessionRecords}. */
@@ -213,7 +224,7 @@ public record SessionLog(List<Message> entries) {
   }
 
   /** Returns the words of all texts in {@code root} that can name a table. */
-  private static Set<String> listWords(Message root) {
+  static Set<String> listWords(Message root) {
     Set<String> words = new HashSet<>();
     for (Message message : Messages.listMessages(root)) {
       String text =

@@ -20,7 +20,10 @@ import org.apache.spark.connect.proto.KeyValue;
  */
 public enum SessionRecords {
   /** The result of each recent change of the session, by its idempotency key. */
-  OUTCOMES("outcomes", 16 << 10);
+  OUTCOMES("outcomes", 16 << 10),
+
+  /** What a DataFrame's first use has fixed: the values of {@link Annotation}. */
+  ANNOTATIONS("annotations", 128 << 10);
 
   private static final String KEY_PREFIX = "willow.session.records.";
 

@@ -8,6 +8,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
 import io.willow.connect.arrow.ArrowStreams;
 import io.willow.connect.arrow.RowSet;
+import io.willow.plan.file.TableOptions;
 import io.willow.spi.TableSpec;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.TypeParser;
@@ -18,6 +19,7 @@ import io.willow.sql.syntax.RelationNode.FileTable;
 import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.RelationNode.TableVersion;
 import io.willow.sql.syntax.Span;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,6 +28,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.connect.proto.LocalRelation;
 import org.apache.spark.connect.proto.Read;
+import org.apache.spark.connect.proto.Relation;
 
 /** Translates the leaves of a plan: tables, files and the client's own rows. */
 public record Sources(SessionSettings settings) {
@@ -34,7 +37,38 @@ public record Sources(SessionSettings settings) {
       "(?i)split-size|lookback|file-open-cost|vectorization-enabled|batch-size|locality";
 
   /** Returns one relation for each path, or else the table. */
-  List<RelationNode> translateRead(Span span, Read read) {
+  List<RelationNode> translateRead(Span span, Relation relation) {
+    List<RelationNode> tables = new ArrayList<>(translateRead(span, relation.getRead()));
+    if (Annotation.LISTINGS.findValue(relation) instanceof String text) {
+      String[] listings = text.split(",", -1);
+      for (int index = 0; index < Math.min(listings.length, tables.size()); index++) {
+        if (tables.get(index) instanceof FileTable table
+            && !listings[index].equals(Annotation.NO_LISTING)) {
+          tables.set(index, addOption(table, TableOptions.LISTING, listings[index]));
+        }
+      }
+    }
+    return tables;
+  }
+
+  /** Returns the files of each path of {@code read}, or nothing for a table. */
+  public List<TableSpec> listFiles(Read read) {
+    return translateRead(NO_SPAN, read).stream()
+        .filter(FileTable.class::isInstance)
+        .map(table -> ((FileTable) table).files())
+        .toList();
+  }
+
+  static FileTable addOption(FileTable table, String name, String value) {
+    TableSpec files = table.files();
+    Map<String, String> options = copyOptions(files.properties());
+    options.put(name, value);
+    return new FileTable(
+        table.span(),
+        new TableSpec(files.schema(), List.of(), files.format(), files.location(), options, false));
+  }
+
+  private List<RelationNode> translateRead(Span span, Read read) {
     if (read.getIsStreaming()) {
       throw PlanErrors.createStreamingError();
     }

@@ -213,11 +213,14 @@ record Statistics(RelationTranslator relations, FrameBinder binder) {
                 null,
                 Map.of(),
                 isFrequent));
+    // Inside a struct, NULL is collected too.
+    ExpressionNode field = Syntax.createString("item");
+    ExpressionNode structs =
+        createCall(
+            "collect_list", createCall("named_struct", field, items.columns.getFirst().toNode()));
     return binder.project(
         items,
         List.of(
-            createAlias(
-                createCall("collect_list", items.columns.getFirst().toNode()),
-                name + "_freqItems")));
+            createAlias(createOperation(Operator.SUBSCRIPT, structs, field), name + "_freqItems")));
   }
 }

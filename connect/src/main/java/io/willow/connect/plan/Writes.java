@@ -64,15 +64,23 @@ record Writes(PlanIndex index, TableScope scope) {
 
   /** Returns whether coalesce(1) or repartition(1) asks for a single file. */
   static boolean hasSinglePartition(Command command) {
-    Relation input =
+    return hasSinglePartition(
         command.hasWriteOperationV2()
             ? command.getWriteOperationV2().getInput()
-            : command.getWriteOperation().getInput();
+            : command.getWriteOperation().getInput());
+  }
+
+  private static boolean hasSinglePartition(Relation input) {
     while (input.hasSort() && !input.getSort().getIsGlobal()) {
       input = input.getSort().getInput();
     }
     return input.getRepartition().getNumPartitions() == 1
         || input.getRepartitionByExpression().getNumPartitions() == 1;
+  }
+
+  /** A single file has local rows and ranges in their order. */
+  private QueryNode createInput(Relation input) {
+    return index.createQuery(input, hasSinglePartition(input));
   }
 
   Statement translateCommand(Command command) {
@@ -89,7 +97,7 @@ record Writes(PlanIndex index, TableScope scope) {
    * {@link WriteOperationV2}.
    */
   private Statement translateWrite(WriteOperation write) {
-    QueryNode query = index.createQuery(write.getInput());
+    QueryNode query = createInput(write.getInput());
     boolean isOverwrite = write.getMode() == SaveMode.SAVE_MODE_OVERWRITE;
     if (write.getTable().getSaveMethod() == TableSaveMethod.TABLE_SAVE_METHOD_INSERT_INTO) {
       if (write.getPartitioningColumnsCount() > 0) {
@@ -101,8 +109,10 @@ record Writes(PlanIndex index, TableScope scope) {
     String format = Sources.normalizeFormat(write.getSource());
     Map<String, String> options = Sources.copyOptions(write.getOptionsMap());
     // As in Spark, a table of files keeps the option for its later overwrites.
-    if (!write.hasTable() || format.equals("iceberg")) {
-      options.remove(SessionSettings.OVERWRITE_MODE_PROPERTY);
+    if (options.remove(SessionSettings.OVERWRITE_MODE_PROPERTY) instanceof String mode
+        && write.hasTable()
+        && !format.equals("iceberg")) {
+      options.put(SessionSettings.OVERWRITE_MODE_PROPERTY, mode);
     }
     String path = write.hasPath() ? write.getPath() : options.get("path");
     List<PartitionField> partitions =
@@ -199,7 +209,7 @@ record Writes(PlanIndex index, TableScope scope) {
   }
 
   private Statement translateTableWrite(WriteOperationV2 write) {
-    QueryNode query = index.createQuery(write.getInput());
+    QueryNode query = createInput(write.getInput());
     String table = write.getTableName();
     return switch (write.getMode()) {
       case MODE_APPEND -> createInsert(table, /* isOverwrite= */ false, /* byName= */ true, query);

@@ -102,7 +102,7 @@ record CatalogCalls(
                           call.getGetTable().getDbName(), call.getGetTable().getTableName()))));
       case TABLE_EXISTS ->
           createValue(
-              queries.hasTable(
+              hasTable(
                   qualifyName(
                       call.getTableExists().getDbName(), call.getTableExists().getTableName())));
       case LIST_COLUMNS ->
@@ -129,19 +129,20 @@ record CatalogCalls(
         yield NO_RESULT;
       }
       case UNCACHE_TABLE -> {
-        session.uncacheFrame(clientCall, readTable(call.getUncacheTable().getTableName()));
+        session.uncacheFrame(
+            clientCall, readTable(call.getUncacheTable().getTableName()), /* cascades= */ true);
         yield NO_RESULT;
       }
       case CLEAR_CACHE -> {
         session.clearCaches(clientCall);
         yield NO_RESULT;
       }
-      // Each job lists its files anew, so only caches need a refresh.
-      case REFRESH_TABLE ->
-          refreshCaches(
-              state ->
-                  state.formatCacheName(
-                      SessionReplay.splitName(call.getRefreshTable().getTableName())));
+      case REFRESH_TABLE -> {
+        String name = call.getRefreshTable().getTableName();
+        new FrameRecorder(session, clientCall)
+            .removeListings(queries.log(), SessionQueries.createTableRead(name));
+        yield refreshCaches(state -> state.formatCacheName(SessionReplay.splitName(name)));
+      }
       case REFRESH_BY_PATH ->
           refreshCaches(
               state ->
@@ -184,12 +185,14 @@ record CatalogCalls(
   }
 
   private RowSet refreshCaches(Function<Session, String> nameResolver) {
-    session.changeCaches(
-        clientCall,
-        replay -> {
-          Session state = replay.getSession();
-          state.addCacheChange(CachedViews.ChangeKind.WRITE, nameResolver.apply(state));
-        });
+    synchronized (session.cacheStorageLock) {
+      session.changeCaches(
+          clientCall,
+          replay -> {
+            Session state = replay.getSession();
+            state.addCacheChange(CachedViews.ChangeKind.WRITE, nameResolver.apply(state));
+          });
+    }
     return NO_RESULT;
   }
 
@@ -205,6 +208,15 @@ record CatalogCalls(
                 .findFirst()
                 .<Object>map(List::getLast)
                 .orElse(""));
+  }
+
+  /** A view exists even if one of its tables does not. */
+  private boolean hasTable(String name) {
+    TableScope scope = session.replayLog(queries.log()).getSession().getTableScope();
+    List<String> parts = SessionReplay.splitName(name);
+    return scope.isTemporaryView(parts)
+        || queries.hasTable(name)
+        || queries.backend().isView(scope.resolveName(parts));
   }
 
   private boolean hasDatabase(String name) {

@@ -1,6 +1,7 @@
 package io.willow.connect.service;
 
 import io.willow.columnar.Schema;
+import io.willow.spi.TableSpec;
 import io.willow.sql.script.CacheScope;
 import java.io.Closeable;
 import java.io.IOException;
@@ -31,6 +32,9 @@ public interface ConnectBackend {
   /** {@code state} is null if the session does not exist. */
   record StoredSession(@Nullable String state, long version) {}
 
+  /** Returns whether each coordinator has a release that stores the caches of a session. */
+  boolean storesCaches();
+
   /** Returns the cluster's {@code spark.sql} settings. */
   Map<String, String> getDefaultSettings();
 
@@ -47,6 +51,12 @@ public interface ConnectBackend {
 
   /** Binds a query against the latest catalog, and runs nothing. */
   Schema describeQuery(Payload query);
+
+  /** See {@link io.willow.spi.FileConnector#encodeListing}. It checks no privilege. */
+  @Nullable String encodeListing(TableSpec files);
+
+  /** Returns whether Willow's catalog has the view {@code name}. It checks no privilege. */
+  boolean isView(String name);
 
   CacheScope.NameKind findNameKind(String name);
 

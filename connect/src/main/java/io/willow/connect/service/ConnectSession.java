@@ -271,13 +271,24 @@ final class ConnectSession {
         });
   }
 
-  void uncacheFrame(ClientCall call, Relation frame) {
+  /** With {@code cascades}, the caches that read a table or stored view {@code frame} end too. */
+  void uncacheFrame(ClientCall call, Relation frame, boolean cascades) {
+    SessionLog log = readLog(call);
+    if (findStorageLevel(log, frame) != null) {
+      // The cache may have had newer files than the DataFrame's first action.
+      new FrameRecorder(this, call).removeListings(log, frame);
+    }
     freeCacheTables(
         changeCaches(
             call,
             replay -> {
               String name = replay.formatCacheName(frame);
-              replay.getSession().uncacheView(name);
+              Session state = replay.getSession();
+              if (cascades || CachedViews.isTemporaryName(name)) {
+                state.uncacheView(name);
+              } else {
+                state.setCachedViews(state.getCachedViews().removeView(name));
+              }
               storageLevels.remove(name);
             }));
   }
@@ -339,7 +350,8 @@ final class ConnectSession {
                   request.getClientObservedServerSideSessionId(), operationId, isConnected);
           return operation.start(
               () ->
-                  new PlanExecutor(this, backend, operation, call).executePlan(request.getPlan()));
+                  new PlanExecutor(this, backend, operation, call, request.getPlan())
+                      .executePlan());
         });
   }
 

@@ -4,13 +4,16 @@ import static java.util.stream.Collectors.joining;
 
 import io.willow.api.RunIds;
 import io.willow.columnar.DataType;
+import io.willow.connect.plan.Annotation;
 import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.ProtoTypes;
+import io.willow.connect.plan.ShadowingViews;
 import io.willow.sql.logical.TypeNames;
 import io.willow.sql.parser.TypeParser;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.TableScope;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.apache.spark.connect.proto.AnalyzePlanRequest;
@@ -24,12 +27,18 @@ record PlanAnalyzer(ConnectSession session, ConnectBackend backend) {
   /** The release of Spark whose SQL and protocol Willow implements. */
   private static final String SPARK_VERSION = "4.1.2";
 
-  AnalyzePlanResponse analyzePlan(AnalyzePlanRequest original, BooleanSupplier isConnected) {
-    ClientCall call =
-        ClientCall.create(original.getClientObservedServerSideSessionId(), isConnected);
+  AnalyzePlanResponse analyzePlan(AnalyzePlanRequest sent, BooleanSupplier isConnected) {
+    ClientCall call = ClientCall.create(sent.getClientObservedServerSideSessionId(), isConnected);
     SessionQueries queries = SessionQueries.create(session, backend, call, RunIds.generateId());
+    AnalyzePlanRequest original = ShadowingViews.replaceFrames(sent, queries.log());
     Session settings = session.replaySettings(queries.log());
-    PlanResolver resolver = new PlanResolver(queries, settings);
+    FrameRecorder recorder = new FrameRecorder(session, call);
+    if (original.hasSchema()) {
+      queries =
+          recorder.recordFrames(
+              queries, original.getSchema().getPlan(), settings.resolveSettings());
+    }
+    PlanResolver resolver = new PlanResolver(queries, settings, recorder);
     AnalyzePlanRequest request =
         original.hasIsLocal() || original.hasIsStreaming()
             ? original
@@ -87,11 +96,12 @@ record PlanAnalyzer(ConnectSession session, ConnectBackend backend) {
       case PERSIST -> {
         Relation frame = request.getPersist().getRelation();
         queries.describeQuery(frame);
+        recorder.addRecords(queries.log(), Map.of(Annotation.WAS_CACHED.formatKey(frame), ""));
         session.cacheFrame(call, frame, request.getPersist().getStorageLevel());
         response.getPersistBuilder();
       }
       case UNPERSIST -> {
-        session.uncacheFrame(call, request.getUnpersist().getRelation());
+        session.uncacheFrame(call, request.getUnpersist().getRelation(), /* cascades= */ false);
         response.getUnpersistBuilder();
       }
       case GET_STORAGE_LEVEL ->

@@ -6,18 +6,27 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.ZoneConverter;
 import io.willow.connect.arrow.ArrowStreams;
 import io.willow.connect.arrow.RowSet;
+import io.willow.connect.plan.Annotation;
 import io.willow.connect.plan.Checkpoint;
 import io.willow.connect.plan.DataSourceOptions;
 import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.PlanIndex;
 import io.willow.connect.plan.ProtoTypes;
+import io.willow.connect.plan.SessionLog;
 import io.willow.connect.plan.SessionReplay;
+import io.willow.connect.plan.ShadowingViews;
+import io.willow.sql.session.CacheOwner;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
+import io.willow.sql.session.TableScope;
+import io.willow.sql.session.ViewColumns;
 import io.willow.sql.syntax.Statement;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +39,7 @@ import org.apache.spark.connect.proto.Plan;
 import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.ShowString;
 import org.apache.spark.connect.proto.SqlCommand;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the plan of one operation: a query, a write or a change of the session. */
 final class PlanExecutor {
@@ -42,24 +52,33 @@ final class PlanExecutor {
   private final ConnectSession session;
   private final Operation operation;
   private final ClientCall call;
+  private final Plan request;
+  private final FrameRecorder recorder;
   private final SessionQueries queries;
   private final PlanResolver resolver;
   private final Session settings;
   private List<ExecutePlanResponse.ObservedMetrics> metrics = List.of();
 
   PlanExecutor(
-      ConnectSession session, ConnectBackend backend, Operation operation, ClientCall call) {
+      ConnectSession session,
+      ConnectBackend backend,
+      Operation operation,
+      ClientCall call,
+      Plan original) {
     this.session = session;
     this.operation = operation;
     this.call = call;
-    queries = SessionQueries.create(session, backend, call, operation.requestId);
-    settings = session.replaySettings(queries.log());
-    resolver = new PlanResolver(queries, settings);
+    SessionQueries initial = SessionQueries.create(session, backend, call, operation.requestId);
+    call.checkConnected();
+    DataSourceOptions.checkOptions(original);
+    request = ShadowingViews.replaceFrames(original, initial.log());
+    settings = session.replaySettings(initial.log());
+    recorder = new FrameRecorder(session, call);
+    queries = recorder.recordFrames(initial, request, settings.resolveSettings());
+    resolver = new PlanResolver(queries, settings, recorder);
   }
 
-  void executePlan(Plan request) throws IOException {
-    call.checkConnected();
-    DataSourceOptions.checkOptions(request);
+  void executePlan() throws IOException {
     Plan plan = hasChangedSession() ? request : resolver.resolvePivots(request);
     // A write may change the rows that it observes, so their metrics come first.
     if (!plan.getCommand().hasCreateDataframeView() && !plan.getCommand().hasSqlCommand()) {
@@ -170,9 +189,7 @@ final class PlanExecutor {
       case REGISTER_FUNCTION -> session.tryAddEntries(call, List.of(plan));
       case CREATE_DATAFRAME_VIEW -> {
         if (!hasChangedSession()) {
-          // Spark reports the errors of a view's query at once.
-          queries.describeQuery(command.getCreateDataframeView().getInput());
-          session.tryAddEntries(call, List.of(plan));
+          createView(plan);
         }
       }
       case WRITE_OPERATION, WRITE_OPERATION_V2, MERGE_INTO_TABLE_COMMAND -> {
@@ -195,11 +212,70 @@ final class PlanExecutor {
     }
   }
 
+  /**
+   * As in Spark, the view's query is checked at once, and the view keeps the columns it has now.
+   */
+  private void createView(Plan plan) {
+    Relation input = plan.getCommand().getCreateDataframeView().getInput();
+    String names = Annotation.joinNames(queries.describeQuery(input).names());
+    Plan.Builder view = plan.toBuilder();
+    view.getCommandBuilder()
+        .getCreateDataframeViewBuilder()
+        .setInput(Annotation.VIEW_COLUMNS.addValue(input, names));
+    session.tryAddEntries(call, List.of(view.build()));
+  }
+
+  /** Returns {@code statement}, and the one that fixes the columns of a view that it creates. */
+  private List<Plan> pinViewColumns(Plan statement, Session changed) {
+    List<Plan> statements = new ArrayList<>(List.of(statement));
+    Map<String, String> views = new HashMap<>(changed.getUnpinnedViews());
+    views.keySet().removeAll(settings.getUnpinnedViews().keySet());
+    for (Map.Entry<String, String> view : views.entrySet()) {
+      SessionLog probe =
+          queries
+              .log()
+              .addEntry(statement)
+              .addEntry(createStatement(ViewColumns.formatProbeSetting(view.getKey())));
+      try {
+        Schema columns =
+            queries
+                .withLog(probe.withCachedViews(CachedViews.EMPTY))
+                .describeQuery(
+                    SessionQueries.createTableRead(TableScope.quoteName(view.getValue())));
+        statements.add(createStatement(ViewColumns.formatPin(view.getKey(), columns.names())));
+      } catch (RuntimeException e) {
+        // The first statement that reads an invalid view reports it.
+        if (!RpcException.isStatementError(e)) {
+          throw e;
+        }
+      }
+    }
+    return statements;
+  }
+
+  private @Nullable String addStatements(Relation sql, List<Plan> statements) {
+    if (!FrameRecorder.isRefresh(sql)) {
+      return session.addStatement(call, statements);
+    }
+    recorder.removeListings(queries.log(), sql);
+    synchronized (session.cacheStorageLock) {
+      return session.addStatement(call, statements);
+    }
+  }
+
+  private static Plan createStatement(String text) {
+    return SessionQueries.toPlan(SessionQueries.createSql(text));
+  }
+
   /** Stores the rows at once, even if the client has asked for a lazy checkpoint. */
   private void storeCheckpoint(Relation input) {
+    Schema schema = queries.describeQuery(input);
+    // The previous release accepts only the name of a session's cache.
+    CacheOwner owner =
+        queries.backend().storesCaches() ? CacheOwner.CHECKPOINT : CacheOwner.SESSION;
     Checkpoint checkpoint =
-        Checkpoint.create(operation.requestId, queries.describeQuery(input).names());
-    queries.executeInnerWrite(checkpoint.createWrite(input));
+        new Checkpoint(owner.deriveTableName(operation.requestId), schema.names());
+    queries.executeInnerWrite(checkpoint.createWrite(input, schema));
     ExecutePlanResponse.Builder response =
         ExecutePlanResponse.newBuilder().addAllObservedMetrics(metrics);
     response
@@ -236,7 +312,9 @@ final class PlanExecutor {
             .withLog(queries.log().addEntry(plan))
             .describeQuery(SessionQueries.createTableRead(view));
       }
-      if (session.addStatement(call, List.of(plan)) instanceof String eagerView) {
+      List<Plan> statements =
+          hasChangedSession() ? List.of(plan) : pinViewColumns(plan, replay.getSession());
+      if (addStatements(sql, statements) instanceof String eagerView) {
         queries
             .withLog(session.readLog(call))
             .storeCaches(SessionQueries.toPlan(SessionQueries.createTableRead(eagerView)));

@@ -5,12 +5,15 @@ import com.google.protobuf.Message;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.connect.arrow.RowSet;
+import io.willow.connect.plan.Annotation;
 import io.willow.connect.plan.Messages;
 import io.willow.connect.plan.PlanErrors;
+import io.willow.connect.plan.SessionRecords;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.session.Session;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Decides, before a plan is logged, what depends on data: the columns of a pivot without values.
  * Each driver of the job then plans the same statement.
  */
-record PlanResolver(SessionQueries queries, Session session) {
+record PlanResolver(SessionQueries queries, Session session, FrameRecorder recorder) {
   static final String MAX_PIVOT_VALUES = "spark.sql.pivotMaxValues";
 
   <T extends Message> T resolvePivots(T root) {
@@ -44,7 +47,27 @@ record PlanResolver(SessionQueries queries, Session session) {
                 _ -> relation.hasCrosstab() ? expandCrosstab(relation) : addPivotValues(relation)));
   }
 
+  /** As in Spark, a DataFrame keeps the columns that its pivot has at first. */
   private Relation addPivotValues(Relation pivot) {
+    Relation.Builder resolved = pivot.toBuilder();
+    Aggregate.Pivot.Builder values = resolved.getAggregateBuilder().getPivotBuilder();
+    String key = Annotation.PIVOT_VALUES.formatKey(pivot);
+    if (SessionRecords.ANNOTATIONS.readRecords(queries.log()).get(key) instanceof String text) {
+      values.mergeFrom(
+          Messages.parseMessage(Aggregate.Pivot.parser(), Base64.getUrlDecoder().decode(text)));
+      return resolved.build();
+    }
+    Aggregate.Pivot found =
+        Aggregate.Pivot.newBuilder().addAllValues(queryPivotValues(pivot)).build();
+    if (pivot.getCommon().hasPlanId()) {
+      recorder.addRecords(
+          queries.log(), Map.of(key, Base64.getUrlEncoder().encodeToString(found.toByteArray())));
+    }
+    values.mergeFrom(found);
+    return resolved.build();
+  }
+
+  private List<Expression.Literal> queryPivotValues(Relation pivot) {
     int maxCount =
         Integer.parseInt(String.valueOf(SettingCalls.findValue(session, MAX_PIVOT_VALUES)));
     Relation.Builder distinct = Relation.newBuilder();
@@ -61,15 +84,8 @@ record PlanResolver(SessionQueries queries, Session session) {
           "The pivot column has more than %d distinct values. List them, or raise %s"
               .formatted(maxCount, MAX_PIVOT_VALUES));
     }
-    Relation.Builder resolved = pivot.toBuilder();
-    resolved
-        .getAggregateBuilder()
-        .getPivotBuilder()
-        .addAllValues(
-            Lists.map(
-                values.rows(),
-                row -> createLiteral(row.getFirst(), values.schema().field(0).type())));
-    return resolved.build();
+    return Lists.map(
+        values.rows(), row -> createLiteral(row.getFirst(), values.schema().field(0).type()));
   }
 
   private Relation expandCrosstab(Relation relation) {

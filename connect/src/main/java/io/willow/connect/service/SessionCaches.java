@@ -1,16 +1,21 @@
 package io.willow.connect.service;
 
+import com.google.protobuf.Message;
 import io.willow.api.RunIds;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.connect.plan.Messages;
 import io.willow.connect.plan.SessionLog;
 import io.willow.connect.plan.SessionReplay;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
 import io.willow.sql.syntax.Statement;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.apache.spark.connect.proto.CommonInlineUserDefinedFunction;
 import org.apache.spark.connect.proto.Plan;
 
 /** Keeps the caches of a session up to date around the jobs of one request. */
@@ -27,13 +32,19 @@ record SessionCaches(ConnectSession session, ClientCall call, String requestId) 
     if (listStaleViews(latest, plan).isEmpty()) {
       return latest;
     }
+    // A driver of the previous release would run the plan itself. There, a cache is only a hint.
+    if (!queries.backend().storesCaches()) {
+      checkDeterministic(latest, plan);
+      return latest;
+    }
     synchronized (session.cacheStorageLock) {
       latest = readLatestCaches(log);
       for (String view : listStaleViews(latest, plan)) {
         CachedViews views = latest.getCachedViews();
         if (views.findEntry(view) instanceof CachedViews.Entry entry) {
+          // An earlier job of this request may have stored rows from before the pending changes.
           queries.submitWrite(
-              RunIds.deriveCacheId(requestId, hashTableName(entry.table())),
+              RunIds.deriveCacheId(requestId, UUID.randomUUID().getLeastSignificantBits()),
               latest.withCachedViews(views.replaceEntry(entry.markTarget())),
               plan);
           session.freeCacheTables(
@@ -55,8 +66,19 @@ record SessionCaches(ConnectSession session, ClientCall call, String requestId) 
     state.setCachedViews(state.getCachedViews().mapEntries(mapper));
   }
 
-  private static long hashTableName(String table) {
-    return UUID.nameUUIDFromBytes(table.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+  /** Without stored rows, each reader of a cache evaluates its functions again. */
+  private static void checkDeterministic(SessionLog log, Plan plan) {
+    List<Message> entries = Lists.concat(log.listDependencies(plan), List.of(plan));
+    if (entries.stream()
+        .flatMap(entry -> Messages.listMessages(entry).stream())
+        .anyMatch(
+            message ->
+                message instanceof CommonInlineUserDefinedFunction function
+                    && !function.getDeterministic())) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "Until the upgrade is complete, a cache stores no rows, so it cannot keep the results of a nondeterministic function. Use localCheckpoint() instead");
+    }
   }
 
   private SessionLog readLatestCaches(SessionLog log) {

@@ -8,6 +8,8 @@ import io.willow.connect.arrow.RowSet;
 import io.willow.connect.plan.ConnectFormat;
 import io.willow.connect.plan.PlanIndex;
 import io.willow.connect.plan.SessionLog;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.session.CachedViews;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -147,8 +149,13 @@ record SessionQueries(
                 ? plan.getCommand().getCommandTypeCase()
                 : plan.getRoot().getRelTypeCase())
             .toString();
+    // A job waits for the writer of each cache that it names, and fails with that writer.
+    CachedViews usableViews =
+        new CachedViews(
+            Lists.filter(
+                log.getCachedViews().entries(), entry -> entry.isStored() || entry.isTarget()));
     return new ConnectBackend.Payload(
-        ConnectFormat.encodePayload(log, plan, isExplained),
+        ConnectFormat.encodePayload(log.withCachedViews(usableViews), plan, isExplained),
         log.getCachedViews().findTarget() != null
             ? "Cache"
             : PlanIndex.isSql(plan.getRoot())

@@ -8,14 +8,14 @@ import io.willow.columnar.Field;
 import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.Sources;
 import io.willow.plan.file.TableOptions;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.session.SessionSettings;
 import io.willow.sql.session.TableScope;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.apache.spark.connect.proto.Command;
 import org.apache.spark.connect.proto.Plan;
 import org.apache.spark.connect.proto.Relation;
@@ -196,14 +196,18 @@ record WriteResolver(SessionQueries queries, SessionSettings settings) {
           "With partitionOverwriteMode=dynamic, saveAsTable keeps the other partitions of %s, but %s. Alter the table first, or use the mode static to replace all rows"
               .formatted(name, conflict));
     }
-    if (option != null
-        && !option.equalsIgnoreCase(table.properties().get(OVERWRITE_MODE_PROPERTY))) {
+    // As in Spark, the table has the option of its latest writer.
+    String stored = table.properties().get(OVERWRITE_MODE_PROPERTY);
+    if (option == null ? stored != null : !option.equalsIgnoreCase(stored)) {
+      String change =
+          option == null ? "UNSET TBLPROPERTIES ('%s')" : "SET TBLPROPERTIES ('%s' = 'dynamic')";
       queries.executeInnerWrite(
           SessionQueries.toPlan(
               SessionQueries.createSql(
-                  "ALTER TABLE %s SET TBLPROPERTIES ('%s' = '%s')"
-                      .formatted(
-                          TableDescription.quoteName(name), OVERWRITE_MODE_PROPERTY, DYNAMIC))));
+                  "ALTER TABLE "
+                      + TableDescription.quoteName(name)
+                      + " "
+                      + change.formatted(OVERWRITE_MODE_PROPERTY))));
     }
     return toPlan(createTableWrite(write, name, Mode.MODE_OVERWRITE_PARTITIONS));
   }
@@ -212,9 +216,9 @@ record WriteResolver(SessionQueries queries, SessionSettings settings) {
     if (findLayoutConflict(write, table) instanceof String conflict) {
       return conflict;
     }
-    Set<String> tableColumns =
-        describeColumns(SessionQueries.createTableRead(write.getTable().getTableName()));
-    Set<String> columns = describeColumns(write.getInput());
+    List<String> tableColumns =
+        describeColumns(SessionQueries.createTableRead(write.getTable().getTableName()), table);
+    List<String> columns = describeColumns(write.getInput(), table);
     if (!columns.equals(tableColumns)) {
       return "the table's columns are %s, not %s".formatted(tableColumns, columns);
     }
@@ -234,10 +238,15 @@ record WriteResolver(SessionQueries queries, SessionSettings settings) {
     return null;
   }
 
-  private Set<String> describeColumns(Relation query) {
+  /** Returns the columns in the order that a table like {@code table} would give them. */
+  private List<String> describeColumns(Relation query, TableDescription table) {
+    List<String> partitionColumns =
+        Lists.map(table.partitionColumns(), name -> name.toLowerCase(Locale.ROOT));
     return queries.describeQuery(query).fields().stream()
-        .map(field -> new Field(field.name().toLowerCase(Locale.ROOT), field.type()).toString())
-        .collect(Collectors.toSet());
+        .map(field -> new Field(field.name().toLowerCase(Locale.ROOT), field.type()))
+        .sorted(Comparator.comparingInt(field -> partitionColumns.indexOf(field.name())))
+        .map(Field::toString)
+        .toList();
   }
 
   private boolean hasDataFiles(String path) {

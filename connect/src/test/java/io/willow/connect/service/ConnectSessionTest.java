@@ -3,6 +3,9 @@ package io.willow.connect.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.connect.plan.Checkpoint;
+import io.willow.sql.script.CacheScope;
+import io.willow.sql.session.CacheOwner;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.apache.spark.connect.proto.KeyValue;
+import org.apache.spark.connect.proto.Relation;
 import org.junit.jupiter.api.Test;
 
 /** One session on two coordinators, of which the first is paused while the client goes on. */
@@ -28,6 +32,8 @@ class ConnectSessionTest {
                 switch (method.getName()) {
                   case "getDefaultSettings" -> Map.of();
                   case "readSession" -> stored;
+                  case "storesCaches" -> false;
+                  case "findNameKind" -> CacheScope.NameKind.TABLE;
                   case "trySaveSession" -> trySave((long) arguments[1], (String) arguments[2]);
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
@@ -86,6 +92,28 @@ class ConnectSessionTest {
         .hasMessageContaining("closed its connection");
 
     assertThat(readSettings()).containsExactly(Map.entry("mode", "dynamic"));
+  }
+
+  /** The backend throws if a job is submitted, which the previous release would run as the plan. */
+  @Test
+  void cacheIsNotStoredDuringAnUpgrade() {
+    Relation frame = SessionQueries.createSql("SELECT 1");
+    current.cacheFrame(createCall(), frame, ConnectSession.DEFAULT_STORAGE_LEVEL);
+
+    SessionQueries queries =
+        SessionQueries.create(current, createBackend(), createCall(), "request")
+            .storeCaches(SessionQueries.toPlan(frame));
+
+    assertThat(queries.log().getCachedViews().entries())
+        .singleElement()
+        .matches(entry -> !entry.isStored());
+  }
+
+  @Test
+  void checkpointOfThePreviousReleaseStaysReadable() {
+    Checkpoint checkpoint = new Checkpoint(CacheOwner.SESSION.deriveTableName("a"), List.of("id"));
+
+    assertThat(Checkpoint.parseId(checkpoint.formatId())).isEqualTo(checkpoint);
   }
 
   @Test

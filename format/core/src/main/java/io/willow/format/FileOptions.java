@@ -100,6 +100,7 @@ public record FileOptions(SortedMap<String, String> values) {
           entry("escapechar", "(?s).+"),
           entry(PARTITION_INFERENCE, FLAG),
           entry(FIRST_RELEASE_PARTITIONS, FLAG),
+          entry(TableOptions.MARKS_UNKNOWN_TYPES, FLAG),
           entry(TIMESTAMP_TYPE, "(?i)timestamp_[ln]tz"),
           entry("serialization.format", "(?s).+"),
           entry("serialization.last.column.takes.rest", OFF),
@@ -314,6 +315,11 @@ public record FileOptions(SortedMap<String, String> values) {
     return get(TIMESTAMP_TYPE).filter("timestamp_ntz"::equalsIgnoreCase).isPresent()
         ? DataType.TIMESTAMP_NTZ
         : DataType.TIMESTAMP;
+  }
+
+  /** Returns the type that is inferred for a column without values, instead of {@code usual}. */
+  public DataType getUnknownType(DataType usual) {
+    return getFlag(TableOptions.MARKS_UNKNOWN_TYPES, false) ? DataType.BINARY : usual;
   }
 
   public boolean isSparkDialect() {

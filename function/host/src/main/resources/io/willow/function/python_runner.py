@@ -290,7 +290,8 @@ def create_encoder(type: SqlType, is_lenient: bool) -> Converter:
         return unscaled
 
     def encode_string(value: Any) -> bytes:
-        text = value if isinstance(value, str) else format_java_string(value)
+        # Without Arrow, Spark converts the value in Java.
+        text = format_java_string(value) if is_lenient or isinstance(value, bool) else str(value)
         return text.encode("utf-8", "replace")
 
     def encode_binary(value: Any) -> bytes | None:
@@ -613,7 +614,7 @@ class PandasFunction(RowFunction):
 
     def list_values(self, type: SqlType, series: Any) -> list[Any]:
         values = [None if is_null else value for value, is_null in zip(series.tolist(), series.isnull().tolist())]
-        if type.children or type.kind == "TIMESTAMP":
+        if type.children or type.kind in ("TIMESTAMP", "TIMESTAMP_NTZ", "DATE"):
             return [self.normalize_value(type, value) for value in values]
         return values
 
@@ -629,6 +630,8 @@ class PandasFunction(RowFunction):
         if type.kind == "TIMESTAMP" and isinstance(value, datetime.datetime) and not value.tzinfo:
             instants = [datetime.datetime(*value.timetuple()[:6], value.microsecond, fold=fold) for fold in (0, 1)]
             return max(instants, key=to_timestamp)
+        if type.kind in ("TIMESTAMP_NTZ", "DATE") and isinstance(value, datetime.datetime) and value.tzinfo:
+            return value.astimezone(datetime.timezone.utc)
         if type.kind == "ARRAY" and isinstance(value, list | tuple | numpy.ndarray):
             return [self.normalize_value(type.children[0], element) for element in value]
         if type.kind == "MAP" and isinstance(value, dict):

@@ -8,6 +8,12 @@ public final class TableOptions {
   /** Marks the files that a query reads by their path. Unlike a table's, that path must exist. */
   public static final String REQUIRES_PATH = "willow.requires-path";
 
+  /** Limits a read to the files that its path had earlier. See {@code FileConnector}. */
+  public static final String LISTING = "willow.listing";
+
+  /** Gives a text column without values the type BINARY, which inference never yields otherwise. */
+  public static final String MARKS_UNKNOWN_TYPES = "willow.marks-unknown-types";
+
   private static final Map<String, String> ALIASES =
       Map.of(
           "codec", "compression",

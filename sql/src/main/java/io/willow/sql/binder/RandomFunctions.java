@@ -13,10 +13,10 @@ import io.willow.plan.file.MetadataColumns;
 import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.RandomSeeds;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
-import io.willow.sql.logical.SourceColumns;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.RelationNode.Sample;
@@ -92,7 +92,10 @@ final class RandomFunctions {
   private static Expression hashRows(
       ScalarFunction function, @Nullable Long givenSeed, Node call, ExpressionBinder binder) {
     Expression seed =
-        createLong(givenSeed != null ? givenSeed : deriveSeed(call, binder.environment));
+        createLong(
+            givenSeed != null
+                ? findUnusedSeed(givenSeed, binder.getRelation())
+                : deriveSeed(call, binder.environment));
     // A row's position is fixed for one job, but a given seed must survive a compaction.
     if (givenSeed == null
         && ScanMetadata.findScan(binder.getRelation()) instanceof Relation.Scan scan
@@ -103,9 +106,20 @@ final class RandomFunctions {
           ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, binder),
           ScanMetadata.bindColumn(MetadataColumns.ROW_ID, binder));
     }
-    List<ColumnReference> columns = SourceColumns.listColumns(binder.getRelation());
+    List<ColumnReference> columns =
+        RowContent.listColumns(binder.getRelation(), binder.environment.allocator());
     return createCall(
         function, Lists.concat(List.of(seed, addRowNumber(columns, List.of(), binder)), columns));
+  }
+
+  /** As in Spark, a sample of a sample is independent of the first, although both have one seed. */
+  private static long findUnusedSeed(long givenSeed, Relation input) {
+    Set<Long> usedSeeds = RandomSeeds.listUsedSeeds(input);
+    long seed = givenSeed;
+    while (usedSeeds.contains(seed)) {
+      seed = Hashing.hashLong(~seed);
+    }
+    return seed;
   }
 
   /** Each call has its own seed in each job and under each reference to its view. */

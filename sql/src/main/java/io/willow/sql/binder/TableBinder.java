@@ -281,7 +281,8 @@ record TableBinder(Environment environment) {
             false);
     return new DefinitionBinder(
             environment,
-            List.of(uniqueName, query.getText()),
+            // An earlier definition may have the same text, but other inputs.
+            query.isReplaced() ? query : List.of(uniqueName, query.getText()),
             DefinitionBinder.Kind.VIEW,
             () ->
                 viewEnvironment

@@ -121,7 +121,8 @@ public final class ViewOutputs {
     }
   }
 
-  private static BoundQuery selectColumns(BoundQuery query, List<String> names) {
+  /** Returns the columns with the {@code names} that {@code query} had at a view's creation. */
+  public static BoundQuery selectColumns(BoundQuery query, List<String> names) {
     List<NamedColumn> remaining = new ArrayList<>(query.columns());
     List<NamedColumn> selected = new ArrayList<>();
     for (String name : names) {

@@ -1,6 +1,7 @@
 package io.willow.sql.session;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
@@ -38,6 +39,9 @@ public final class ParsedQuery {
   private final @Nullable ViewOrigin origin;
   private final List<ViewColumns.Change> laterChanges;
   private boolean isReplaced;
+
+  /** The view of which this is a result of {@link #fixInputViews}. */
+  private @Nullable ParsedQuery unfixedView;
 
   public ParsedQuery(
       QueryNode root,
@@ -102,7 +106,39 @@ public final class ParsedQuery {
 
   /** Returns whether this temporary view has lost its name, so that name's cache is not its own. */
   public boolean isReplaced() {
-    return isReplaced;
+    return unfixedView == null
+        ? isReplaced
+        : unfixedView.isReplaced
+            || listTemporaryViews().keySet().stream()
+                .anyMatch(input -> requireNonNullElse(input.unfixedView, input).isReplaced);
+  }
+
+  /**
+   * Returns {@code views} such that each keeps the current definitions of the views that it reads.
+   * {@code copies} has the views that have been visited, which may form a cycle.
+   */
+  static Map<String, ParsedQuery> fixInputViews(
+      Map<String, ParsedQuery> views, Map<ParsedQuery, ParsedQuery> copies) {
+    Map<String, ParsedQuery> fixed = new HashMap<>();
+    views.forEach(
+        (name, view) -> {
+          if (view.origin != null && !copies.containsKey(view)) {
+            Map<String, ParsedQuery> inputs = new HashMap<>();
+            ParsedQuery copy =
+                new ParsedQuery(
+                        view.root,
+                        view.source,
+                        view.settings,
+                        view.scope.withViews(inputs),
+                        view.parser)
+                    .withOrigin(view.origin);
+            copy.unfixedView = view;
+            copies.put(view, copy);
+            inputs.putAll(fixInputViews(view.scope.temporaryViews(), copies));
+          }
+          fixed.put(name, copies.getOrDefault(view, view));
+        });
+    return fixed;
   }
 
   /** Returns null unless this is a temporary view. */

@@ -183,7 +183,11 @@ public final class Session {
 
   private ParsedQuery fixQuery(QueryNode query) {
     return new ParsedQuery(
-        query, source, settings, getTableScope().withViews(Map.copyOf(temporaryViews)), parser);
+        query,
+        source,
+        settings,
+        getTableScope().withViews(ParsedQuery.fixInputViews(temporaryViews, new HashMap<>())),
+        parser);
   }
 
   /**

@@ -66,11 +66,16 @@ public final class ViewColumns {
         .collect(joining(",", "SET " + PIN_PREFIX + key + "=", ";"));
   }
 
+  /** Returns the statement after which the view with {@code key} has its query's column names. */
+  public static String formatProbeSetting(String key) {
+    return "SET " + PROBED_VIEW + "=" + key + ";";
+  }
+
   /** Returns a query without rows, whose columns have the names for {@link #formatPin}. */
   public static String formatProbe(String view, String key) {
-    return "SET %s=%s;%sTABLE %s LIMIT 0"
-        .formatted(
-            PROBED_VIEW, key, CachedViews.EMPTY.formatStatement(), TableScope.quoteName(view));
+    return formatProbeSetting(key)
+        + CachedViews.EMPTY.formatStatement()
+        + "TABLE %s LIMIT 0".formatted(TableScope.quoteName(view));
   }
 
   /** Returns the key of the view that the setting {@code name} pins, or null. */

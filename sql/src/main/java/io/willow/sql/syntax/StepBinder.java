@@ -1,6 +1,7 @@
 package io.willow.sql.syntax;
 
 import io.willow.sql.syntax.RelationNode.BoundRelation;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,21 @@ public interface StepBinder {
 
   /** Returns null unless the temporary view {@code name} has current rows in a cache. */
   @Nullable BoundRelation findCachedRows(String name);
+
+  /**
+   * Runs {@code steps}. Their limits and windows then keep the same rows in each job, whichever of
+   * the result's {@code outputs} that job reads.
+   */
+  <T> T bindRepeatably(Supplier<T> steps, Function<T, BoundRelation> outputs);
+
+  /**
+   * Returns {@code copy}, which has the rows and columns of {@code original}, such that later
+   * random functions give it the values that they give any other such copy.
+   */
+  BoundRelation inheritRandomValues(BoundRelation copy, BoundRelation original);
+
+  /** Orders a union without an order by its inputs, in the only sort key of the result. */
+  @Nullable BoundRelation orderByUnionInput(BoundRelation relation);
 
   /** Gives rows that derive only from literals and ranges the order that Spark returns them in. */
   BoundRelation keepInputOrder(BoundRelation relation);

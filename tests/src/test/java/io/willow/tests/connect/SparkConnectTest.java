@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SparkConnectTest {
   @AutoClose static TestCluster cluster;
@@ -33,6 +34,39 @@ class SparkConnectTest {
   @ValueSource(strings = {"OptionTest", "OverwriteTest"})
   void noOptionThatChangesRowsIsIgnored(String testClass) throws IOException {
     client.runProcess(client.createProcess(PySpark.getScript("test_options.py"), testClass));
+  }
+
+  @Test
+  void actionsOnOneDataFrameAgree() throws IOException {
+    runActionTest("ActionTest");
+  }
+
+  @Test
+  @ExpectedToFail("The metrics come from a query of their own")
+  void observedMetricsDescribeTheWrittenRows() throws IOException {
+    runActionTest("KnownIssueTest.check_observed_time");
+  }
+
+  @Test
+  @ExpectedToFail("A query's last limit keeps the rows that arrive first")
+  void collectedLimitHasTheRowsOfALaterWrite() throws IOException {
+    runActionTest("KnownIssueTest.check_collected_limit");
+  }
+
+  @Test
+  @ExpectedToFail("Stored rows do not record the seeds that have selected them")
+  void sampleOfAStoredSampleIsIndependent() throws IOException {
+    runActionTest("KnownIssueTest.check_split_of_stored_sample");
+  }
+
+  @Test
+  @ExpectedToFail("A session records the listings of small directories only")
+  void readerKeepsItsListingOfManyFiles() throws IOException {
+    runActionTest("KnownIssueTest.check_listing_of_many_files");
+  }
+
+  private static void runActionTest(String name) throws IOException {
+    client.runProcess(client.createProcess(PySpark.getScript("test_actions.py"), name));
   }
 
   @Test

@@ -76,6 +76,14 @@ public final class DirectoryConnector implements FileConnector {
     return createTable(inferred, job);
   }
 
+  @Override
+  public @Nullable String encodeListing(TableSpec spec) {
+    DirectoryDefinition table = toDefinition(spec);
+    return FileSubset.encodeEntries(
+        ConcurrentIo.callUnchecked(
+            () -> new TableDirectory(store, table.location(), table.options())));
+  }
+
   private DirectoryTable createTable(TableInference.Result inferred, JobContext job) {
     return new DirectoryTable(
         store, catalog, job, inferred.definition(), inferred.directory(), inferred.record());

@@ -76,20 +76,35 @@ final class TableDirectory {
 
   TableDirectory(FileStore store, String location, FileOptions options, DirectorySnapshot snapshot)
       throws IOException {
+    this(store, location, options, snapshot, FileSubset.ALL);
+  }
+
+  TableDirectory(
+      FileStore store,
+      String location,
+      FileOptions options,
+      DirectorySnapshot snapshot,
+      FileSubset subset)
+      throws IOException {
     this.snapshot = snapshot;
+    String listingKey = subset.formatKey(location);
     directories = new ListedDirectories(store, location, snapshot);
     String nameFilter = options.get("pathglobfilter").orElse("");
     walker =
         new DirectoryWalker(
             store,
             options,
-            directories::listDirectory,
-            directory -> snapshot.getListing(location, nameFilter, directory));
+            directory -> directories.listDirectory(directory).filter(subset::containsEntry),
+            directory -> snapshot.getListing(listingKey, nameFilter, directory));
     String streamingLog = location + "/" + ForeignLogs.STREAMING_LOG;
     Probe probe = Probe.run(store, location, directories, snapshot);
     version = probe.log.getVersion();
     List<FileEntry> entries =
-        snapshot.getListing(location).listEntries(location, probe.roots::stream).toList();
+        snapshot
+            .getListing(location)
+            .listEntries(location, probe.roots::stream)
+            .filter(subset::containsEntry)
+            .toList();
     boolean isOneDirectory = entries.equals(List.of(FileEntry.ofDirectory(location)));
     List<FileEntry> children = isOneDirectory && version == 0 ? probe.children : null;
     // One reply without a log or a subdirectory is the whole table at one time.
@@ -99,7 +114,7 @@ final class TableDirectory {
     }
     hasStreamingLog = isOneDirectory && probe.hasStreamingLog;
     if (children != null) {
-      walker.setEntries(location, children);
+      walker.setEntries(location, children.stream().filter(subset::containsEntry).toList());
     }
     Predicate<String> isCommitted =
         hasStreamingLog ? ForeignLogs.readStreamingLog(store, streamingLog) : _ -> true;

@@ -17,6 +17,7 @@ import io.willow.format.TypeMerger;
 import io.willow.format.table.FileCatalog;
 import io.willow.format.table.SchemaMerger;
 import io.willow.plan.file.DataFile;
+import io.willow.plan.file.TableOptions;
 import io.willow.spi.TableRecord;
 import java.io.IOException;
 import java.time.ZoneOffset;
@@ -65,10 +66,19 @@ final class TableInference {
 
   /** Completes {@code given}, whose schema and partition columns may be empty. */
   Result inferTable(DirectoryDefinition given) throws IOException {
+    return inferTable(
+        given,
+        given.properties().get(TableOptions.LISTING) instanceof String listing
+            ? FileSubset.decodeEntries(
+                listing, new TableDirectory(store, given.location(), given.options(), snapshot))
+            : FileSubset.ALL);
+  }
+
+  private Result inferTable(DirectoryDefinition given, FileSubset subset) throws IOException {
     String location = given.location();
     FileOptions options = given.options();
     boolean isDeclared = given.getDataColumns().size() > 0;
-    TableDirectory directory = new TableDirectory(store, location, options, snapshot);
+    TableDirectory directory = new TableDirectory(store, location, options, snapshot, subset);
     List<Node> roots = directory.getRoots();
     if (roots.isEmpty() && !isDeclared) {
       throw new WillowException(ErrorCode.FILE_NOT_FOUND, "Path " + location + " does not exist");
@@ -87,7 +97,8 @@ final class TableInference {
               List.of(),
               options.withDefaults(Map.of(DirectoryDefinition.GIVEN_LOCATION, location)),
               given.properties(),
-              Map.of()));
+              Map.of()),
+          subset);
     }
     Predicate<Node> isData = new PartitionSelector(layout, ZoneOffset.UTC)::isTableData;
     TableSample sample =

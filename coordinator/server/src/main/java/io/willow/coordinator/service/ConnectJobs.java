@@ -14,8 +14,11 @@ import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Identity;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
 import io.willow.coordinator.submission.QuerySubmitter;
 import io.willow.coordinator.submission.RunSubmitter;
+import io.willow.spi.TableSpec;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.ParsedStatement;
@@ -26,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the plans of Spark Connect as this cluster's jobs, for one user. */
 record ConnectJobs(
@@ -45,6 +49,11 @@ record ConnectJobs(
 
   /** {@code parameters} include the queue that the session has set. */
   private record DecodedPayload(JobSpec job, TargetFiles files, Map<String, String> parameters) {}
+
+  @Override
+  public boolean storesCaches() {
+    return access.callOnLoop(() -> state.getMembers().getFeatureLevel()) >= 9;
+  }
 
   @Override
   public Map<String, String> getDefaultSettings() {
@@ -98,6 +107,17 @@ record ConnectJobs(
   public Schema describeQuery(Payload query) {
     return checks.describeQuery(
         user, decodeQuery(query).job(), variables.mergeVariables(Map.of(), Map.of()));
+  }
+
+  @Override
+  public @Nullable String encodeListing(TableSpec files) {
+    return checks.catalogs().getFileConnector().encodeListing(files);
+  }
+
+  @Override
+  public boolean isView(String name) {
+    return access.callOnLoop(() -> state.getCatalog().findTable(name)) instanceof TableVersion table
+        && table.definition() instanceof TableDefinition.View;
   }
 
   @Override

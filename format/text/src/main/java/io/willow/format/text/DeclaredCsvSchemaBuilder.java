@@ -45,7 +45,10 @@ final class DeclaredCsvSchemaBuilder implements TextSchemaBuilder {
     }
 
     DataType getType() {
-      DataType type = hasValue && !types.isEmpty() ? types.getFirst() : DataType.VARCHAR;
+      if (!hasValue) {
+        return options.getUnknownType(DataType.VARCHAR);
+      }
+      DataType type = types.isEmpty() ? DataType.VARCHAR : types.getFirst();
       return type.isDecimal() ? DataType.decimal(maxDigitCount, 0) : type;
     }
   }

@@ -286,7 +286,7 @@ final class JsonSchemaBuilder implements TextSchemaBuilder {
     /** Returns null for objects without fields, which Spark leaves out. */
     @Nullable DataType inferType() {
       if (kinds.isEmpty()) {
-        return TypeMerger.UNKNOWN;
+        return options.getUnknownType(TypeMerger.UNKNOWN);
       }
       if (EnumSet.of(TypeKind.BIGINT, TypeKind.DECIMAL, TypeKind.DOUBLE).containsAll(kinds)) {
         if (kinds.contains(TypeKind.DOUBLE) || !kinds.contains(TypeKind.DECIMAL)) {

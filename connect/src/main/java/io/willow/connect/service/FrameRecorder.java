@@ -1,0 +1,121 @@
+package io.willow.connect.service;
+
+import com.google.protobuf.Message;
+import io.willow.connect.plan.Annotation;
+import io.willow.connect.plan.Messages;
+import io.willow.connect.plan.PlanIndex;
+import io.willow.connect.plan.SessionLog;
+import io.willow.connect.plan.SessionRecords;
+import io.willow.connect.plan.Sources;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.session.SessionSettings;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.spark.connect.proto.Plan;
+import org.apache.spark.connect.proto.Relation;
+
+/** Records in the session what makes a DataFrame's later actions agree with its first. */
+record FrameRecorder(ConnectSession session, ClientCall call) {
+  /** Returns {@code queries} with the listings of the paths that {@code plan} reads. */
+  SessionQueries recordFrames(SessionQueries queries, Plan plan, SessionSettings settings) {
+    Map<String, String> known = SessionRecords.ANNOTATIONS.readRecords(queries.log());
+    Map<String, String> added = new LinkedHashMap<>();
+    boolean isWrite =
+        plan.getCommand().hasWriteOperation()
+            || plan.getCommand().hasWriteOperationV2()
+            || plan.getCommand().hasMergeIntoTableCommand()
+            || plan.getCommand().hasSqlCommand();
+    for (Relation relation : listRelations(queries.log(), plan)) {
+      String key =
+          (relation.hasLimit() ? Annotation.WRITTEN_LIMIT : Annotation.LISTINGS)
+              .formatKey(relation);
+      if (known.containsKey(key) || added.containsKey(key)) {
+        continue;
+      }
+      if (relation.hasLimit() && isWrite) {
+        added.put(key, "");
+      } else if (relation.getRead().hasDataSource() && isReadable(queries, relation)) {
+        added.put(
+            key,
+            String.join(
+                ",",
+                Lists.map(
+                    new Sources(settings).listFiles(relation.getRead()),
+                    files ->
+                        Objects.requireNonNullElse(
+                            queries.backend().encodeListing(files), Annotation.NO_LISTING))));
+      }
+    }
+    return added.isEmpty() ? queries : queries.withLog(addRecords(queries.log(), added));
+  }
+
+  /** Checks the user's privileges, too. The action itself reports an error. */
+  private static boolean isReadable(SessionQueries queries, Relation read) {
+    try {
+      queries.describeQuery(read);
+      return true;
+    } catch (RuntimeException e) {
+      if (!RpcException.isStatementError(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Returns {@code log} with the session's records, of which a concurrent request's prevail. */
+  SessionLog addRecords(SessionLog log, Map<String, String> added) {
+    SequencedMap<String, String> merged = SessionRecords.ANNOTATIONS.readRecords(log);
+    changeRecords(
+        records -> {
+          added.forEach(records::putIfAbsent);
+          merged.putAll(records);
+        });
+    return SessionRecords.ANNOTATIONS.writeRecords(log, merged);
+  }
+
+  /** Makes the next action list the paths again that {@code relation} reads. */
+  void removeListings(SessionLog log, Relation relation) {
+    List<String> keys =
+        listRelations(log, SessionQueries.toPlan(relation)).stream()
+            .filter(Relation::hasRead)
+            .map(Annotation.LISTINGS::formatKey)
+            .filter(SessionRecords.ANNOTATIONS.readRecords(log)::containsKey)
+            .toList();
+    if (!keys.isEmpty()) {
+      changeRecords(records -> keys.forEach(records::remove));
+    }
+  }
+
+  static boolean isRefresh(Relation sql) {
+    return PlanIndex.getSql(sql).getQuery().matches("(?is)\\s*(REFRESH|UNCACHE)\\b.*");
+  }
+
+  private void changeRecords(Consumer<SequencedMap<String, String>> change) {
+    session.updateLog(
+        call.createInnerCall(),
+        log -> {
+          SequencedMap<String, String> records = SessionRecords.ANNOTATIONS.readRecords(log);
+          change.accept(records);
+          return new ConnectSession.Update(
+              SessionRecords.ANNOTATIONS.writeRecords(log, records), "");
+        });
+  }
+
+  /** Lists the DataFrames in {@code plan} and in the views that it may read. */
+  private static List<Relation> listRelations(SessionLog log, Plan plan) {
+    return (plan.getRoot().hasCatalog()
+            ? Stream.<Message>of()
+            : Stream.concat(log.listDependencies(plan).stream(), Stream.of(plan)))
+        .flatMap(entry -> Messages.listMessages(entry).stream())
+        .filter(Relation.class::isInstance)
+        .map(Relation.class::cast)
+        .filter(relation -> relation.hasRead() || relation.hasLimit())
+        .filter(relation -> relation.getCommon().hasPlanId())
+        .toList();
+  }
+}

@@ -1,0 +1,28 @@
+# A DataFrame had other rows in each action
+
+Found by a model that did not write the code (connect-5 to 8, connect-12, N18, N25, N32, t-clients-6).
+
+Each action binds the client's plan anew. Spark fixes several things when a DataFrame is created, and here they depended on the action.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 3 of 1,000 `row_number()` keys matched between two outputs | Ties followed the columns that the action read | An operation with ties marks its outputs as shared, like a multi-insert's source. Outputs that other outputs determine are left out, so an unused function is not evaluated |
+| A written `limit` had other rows when it was collected | A query's last limit keeps rows by arrival | The session records the limit at the write, and later queries sort |
+| `randomSplit` lost and repeated rows above a union with `current_timestamp()` | The row's hash included the time | `ClockColumns` follows the select items that read the time through all operators, and the hash omits them |
+| A split of a sample with the same seed was empty | A row had one value for each seed | A seed that has selected the input's rows is rehashed. All other values are unchanged |
+| Splits overlapped after `unpersist()` | The hash of a cached row had other columns | `RowContent` gives a cache the content of its source, or its own columns if it lacks some of that. The session records that the DataFrame was cached |
+| An incremental load's second output was empty | Each action listed the path again | The session records a hash of each file at the first use, and later jobs skip other files |
+| `uuid()` in `spark.sql` changed | Only a view's text had seeds | Every query's text has them |
+| A view's `*` and a pivot followed their table | They were expanded in each action | Their names and values are recorded |
+| A DataFrame that had become the view of its input's name was applied twice | Its plan read that view | `ShadowingViews` replaces the plan by a read of the view |
+
+- Format: The records are settings of the session, and reach a job in the `source_info` of its relations. The previous release ignores both.
+- Cost: `dropDuplicates`, limits and windows with ties read all columns of their DataFrame. A reader's first use costs a description, a listing and a log entry, and each action lists the recorded files once more.
+- Rejected: Refusing a DataFrame whose path the session has written, which stops ordinary incremental loads and misses other writers. Selecting files by their time, which a rename keeps. Hashing a DataFrame's outputs everywhere, which changes most seeded samples.
+- No bug: On Spark 4.1.2's Connect server, a loop that reuses a view's name gave `west, west`, and one that changes a variable `2, 2`, as here.
+- Open, each with a test that is expected to fail:
+  - `observe` has a query of its own. Storing the observed rows first would split a read and a write of one table into two jobs, which loses concurrent updates. It needs metrics from the writing tasks.
+  - A `limit` that is collected before it is written. `head()` sends the same plan, and must not scan its table.
+  - A sample of a checkpoint or of written files with the seed that selected them.
+  - A path with over 4,096 files, whose hashes would not fit the session.
+- Test: `test_actions.py`. Its seeded test chains 19 operations at random and compares a write with three other actions.

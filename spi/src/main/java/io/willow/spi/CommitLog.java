@@ -23,6 +23,12 @@ public interface CommitLog {
   String ATOMIC = "atomic";
 
   /**
+   * The key of an intent with the longest time for which a new query waits for the commit. {@link
+   * #excludeReaders} sets it.
+   */
+  String EXCLUSION_MILLIS = "exclusion-millis";
+
+  /**
    * The key of an intent with the UUID of an outside catalog's table, with which its pinned
    * versions start.
    */
@@ -34,6 +40,11 @@ public interface CommitLog {
    * Connector#recoverCommit}. Calling it again confirms that this is still the job's driver.
    */
   void beginAttempt(String connector, Map<String, String> intent);
+
+  /** Returns the intent of the pending attempt, or an empty one. It does not wait for the log. */
+  default Map<String, String> readIntent() {
+    return Map.of();
+  }
 
   /** Logs that the last attempt was refused for certain, so that it needs no recovery. */
   void clearAttempt();

@@ -13,5 +13,7 @@ public enum TableCapability {
   /**
    * The catalog lists the partitions, also empty ones, in the metadata table {@code partitions}.
    */
-  REGISTERED_PARTITIONS
+  REGISTERED_PARTITIONS,
+  /** The table is managed although it has a plain directory: DROP TABLE deletes its files. */
+  OWNED_DIRECTORY
 }

@@ -31,10 +31,24 @@ public sealed interface TableChange {
    *
    * @param filter as {@link ScanRequest#partitionFilter}, but exact for the values of all columns
    */
-  record DropPartitions(Predicate<Map<String, String>> filter) implements TableChange {}
+  record DropPartitions(Predicate<Map<String, String>> filter, Set<String> equalityKeys)
+      implements TableChange {
+    /** {@code equalityKeys} are the keys of the values that {@code filter} tests for equality. */
+    public DropPartitions {
+      equalityKeys = Set.copyOf(equalityKeys);
+    }
 
-  /** Adds each partition that has a directory beneath a directory table's location. */
-  record RecoverPartitions() implements TableChange {}
+    public DropPartitions(Predicate<Map<String, String>> filter) {
+      this(filter, Set.of());
+    }
+  }
+
+  /**
+   * Adds each partition that has a directory beneath a directory table's location.
+   *
+   * @param isSync whether no partition without a directory may stay registered
+   */
+  record RecoverPartitions(boolean isSync) implements TableChange {}
 
   /** The effect of ADD PARTITION, ADD IF NOT EXISTS PARTITION and SET LOCATION, respectively. */
   enum ExistingPartition {

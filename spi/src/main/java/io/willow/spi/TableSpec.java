@@ -62,6 +62,12 @@ public record TableSpec(
   /** The property of an Iceberg table with the column of a CLUSTERED BY, which adds no field. */
   public static final String CLUSTERED_BY = "willow.clustered-by";
 
+  /**
+   * A property of a loaded table whose catalog tells the options of its format from its other
+   * properties. It has the keys of those options, one on each line.
+   */
+  public static final String OPTION_KEYS = "willow.option-keys";
+
   /** Returns the name of the table property that holds the rule {@code key} of a column. */
   public static String formatColumnProperty(String column, String key) {
     return (COLUMN_PROPERTY_PREFIX + column + "." + key).toLowerCase(Locale.ROOT);

@@ -51,8 +51,10 @@ record StatementBuilder(ParseContext context, Session session) {
       case AddTablePartitionContext add -> partitions.buildAdd(readTarget(tree), add);
       case SetTableLocationContext set when set.partitionSpec() != null ->
           partitions.buildSetLocation(readTarget(tree), set);
-      case RepairTableContext _, RecoverPartitionsContext _ ->
-          new Statement.RecoverPartitions(readTarget(tree));
+      case RepairTableContext repair ->
+          new Statement.RecoverPartitions(readTarget(tree), repair.SYNC() != null);
+      case RecoverPartitionsContext _ ->
+          new Statement.RecoverPartitions(readTarget(tree), /* isSync= */ false);
       case CreateNamespaceContext create -> buildCreateDatabase(create);
       case DropNamespaceContext drop -> buildDropDatabase(drop);
       case FailNativeCommandContext command -> {

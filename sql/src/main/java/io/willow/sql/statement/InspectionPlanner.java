@@ -12,6 +12,7 @@ import io.willow.plan.expression.Expression.Literal;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableCapability;
 import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.Expressions;
@@ -179,8 +180,12 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
           "Schema",
           TypeNames.formatTree(DataType.struct(table.schema().fields()), Integer.MAX_VALUE));
     } catch (WillowException unreadable) {
+      // An external catalog's table may be managed.
       lineWriter.accept(
-          "Type", Boolean.TRUE.equals(context.listEntries().get(name)) ? "VIEW" : "EXTERNAL");
+          "Type",
+          context.listEntries().get(name) instanceof Boolean isView
+              ? (isView ? "VIEW" : "EXTERNAL")
+              : "UNKNOWN");
       lineWriter.accept("Error", String.valueOf(unreadable.getMessage()));
     }
     return text.toString();
@@ -202,7 +207,9 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
       details.put("Type", "VIEW");
       return details;
     }
-    details.put("Type", table.directoryFormat() == null ? "MANAGED" : "EXTERNAL");
+    boolean isManaged =
+        table.directoryFormat() == null || table.hasCapability(TableCapability.OWNED_DIRECTORY);
+    details.put("Type", isManaged ? "MANAGED" : "EXTERNAL");
     details.put("Statistics", table.sizeBytes() + " bytes, " + table.rowCount() + " rows");
     for (String key : List.of("Comment", "Location", "Provider")) {
       if (findClause(table, key) instanceof String value) {
@@ -338,7 +345,11 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
           "PARTITIONED BY"
               + formatList(Lists.map(table.partitionFields(), PartitionField::toString)));
     }
-    for (String key : List.of("comment", "location")) {
+    // A LOCATION would make a managed table external.
+    for (String key :
+        table.hasCapability(TableCapability.OWNED_DIRECTORY)
+            ? List.of("comment")
+            : List.of("comment", "location")) {
       if (findClause(table, key) instanceof String value) {
         boolean needsScheme =
             key.equals("location") && !session.getSettings().qualifyLocation(value).equals(value);
@@ -400,6 +411,7 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
             key ->
                 key.startsWith(ColumnRules.PROPERTY_PREFIX)
                     || key.equals(ColumnRules.TABLE_COMMENT)
+                    || key.equals(TableSpec.OPTION_KEYS)
                     || key.matches("location|provider"));
     return properties;
   }

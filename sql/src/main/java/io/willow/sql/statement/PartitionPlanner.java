@@ -119,6 +119,6 @@ record PartitionPlanner(PlanningContext context, ParsedQuery session) {
   PlannedStatement planRecovery(Statement.RecoverPartitions recover) {
     return context.getMetadata(recover.target()).directoryFormat() == null
         ? new PlannedStatement.NoEffect()
-        : new PlannedStatement.ChangeTable(new TableChange.RecoverPartitions());
+        : new PlannedStatement.ChangeTable(new TableChange.RecoverPartitions(recover.isSync()));
   }
 }

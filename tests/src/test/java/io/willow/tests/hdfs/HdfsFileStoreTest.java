@@ -12,6 +12,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.BlockHosts;
 import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.filesystem.InputFile;
 import io.willow.filesystem.OutputFile;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,6 +66,30 @@ class HdfsFileStoreTest extends FileStoreContract {
   @Override
   protected String getAllowedDirectory() {
     return ALLOWED;
+  }
+
+  @Test
+  void listingFailsIfItsDirectoryDisappearsBetweenTwoPages() throws IOException {
+    String location = ALLOWED + "/paged";
+    for (int index = 0; index < 8; index++) {
+      storage.writeIfAbsent(location + "/" + index, new byte[1]);
+    }
+    Stream<FileEntry> listing = storage.listDirectory(location);
+    storage.deleteDirectory(location);
+
+    assertThatThrownBy(listing::toList).hasMessageContaining("deleted during its listing");
+  }
+
+  @Test
+  void keepsADirectoryThatHasASnapshot() throws IOException {
+    String location = ALLOWED + "/snapshotted";
+    storage.writeIfAbsent(location + "/child/file", new byte[1]);
+    hdfs.createSnapshot(location);
+    storage.deleteDirectory(location + "/child");
+
+    storage.deleteEmptyDirectory(location);
+
+    assertError(() -> storage.deleteDirectory(location), ErrorCode.UNSUPPORTED, "snapshot");
   }
 
   private static void assertError(ThrowingCallable call, ErrorCode code, String... messageParts) {

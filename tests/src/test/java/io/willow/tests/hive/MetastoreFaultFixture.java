@@ -101,10 +101,7 @@ abstract class MetastoreFaultFixture extends MetastoreFixture {
     }
     assertThat(job.state()).as(description).isEqualTo(JobState.COMMITTED);
     scenario.later.forEach(statement -> execute(statement.replace("$t", table)));
-    // A lock without an owner expires only after minutes, which blocks commits but loses nothing.
-    delayed.stream()
-        .filter(request -> !request.header().name.equals("lock"))
-        .forEach(proxy::forwardRequest);
+    delayed.forEach(proxy::forwardRequest);
     assertThat(queryRows("SELECT * FROM " + table))
         .as(description)
         .isEqualTo(scenario.expectedRows);

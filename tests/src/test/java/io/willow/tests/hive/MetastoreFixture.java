@@ -34,7 +34,12 @@ abstract class MetastoreFixture {
         Files.createTempDirectory(
             Files.createDirectories(TestCluster.HOME.resolve("tests/target/metastores")),
             "metastore-");
-    metastore = new MetastoreServer(directory, "file:" + directory.resolve("warehouse"), Map.of());
+    metastore =
+        new MetastoreServer(
+            getRelease(),
+            directory,
+            "file:" + directory.resolve("warehouse"),
+            getMetastoreSettings());
     proxy = new MetastoreProxy(metastore.getPort());
     // The first server of the catalog hms closes every connection.
     cluster =
@@ -46,6 +51,14 @@ abstract class MetastoreFixture {
             "--allow-path=" + directory,
             "--set=catalog.spark_catalog.uri=" + proxy.getUri(),
             "--set=catalog.hms.uri=" + proxy.getBrokenUri() + "," + metastore.getUri());
+  }
+
+  int getRelease() {
+    return 2;
+  }
+
+  Map<String, String> getMetastoreSettings() {
+    return Map.of();
   }
 
   void execute(String... statements) {

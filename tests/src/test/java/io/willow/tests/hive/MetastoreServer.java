@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -37,13 +38,26 @@ public final class MetastoreServer implements AutoCloseable {
   public MetastoreServer(
       Path logDirectory, String warehouse, Map<String, String> settings, String... jvmOptions)
       throws IOException {
+    this(2, logDirectory, warehouse, settings, jvmOptions);
+  }
+
+  /** The releases 3 and 4 also need the system property {@code willow.metastores}. */
+  MetastoreServer(
+      int release,
+      Path logDirectory,
+      String warehouse,
+      Map<String, String> settings,
+      String... jvmOptions)
+      throws IOException {
     this.warehouse = warehouse;
     List<String> command = new ArrayList<>();
     command.add(System.getProperty("willow.spark.java-home") + "/bin/java");
-    command.addAll(List.of("-Xmx2g", "-XX:+UseSerialGC", "-cp", findSparkJars() + "/*"));
+    command.addAll(List.of("-Xmx2g", "-XX:+UseSerialGC", "-cp", getClassPath(release)));
     command.addAll(List.of(jvmOptions));
     command.add(
-        System.getProperty("willow.home") + "/tests/src/test/resources/MetastoreLauncher.java");
+        "%s/tests/src/test/resources/%sMetastoreLauncher.java"
+            .formatted(System.getProperty("willow.home"), release == 2 ? "" : "Standalone"));
+    command.add("release=" + release);
     Map<String, String> allSettings = new HashMap<>(DEFAULT_SETTINGS);
     allSettings.put("hive.metastore.warehouse.dir", warehouse);
     allSettings.putAll(settings);
@@ -66,6 +80,18 @@ public final class MetastoreServer implements AutoCloseable {
     port = Integer.parseInt(portText);
     // The server would block once its log messages have filled the pipe.
     Thread.startVirtualThread(() -> process.inputReader().lines().forEach(_ -> {}));
+  }
+
+  private static String getClassPath(int release) throws IOException {
+    if (release == 2) {
+      return findSparkJars() + "/*";
+    }
+    try (Stream<Path> jars = Files.list(findSparkJars())) {
+      return jars.filter(jar -> jar.getFileName().toString().startsWith("hadoop-client-"))
+              .map(jar -> jar + ":")
+              .collect(Collectors.joining())
+          + "%s/%d/*".formatted(System.getProperty("willow.metastores"), release);
+    }
   }
 
   static Path findSparkJars() throws IOException {

@@ -10,11 +10,12 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
-import io.willow.spi.CommitLog;
 import io.willow.spi.JobContext;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableChange;
 import io.willow.spi.Transaction;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Plans one job's creation, change or removal of a metastore's entry. No file is written. */
 record EntryChanges(Metastore metastore, JobContext job) {
@@ -38,7 +40,7 @@ record EntryChanges(Metastore metastore, JobContext job) {
         TableKey.fromTable(table),
         EntryCommit.Operation.MARKED,
         Map.of(),
-        _ -> metastore.createTable(table));
+        updates -> updates.createTable(table));
   }
 
   /**
@@ -53,33 +55,32 @@ record EntryChanges(Metastore metastore, JobContext job) {
         newKey,
         EntryCommit.Operation.MARKED,
         Map.of(),
-        log -> {
+        updates -> {
           if (Metastore.hasMark(metastore.findTable(newKey), job.id())) {
             return;
           }
           if (!newKey.equals(key)) {
-            excludeReaders(log);
+            excludeReaders(updates);
           }
-          Table current = metastore.findTable(key);
-          if (current == null
-              || !Metastore.getIdentity(current).equals(Metastore.getIdentity(planned))) {
-            throw new WillowException(
-                ErrorCode.FILE_CHANGED,
-                "Table " + key + " was dropped or moved while the job was running");
+          Table current = metastore.reloadTable(planned);
+          if (newKey.equals(key) && Metastore.hasMark(current, job.id())) {
+            return; // A delayed request has arrived between the two lookups.
           }
           Table changed = current.deepCopy();
           change.accept(changed);
           changed.setDbName(newKey.database());
           changed.setTableName(newKey.table());
-          metastore.alterTable(current, changed, job.id());
+          updates.alterTable(current, changed, job.id());
         });
   }
 
   /** The metastore is about to move or delete files that running jobs may have listed. */
-  private static void excludeReaders(CommitLog log) {
-    log.excludeReaders();
-    if (log.isCancelled()) {
-      throw new WillowException(ErrorCode.INVALID_QUERY, "The job was cancelled before its commit");
+  private static void excludeReaders(MetastoreUpdates updates) {
+    updates.log().excludeReaders();
+    if (updates.log().isCancelled()) {
+      // The driver still waits briefly for the effect of an unanswered request.
+      String message = "The job was cancelled before its commit";
+      throw new UncheckedIOException(message, new InterruptedIOException(message));
     }
   }
 
@@ -87,8 +88,7 @@ record EntryChanges(Metastore metastore, JobContext job) {
     Table table = layout.table();
     return switch (change) {
       case TableChange.Rename rename -> beginRename(table, rename);
-      case TableChange.AlterProperties alter ->
-          beginAlter(table, layout.getKey(), changed -> changeProperties(changed, alter));
+      case TableChange.AlterProperties alter -> beginPropertyChange(table, alter);
       case TableChange.AlterColumns alter ->
           beginAlter(table, layout.getKey(), changed -> addColumns(changed, alter));
       default -> throw createUnsupportedError();
@@ -105,13 +105,13 @@ record EntryChanges(Metastore metastore, JobContext job) {
   Transaction beginRename(Table table, TableChange.Rename rename) {
     TableKey newKey = HiveCatalog.parseName(metastore.catalog(), rename.name());
     String newUri = metastore.getDefaultLocation(newKey);
-    boolean movesFiles = TableLayout.ownsFiles(table);
-    if (movesFiles
-        && !(TableLayout.isManaged(table)
-            && !IcebergEntry.isIceberg(table)
-            && metastore
-                .getDefaultLocation(TableKey.fromTable(table))
-                .equals(TableLayout.findUri(table)))) {
+    boolean movesFiles = FileOwnership.ownsFiles(metastore, table);
+    // Metastore 4 moves a translated table. Vendors' builds of release 3 translate it, but may not.
+    if (FileOwnership.isManaged(table)
+        ? !movesFiles
+            || !FileOwnership.isAtLocation(
+                metastore, table, metastore.getDefaultLocation(TableKey.fromTable(table)))
+        : movesFiles && !metastore.checksConditions(table)) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
           "Cannot rename table "
@@ -122,10 +122,31 @@ record EntryChanges(Metastore metastore, JobContext job) {
         table,
         newKey,
         changed -> {
-          if (movesFiles && TableLayout.findPathOption(changed) instanceof String key) {
-            changed.getSd().getSerdeInfo().putToParameters(key, newUri);
+          PendingRequests.checkName(changed);
+          if (FileOwnership.ownsFiles(metastore, changed) != movesFiles) {
+            throw new WillowException(
+                ErrorCode.FILE_CHANGED,
+                "Table %s became managed or external while the job was running"
+                    .formatted(TableKey.fromTable(table)));
           }
+          prepareRename(changed, movesFiles ? newUri : null);
         });
+  }
+
+  /**
+   * The metastore updates the location, but not Spark's copy. A null {@code newUri} moves nothing.
+   */
+  private static void prepareRename(Table changed, @Nullable String newUri) {
+    if (newUri == null) {
+      FileOwnership.preventMove(changed);
+    } else if (TableLayout.findPathOption(changed) instanceof String key) {
+      changed.getSd().getSerdeInfo().putToParameters(key, newUri);
+    }
+  }
+
+  Transaction beginPropertyChange(Table table, TableChange.AlterProperties alter) {
+    return beginAlter(
+        table, TableKey.fromTable(table), changed -> changeProperties(changed, alter));
   }
 
   private static void changeProperties(Table table, TableChange.AlterProperties alter) {
@@ -206,35 +227,48 @@ record EntryChanges(Metastore metastore, JobContext job) {
         key,
         EntryCommit.Operation.DROP_TABLE,
         Map.of(VERSION, identity),
-        log -> dropTable(key, identity, log));
+        updates -> dropTable(key, identity, updates));
   }
 
-  private static boolean deletesFiles(Table table) {
-    return TableLayout.ownsFiles(table) && !IcebergEntry.isIceberg(table);
+  private boolean deletesFiles(Table table) {
+    return FileOwnership.ownsFiles(metastore, table);
   }
 
-  private void dropTable(TableKey key, String identity, CommitLog log) {
+  private void dropTable(TableKey key, String identity, MetastoreUpdates updates) {
     TableKey dropped = new TableKey(key.database(), DROPPED_PREFIX + job.id().replace("-", ""));
     Table renamed = metastore.findTable(dropped);
     if (renamed == null
         && metastore.findTable(key) instanceof Table planned
         && deletesFiles(planned)) {
-      excludeReaders(log);
+      excludeReaders(updates);
     }
     if (renamed == null
         && metastore.findTable(key) instanceof Table current
         && Metastore.getIdentity(current).equals(identity)) {
-      renamed = current.deepCopy();
-      renamed.setTableName(dropped.table());
-      metastore.alterTable(current, renamed, job.id());
-    } else if (renamed == null) {
-      // A delayed request may have renamed it between the two lookups.
+      PendingRequests.checkName(current);
+      Table changed = current.deepCopy();
+      changed.setTableName(dropped.table());
+      boolean movesFiles =
+          deletesFiles(current)
+              && FileOwnership.isAtLocation(metastore, current, metastore.getDefaultLocation(key));
+      prepareRename(changed, movesFiles ? metastore.getDefaultLocation(dropped) : null);
+      // Another engine's change is dropped too, and a mark needs no wait to tell a later table.
+      updates.alterTable(
+          current,
+          changed,
+          job.id(),
+          current.getParameters().containsKey(Metastore.JOB_PARAMETER)
+              ? Metastore.JOB_PARAMETER
+              : Metastore.DDL_TIME);
+    }
+    if (renamed == null) {
+      // A delayed request may also have renamed it between the two lookups.
       renamed = metastore.findTable(dropped);
     }
     if (renamed != null) {
       boolean deletesFiles = deletesFiles(renamed);
       try {
-        metastore.applyUpdate(
+        updates.applyUpdate(
             key,
             thrift -> thrift.dropTable(dropped.database(), dropped.table(), deletesFiles),
             () -> metastore.findTable(dropped) == null);
@@ -248,9 +282,12 @@ record EntryChanges(Metastore metastore, JobContext job) {
     }
   }
 
-  boolean recoverDrop(TableKey key, Map<String, String> intent, CommitLog log) {
+  boolean recoverDrop(TableKey key, Map<String, String> intent, MetastoreUpdates updates) {
+    if (updates.getSentRequest().equals(MetastoreUpdates.NO_REQUEST)) {
+      return false;
+    }
     try {
-      dropTable(key, requireNonNull(intent.get(VERSION)), log);
+      dropTable(key, requireNonNull(intent.get(VERSION)), updates);
       return true;
     } catch (WillowException e) {
       if (e.code() == ErrorCode.COMMIT_OUTCOME_UNKNOWN) {
@@ -281,8 +318,8 @@ record EntryChanges(Metastore metastore, JobContext job) {
         new TableKey(name, ""),
         EntryCommit.Operation.CREATE_DATABASE,
         Map.of(),
-        _ ->
-            metastore.applyUpdate(
+        updates ->
+            updates.applyUpdate(
                 name,
                 thrift -> thrift.createDatabase(database),
                 () -> metastore.findDatabase(name) != null));
@@ -298,8 +335,8 @@ record EntryChanges(Metastore metastore, JobContext job) {
         new TableKey(name, ""),
         EntryCommit.Operation.DROP_DATABASE,
         Map.of(),
-        _ ->
-            metastore.applyUpdate(
+        updates ->
+            updates.applyUpdate(
                 name,
                 thrift -> thrift.dropDatabase(name, false, false),
                 () -> metastore.findDatabase(name) == null));

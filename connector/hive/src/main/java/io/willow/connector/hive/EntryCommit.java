@@ -26,7 +26,7 @@ record EntryCommit(
     TableKey subject,
     Operation operation,
     Map<String, String> details,
-    Consumer<CommitLog> update)
+    Consumer<MetastoreUpdates> update)
     implements ExternalTransaction {
   static final String OPERATION = "metastore.operation";
   static final String TABLE = "metastore.table";
@@ -64,11 +64,15 @@ record EntryCommit(
             "true",
             CommitLog.ATOMIC,
             "true"));
+    MetastoreUpdates updates = new MetastoreUpdates(metastore, log);
+    intent.put(MetastoreUpdates.SENT, updates.getSentRequest());
     log.beginAttempt(HiveConnector.NAME, intent);
     try {
-      update.accept(log);
+      update.accept(updates);
     } catch (WillowException refusal) {
-      if (refusal.code() != ErrorCode.COMMIT_OUTCOME_UNKNOWN) {
+      // A refused repetition proves nothing about an earlier request.
+      if (refusal.code() != ErrorCode.COMMIT_OUTCOME_UNKNOWN
+          && updates.getSentRequest().equals(MetastoreUpdates.NO_REQUEST)) {
         log.clearAttempt();
       }
       throw refusal;
@@ -81,14 +85,21 @@ record EntryCommit(
   static boolean recoverCommit(
       Metastore metastore, Map<String, String> intent, JobContext job, CommitLog log) {
     TableKey key = TableKey.parseName(requireNonNull(intent.get(TABLE)));
-    return switch (Operation.valueOf(requireNonNull(intent.get(OPERATION)))) {
-      case MARKED -> Metastore.hasMark(metastore.findTable(key), job.id());
-      case REPEATABLE -> false;
-      case DROP_TABLE -> new EntryChanges(metastore, job).recoverDrop(key, intent, log);
-      case DROP_DATABASE -> metastore.findDatabase(key.database()) == null;
-      case CREATE_DATABASE ->
-          metastore.findDatabase(key.database()) instanceof Database database
-              && job.id().equals(database.getParameters().get(Metastore.JOB_PARAMETER));
-    };
+    MetastoreUpdates updates = new MetastoreUpdates(metastore, log);
+    updates.checkRepeatable();
+    boolean isCommitted =
+        switch (Operation.valueOf(requireNonNull(intent.get(OPERATION)))) {
+          case MARKED -> Metastore.hasMark(metastore.findTable(key), job.id());
+          case REPEATABLE -> false;
+          case DROP_TABLE -> new EntryChanges(metastore, job).recoverDrop(key, intent, updates);
+          case DROP_DATABASE -> metastore.findDatabase(key.database()) == null;
+          case CREATE_DATABASE ->
+              metastore.findDatabase(key.database()) instanceof Database database
+                  && job.id().equals(database.getParameters().get(Metastore.JOB_PARAMETER));
+        };
+    if (!isCommitted && updates.getSentRequest().equals(MetastoreUpdates.NO_REQUEST)) {
+      log.clearAttempt();
+    }
+    return isCommitted;
   }
 }

@@ -1,9 +1,11 @@
 package io.willow.connector.hive;
 
 import com.google.gson.Gson;
+import io.trino.hive.thrift.metastore.Partition;
 import io.trino.hive.thrift.metastore.Table;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.filesystem.ConcurrentIo;
 import io.willow.plan.file.TableTarget;
 import io.willow.plan.file.WrittenFile;
 import io.willow.spi.CommitLog;
@@ -11,11 +13,12 @@ import io.willow.spi.Connector;
 import io.willow.spi.ExternalTransaction;
 import io.willow.spi.JobContext;
 import io.willow.spi.TableRecord;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +33,7 @@ record FileCommit(
     Metastore metastore,
     JobContext job,
     @Nullable ExternalTransaction write,
-    Function<List<WrittenFile>, Plan> planner)
+    BiFunction<List<WrittenFile>, CommitLog, Plan> planner)
     implements ExternalTransaction {
   static final String PLAN = "metastore.plan";
   private static final String HAS_FILES = "metastore.has-files";
@@ -45,12 +48,14 @@ record FileCommit(
    *
    * @param identity of an existing table; see {@link Metastore#getIdentity}
    * @param createdTable the table to create; see {@link TableEntries#encodeTable}
+   * @param hasNewFiles whether each added partition has a file of the job
    */
   record Plan(
       String table,
       @Nullable String identity,
       @Nullable String createdTable,
-      PartitionChanges partitions) {}
+      PartitionChanges partitions,
+      boolean hasNewFiles) {}
 
   @Override
   public TableTarget getTarget() {
@@ -59,7 +64,7 @@ record FileCommit(
 
   @Override
   public void commit(List<WrittenFile> files, CommitLog log) {
-    Plan plan = planner.apply(files);
+    Plan plan = planner.apply(files, log);
     IntentLog intentLog =
         new IntentLog(
             log,
@@ -69,11 +74,24 @@ record FileCommit(
                 PLAN,
                 GSON.toJson(plan),
                 HAS_FILES,
-                Boolean.toString(write != null)));
+                Boolean.toString(write != null),
+                MetastoreUpdates.SENT,
+                MetastoreUpdates.OTHER_REQUEST));
     if (write != null) {
+      intentLog.excludesQueries = hasVisibleSteps(plan, files);
       write.commit(files, intentLog);
     }
     applyPlan(metastore, plan, intentLog, job);
+  }
+
+  /** Returns whether a query between the files' commit and the last request would see a part. */
+  private static boolean hasVisibleSteps(Plan plan, List<WrittenFile> files) {
+    int addedCount = plan.partitions.added().size();
+    return addedCount > 0
+        && (plan.createdTable != null
+            || !plan.partitions.dropped().isEmpty()
+            || addedCount > Metastore.BATCH_SIZE
+            || addedCount < files.stream().map(WrittenFile::partitionValues).distinct().count());
   }
 
   @Override
@@ -120,10 +138,9 @@ record FileCommit(
     if (plan.createdTable == null && plan.partitions.equals(PartitionChanges.NONE)) {
       return;
     }
-    // A former driver that resumes must not repeat these steps after later jobs.
-    log.confirmDriver();
+    MetastoreUpdates updates = new MetastoreUpdates(metastore, log.delegate);
     if (plan.createdTable != null) {
-      metastore.createTable(TableEntries.decodeTable(plan.createdTable));
+      updates.createTable(TableEntries.decodeTable(plan.createdTable));
     }
     Table table = metastore.findTable(TableKey.parseName(plan.table));
     if (table == null
@@ -133,8 +150,27 @@ record FileCommit(
           "Table " + plan.table + " was dropped or renamed during the commit");
     }
     TablePartitions partitions = new TablePartitions(metastore, table);
-    partitions.addPartitions(plan.partitions.added(), job);
-    dropPartitions(partitions, plan.partitions.dropped(), log);
+    partitions.addPartitions(plan.partitions.added(), job, updates);
+    for (Partition foreign : partitions.verifyLocations(plan.partitions.added())) {
+      if (plan.hasNewFiles) {
+        checkHasFiles(partitions, foreign, job);
+      }
+    }
+    dropPartitions(partitions, plan.partitions.dropped(), log, updates);
+  }
+
+  /** Spark and Hive empty the directory of a partition that they add. */
+  private static void checkHasFiles(
+      TablePartitions partitions, Partition partition, JobContext job) {
+    Metastore metastore = partitions.metastore();
+    String location = metastore.toStoreLocation(partition.getSd().getLocation());
+    if (ConcurrentIo.callUnchecked(() -> metastore.store().listDirectory(location))
+        .noneMatch(file -> file.getName().contains(job.id()))) {
+      throw new WillowException(
+          ErrorCode.FILE_CHANGED,
+          "Another program has added partition %s at the same time, and deleted this job's files in it"
+              .formatted(partitions.formatName(partition.getValues())));
+    }
   }
 
   /**
@@ -143,15 +179,21 @@ record FileCommit(
    * a reply, or once the request's effect shows.
    */
   private static void dropPartitions(
-      TablePartitions partitions, List<String> names, IntentLog log) {
+      TablePartitions partitions, List<String> names, IntentLog log, MetastoreUpdates updates) {
+    Table table = partitions.table();
+    boolean isDropSent = log.intent.containsKey(DROP_SENT);
     if (partitions.findPartitions(names).findAny().isEmpty()) {
+      if (isDropSent) {
+        updates.savePendingRequests(table, PendingRequests.removePartitions(table, names));
+      }
       return;
     }
-    if (log.intent.containsKey(DROP_SENT)) {
+    if (isDropSent) {
+      updates.savePendingRequests(table, PendingRequests.addPartitions(table, names));
       throw new WillowException(
           ErrorCode.COMMIT_OUTCOME_UNKNOWN,
-          "The metastore has neither answered nor applied the request to drop partition %s, and may still apply it. Make sure that it does not before you write that partition again"
-              .formatted(names.getFirst()));
+          "The metastore has neither answered nor applied the request to drop partition %s, and may still apply it. %s"
+              .formatted(names.getFirst(), PendingRequests.formatAdvice(table)));
     }
     try {
       partitions.dropPartitions(names, () -> log.setDropSent(true));
@@ -170,6 +212,9 @@ record FileCommit(
   private static final class IntentLog extends ForwardingCommitLog {
     private final Map<String, String> intent;
 
+    /** Whether queries wait from before the files' commit until the job has ended. */
+    private boolean excludesQueries;
+
     IntentLog(CommitLog delegate, Map<String, String> intent) {
       super(delegate);
       this.intent = new TreeMap<>(intent);
@@ -178,16 +223,34 @@ record FileCommit(
     @Override
     public void beginAttempt(String connector, Map<String, String> directoryIntent) {
       intent.putAll(directoryIntent);
-      delegate.beginAttempt(HiveConnector.NAME, new TreeMap<>(intent));
+      // The queries that an earlier attempt has delayed must run before this one waits for them.
+      intent.remove(EXCLUSION_MILLIS);
+      saveIntent();
+      if (excludesQueries) {
+        delegate.excludeReaders();
+        if (delegate.isCancelled()) {
+          String message = "The job was cancelled before its commit";
+          throw new UncheckedIOException(message, new InterruptedIOException(message));
+        }
+        intent.put(EXCLUSION_MILLIS, Long.toString(Long.MAX_VALUE));
+        saveIntent();
+      }
     }
 
-    void confirmDriver() {
-      var _ = delegate.readRecord();
+    @Override
+    public void excludeReaders() {
+      if (!excludesQueries) {
+        delegate.excludeReaders();
+      }
+    }
+
+    private void saveIntent() {
+      delegate.beginAttempt(HiveConnector.NAME, new TreeMap<>(intent));
     }
 
     void setDropSent(boolean isSent) {
       intent.compute(DROP_SENT, (_, _) -> isSent ? "true" : null);
-      beginAttempt(HiveConnector.NAME, Map.of());
+      saveIntent();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.willow.connector.hive;
 import io.willow.spi.CommitLog;
 import io.willow.spi.TableRecord;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The log that another connector's commit sees. A subclass takes over the table's entry. */
@@ -11,6 +12,11 @@ abstract class ForwardingCommitLog implements CommitLog {
 
   ForwardingCommitLog(CommitLog delegate) {
     this.delegate = delegate;
+  }
+
+  @Override
+  public Map<String, String> readIntent() {
+    return delegate.readIntent();
   }
 
   @Override

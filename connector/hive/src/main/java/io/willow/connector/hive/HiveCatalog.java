@@ -7,6 +7,8 @@ import io.trino.hive.thrift.metastore.Database;
 import io.trino.hive.thrift.metastore.Table;
 import io.trino.hive.thrift.metastore.ThriftHiveMetastore;
 import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.connector.directory.RegisteredFiles;
 import io.willow.format.table.FileCatalog;
@@ -23,6 +25,8 @@ import io.willow.spi.TableCapability;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
+import io.willow.spi.WriteMode;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -228,7 +232,9 @@ record HiveCatalog(
         return new ExternalEntry(
             null,
             List.of(location),
-            TableLayout.isManaged(table) ? location : defaultLocation,
+            FileOwnership.ownsFiles(metastore, table, () -> defaultLocation)
+                ? location
+                : defaultLocation,
             warehouseLocation,
             table.getPartitionKeysSize() == 0
                 ? null
@@ -331,11 +337,7 @@ record HiveCatalog(
     Table replaced = mayReplace ? metastore.findTable(key) : null;
     boolean isIceberg = spec.format().equals(IcebergEntry.FORMAT);
     if (replaced != null && !(isIceberg && IcebergEntry.isIceberg(replaced))) {
-      throw new WillowException(
-          ErrorCode.UNSUPPORTED,
-          "As in Spark, only an Iceberg table in a Hive Metastore can be replaced. Use INSERT OVERWRITE, or drop table "
-              + name
-              + " first");
+      return beginReplacement(replaced, spec, job);
     }
     if (isIceberg) {
       return new IcebergEntry(metastore, iceberg, key, job).beginCreate(spec, replaced);
@@ -345,6 +347,29 @@ record HiveCatalog(
     return spec.hasQuery()
         ? beginFill(key, spec, files, job)
         : beginDeclaration(key, spec, files, job);
+  }
+
+  /** No request replaces an entry together with its files, so only the rows can change. */
+  private Transaction beginReplacement(Table replaced, TableSpec spec, JobContext job) {
+    TableKey key = TableKey.fromTable(replaced);
+    if (spec.hasQuery()
+        && !spec.format().equals(IcebergEntry.FORMAT)
+        && !IcebergEntry.isIceberg(replaced)
+        && !ViewEntries.isView(replaced)) {
+      HiveTable table =
+          new HiveTable(
+              metastore,
+              TableLayout.readLayout(replaced),
+              new RegisteredFiles(metastore.store(), footers, job, directories.restoreListings("")),
+              job);
+      if (table.hasDefinition(TableEntries.createTable(key, spec, "", job))) {
+        return table.beginInsert(new WriteMode.Overwrite(Map.of()), Map.of());
+      }
+    }
+    throw new WillowException(
+        ErrorCode.UNSUPPORTED,
+        "In a Hive Metastore, only an Iceberg table can be replaced by one with another definition, or if it is external and partitioned. Use INSERT OVERWRITE, or drop table %s first"
+            .formatted(key));
   }
 
   private Transaction beginDeclaration(
@@ -381,10 +406,15 @@ record HiveCatalog(
     TableLayout layout = TableLayout.readLayout(table);
     // The files are written with the options that readers will find in the entry.
     TableSpec stored = layout.createSpec(requireNonNull(spec.location()), layout.format());
+    TableSpec spelled = layout.spellDirectories(stored, List.of());
+    List<Field> columns =
+        new ArrayList<>(
+            spec.schema().fields().subList(0, layout.columns().getDataColumns().size()));
+    columns.addAll(spelled.schema().fields().subList(columns.size(), spelled.schema().size()));
     TableSpec filled =
         new TableSpec(
-            spec.schema(),
-            spec.partitionFields(),
+            new Schema(columns),
+            spelled.partitionFields(),
             stored.format(),
             stored.location(),
             stored.properties(),
@@ -393,7 +423,7 @@ record HiveCatalog(
         metastore,
         job,
         (ExternalTransaction) directories.beginCreate(key.toString(), filled, false, job),
-        written -> {
+        (written, _) -> {
           if (metastore.findTable(key) instanceof Table other
               && !Metastore.hasMark(other, job.id())) {
             throw new WillowException(
@@ -412,11 +442,13 @@ record HiveCatalog(
                             new TablePartitions(metastore, table).toName(path),
                             layout.uri() + "/" + path));
           }
+          new TablePartitions(metastore, table).checkValues(added.keySet());
           return new FileCommit.Plan(
               key.toString(),
               null,
               TableEntries.encodeTable(table),
-              new PartitionChanges(added, List.of()));
+              new PartitionChanges(added, List.of()),
+              !written.isEmpty());
         });
   }
 

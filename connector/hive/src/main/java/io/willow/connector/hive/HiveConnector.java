@@ -75,7 +75,7 @@ record HiveConnector(Map<String, HiveCatalog> catalogs) implements Connector {
                 catalog.iceberg(),
                 TableKey.parseName(requireNonNull(intent.get(EntryCommit.TABLE))),
                 job)
-            .recoverCommit(intent)
+            .recoverCommit(intent, log)
         : EntryCommit.recoverCommit(catalog.metastore(), intent, job, log);
   }
 }

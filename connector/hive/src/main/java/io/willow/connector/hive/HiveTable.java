@@ -3,6 +3,7 @@ package io.willow.connector.hive;
 import static java.util.Objects.requireNonNull;
 
 import io.trino.hive.thrift.metastore.Partition;
+import io.trino.hive.thrift.metastore.Table;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
@@ -13,10 +14,10 @@ import io.willow.plan.file.ColumnProfile;
 import io.willow.plan.file.FieldMapping;
 import io.willow.plan.file.ScanSplit;
 import io.willow.spi.JobContext;
-import io.willow.spi.PartitionField;
 import io.willow.spi.ScanRequest;
 import io.willow.spi.TableCapability;
 import io.willow.spi.TableChange;
+import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
@@ -24,10 +25,10 @@ import io.willow.spi.WriteMode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -46,6 +47,7 @@ final class HiveTable implements TableSnapshot {
   private final JobContext job;
   private final TablePartitions partitions;
   private final TableSpec spec;
+  private final boolean ownsFiles;
   private final Map<List<Object>, TableSnapshot> loadedGroups = new HashMap<>();
   private final Map<String, List<StoredPartition>> selections = new HashMap<>();
   private @Nullable Sample sample;
@@ -67,6 +69,7 @@ final class HiveTable implements TableSnapshot {
     this.job = job;
     partitions = new TablePartitions(metastore, layout.table());
     spec = layout.createSpec(metastore.toStoreLocation(layout.uri()), layout.format());
+    ownsFiles = FileOwnership.ownsFiles(metastore, layout.table());
   }
 
   private Sample getSample() {
@@ -126,6 +129,13 @@ final class HiveTable implements TableSnapshot {
         Math.max(
             Math.round(sampled.sizeBytes() * current.scale),
             isPartial ? Math.max(1, TableStatistics.readSizeBytes(layout.table())) : 0);
+    Set<TableCapability> capabilities = EnumSet.noneOf(TableCapability.class);
+    if (layout.hasRegisteredPartitions()) {
+      capabilities.add(TableCapability.REGISTERED_PARTITIONS);
+    }
+    if (ownsFiles) {
+      capabilities.add(TableCapability.OWNED_DIRECTORY);
+    }
     return new Metadata(
         spec.schema(),
         spec.partitionFields(),
@@ -135,9 +145,7 @@ final class HiveTable implements TableSnapshot {
         layout.listProperties(),
         spec.format(),
         false,
-        layout.hasRegisteredPartitions()
-            ? Set.of(TableCapability.REGISTERED_PARTITIONS)
-            : Set.of());
+        capabilities);
   }
 
   @Override
@@ -165,6 +173,19 @@ final class HiveTable implements TableSnapshot {
 
   @Override
   public Stream<ScanSplit> openSplits(ScanRequest request) {
+    Stream<ScanSplit> splits = listSplits(request);
+    // A rename moves the files of a managed table, and a missing directory has no files.
+    return ownsFiles
+        ? Stream.concat(splits, Stream.of(this).mapMulti((_, _) -> checkUnmoved()))
+        : splits;
+  }
+
+  /** Follows a listing, which is empty or incomplete if the table has lost its name meanwhile. */
+  private void checkUnmoved() {
+    var _ = metastore.reloadTable(layout.table());
+  }
+
+  private Stream<ScanSplit> listSplits(ScanRequest request) {
     if (!layout.hasRegisteredPartitions()) {
       return getSample().files.openSplits(request);
     }
@@ -226,6 +247,7 @@ final class HiveTable implements TableSnapshot {
                   .map(this::convertPartition)
                   .sorted(Comparator.comparing(StoredPartition::name))
                   .toList();
+          checkUnmoved();
           Map<String, String> locations = new TreeMap<>();
           selected.forEach(partition -> locations.put(partition.name, partition.location));
           Set<String> pinned = files.pinPartitions(metastore.catalog() + "." + key, locations);
@@ -255,40 +277,35 @@ final class HiveTable implements TableSnapshot {
     return new MetadataRows(new Schema(columns), rows);
   }
 
-  /**
-   * Hive names a partition's directory in lower case, and Spark like its column. New ones follow
-   * the existing ones.
-   */
+  /** New directories of partitions follow the spelling of the existing ones. */
   private HiveWriter createWriter() {
-    List<String> locations = getSample().locations;
-    List<Field> fields = new ArrayList<>(layout.columns().getDataColumns());
-    List<PartitionField> partitionFields = new ArrayList<>();
-    for (Field column : layout.columns().getPartitionFields()) {
-      String lowerName = column.name().toLowerCase(Locale.ROOT);
-      String name =
-          locations.stream().anyMatch(location -> location.contains("/" + lowerName + "="))
-              ? lowerName
-              : column.name();
-      fields.add(new Field(name, column.type()));
-      partitionFields.add(PartitionField.ofColumn(name));
-    }
     return new HiveWriter(
-        metastore,
-        layout,
-        new TableSpec(
-            new Schema(fields),
-            partitionFields,
-            spec.format(),
-            spec.location(),
-            spec.properties(),
-            false),
-        files,
-        job);
+        metastore, layout, layout.spellDirectories(spec, getSample().locations), files, job);
   }
 
   @Override
   public Transaction beginInsert(WriteMode mode, Map<String, String> partitionConstants) {
     return createWriter().beginInsert(mode, partitionConstants);
+  }
+
+  /**
+   * Returns whether replacing this table by the new entry {@code table} would change only its rows.
+   * An external table's directory may have unregistered partitions, so it must have none at all.
+   */
+  boolean hasDefinition(Table table) {
+    TableLayout other = TableLayout.readLayout(table);
+    return ownsFiles == FileOwnership.isManaged(table)
+        && (ownsFiles || spec.partitionFields().isEmpty())
+        && layout.isDataSource() == other.isDataSource()
+        && layout.columns().equals(other.columns())
+        && metastore.isSameLocation(layout.uri(), other.uri())
+        && listDefiningProperties(layout).equals(listDefiningProperties(other));
+  }
+
+  private static Map<String, String> listDefiningProperties(TableLayout layout) {
+    Map<String, String> properties = layout.listProperties();
+    properties.keySet().removeAll(List.of(TableRecord.LOCATION, FileOwnership.PURGE));
+    return properties;
   }
 
   @Override
@@ -303,7 +320,8 @@ final class HiveTable implements TableSnapshot {
     return switch (change) {
       case TableChange.AddPartitions add -> createWriter().beginAddPartitions(add);
       case TableChange.DropPartitions drop -> createWriter().beginDropPartitions(drop);
-      case TableChange.RecoverPartitions _ -> createWriter().beginRecoverPartitions();
+      case TableChange.RecoverPartitions recover ->
+          createWriter().beginRecoverPartitions(recover.isSync());
       default -> new EntryChanges(metastore, job).beginChange(layout, change);
     };
   }

@@ -10,7 +10,10 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.connector.directory.RegisteredFiles;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.format.HivePartitions;
 import io.willow.plan.file.WrittenFile;
+import io.willow.spi.CommitLog;
 import io.willow.spi.ExternalTransaction;
 import io.willow.spi.JobContext;
 import io.willow.spi.TableChange;
@@ -18,6 +21,8 @@ import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +53,7 @@ record HiveWriter(
   Transaction beginInsert(WriteMode mode, Map<String, String> constants) {
     layout.checkWritable();
     if (!layout.hasRegisteredPartitions()) {
-      return createCommit(files.beginInsert(spec, mode), _ -> PartitionChanges.NONE);
+      return createCommit(files.beginInsert(spec, mode), (_, _) -> PartitionChanges.NONE);
     }
     Function<Map<String, String>, String> formatter = files.createPathFormatter(spec);
     Set<String> staticPaths =
@@ -66,14 +71,14 @@ record HiveWriter(
     }
     return createCommit(
         files.beginInsert(spec, mode),
-        written -> {
+        (written, partitions) -> {
           Set<String> paths = new TreeSet<>(staticPaths);
           written.stream()
               .map(WrittenFile::partitionValues)
               .distinct()
               .map(formatter)
               .forEach(paths::add);
-          Map<String, String> added = prepareWrittenPartitions(paths);
+          Map<String, String> added = prepareWrittenPartitions(paths, partitions);
           Set<String> dropped = new TreeSet<>();
           if (mode instanceof WriteMode.Overwrite overwrite && staticPaths.isEmpty()) {
             dropped.addAll(listMatchingNames(overwrite));
@@ -89,7 +94,7 @@ record HiveWriter(
 
   /**
    * Returns the partitions with the values of {@code paths} in any spelling, such as {@code
-   * hour=05} for {@code hour=5}. An overwrite replaces the rows of all of them.
+   * hour=05} for {@code hour=5}. An overwrite replaces their rows.
    */
   private List<String> listEqualNames(Set<String> paths) {
     if (layout.columns().getPartitionFields().stream()
@@ -97,6 +102,9 @@ record HiveWriter(
       return List.of();
     }
     return listNames(
+        spec.partitionFields().stream()
+            .map(field -> HivePartitions.toKey(field.column()))
+            .collect(Collectors.toSet()),
         paths.stream().map(files.createValueParser(spec)).collect(Collectors.toSet())::contains);
   }
 
@@ -129,7 +137,7 @@ record HiveWriter(
         files.beginInsert(
             directory,
             mode instanceof WriteMode.Overwrite ? new WriteMode.Overwrite(Map.of()) : mode),
-        _ -> {
+        (_, partitions) -> {
           List<Partition> current = getPartitions().findPartitions(List.of(name)).toList();
           if (current.isEmpty()
               || !current
@@ -142,16 +150,16 @@ record HiveWriter(
                 "Partition %s of table %s was dropped or moved while the job was running"
                     .formatted(name, layout.getKey()));
           }
-          getPartitions().removeStatistics(current);
+          partitions.addAll(current);
           return PartitionChanges.NONE;
         });
   }
 
   /**
-   * Checks the existing partitions among {@code paths}, and returns the locations of the others by
-   * name.
+   * Checks the existing partitions among {@code paths}, and adds them to {@code changed}. Returns
+   * the locations of the others by name.
    */
-  private Map<String, String> prepareWrittenPartitions(Set<String> paths) {
+  private Map<String, String> prepareWrittenPartitions(Set<String> paths, List<Partition> changed) {
     Map<String, String> pathsByName = new TreeMap<>();
     paths.forEach(path -> pathsByName.put(getPartitions().toName(path), path));
     List<Partition> existing =
@@ -168,15 +176,13 @@ record HiveWriter(
                 + ". Write it with an INSERT that gives every partition column a constant");
       }
     }
-    getPartitions().removeStatistics(existing);
+    changed.addAll(existing);
     pathsByName.replaceAll((_, path) -> layout.uri() + "/" + path);
     return pathsByName;
   }
 
   private boolean hasLocation(Partition partition, String path) {
-    return metastore
-        .toStoreLocation(partition.getSd().getLocation())
-        .equals(spec.location() + "/" + path);
+    return metastore.isSameLocation(partition.getSd().getLocation(), layout.uri() + "/" + path);
   }
 
   private void checkFormat(Partition partition) {
@@ -197,25 +203,57 @@ record HiveWriter(
 
   private List<String> listMatchingNames(WriteMode.Overwrite overwrite) {
     return listNames(
+        overwrite.partitionValues().keySet(),
         values -> values.entrySet().containsAll(overwrite.partitionValues().entrySet()));
   }
 
-  private List<String> listNames(Predicate<Map<String, String>> filter) {
+  /**
+   * Returns the partitions that {@code filter} selects for a deletion. Other engines select by
+   * spelling, so a constant for one of {@code equalityKeys} is ambiguous if it matches two.
+   */
+  private List<String> listNames(Set<String> equalityKeys, Predicate<Map<String, String>> filter) {
     Function<String, Map<String, String>> parser = files.createValueParser(spec);
-    return getPartitions().listNames().stream()
-        .filter(name -> filter.test(parser.apply(name)))
-        .toList();
+    List<String> names =
+        getPartitions().listNames().stream()
+            .filter(name -> filter.test(parser.apply(name)))
+            .toList();
+    for (int index = 0; index < spec.partitionFields().size(); index++) {
+      String key = HivePartitions.toKey(spec.partitionFields().get(index).column());
+      if (equalityKeys.contains(key)) {
+        checkOneSpelling(names, index, name -> parser.apply(name).get(key));
+      }
+    }
+    return names;
+  }
+
+  /** Compares only the partitions that are in one directory at {@code level}. */
+  private void checkOneSpelling(
+      List<String> names, int level, Function<String, @Nullable String> valueReader) {
+    Map<String, String> pathsByValue = new HashMap<>();
+    for (String name : names) {
+      List<String> segments = List.of(name.split("/"));
+      String path = String.join("/", segments.subList(0, level + 1));
+      if (valueReader.apply(name) instanceof String value
+          && pathsByValue.putIfAbsent(segments.subList(0, level) + value, path)
+              instanceof String other
+          && !other.equals(path)) {
+        throw new WillowException(
+            ErrorCode.INVALID_QUERY,
+            "Table %s has the partitions %s and %s with the same value, so the statement could delete either. To drop both, give DROP PARTITION a range with <= and >="
+                .formatted(layout.getKey(), other, path));
+      }
+    }
   }
 
   /** As in Spark, the partitions stay, and so do the files of unregistered directories. */
   Transaction beginTruncation(WriteMode.Overwrite truncation) {
-    if (!TableLayout.isManaged(layout.table())) {
+    if (!FileOwnership.ownsFiles(metastore, layout.table())) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
           "Cannot truncate table " + layout.getKey() + ", which is external");
     }
     if (!layout.hasRegisteredPartitions()) {
-      return createCommit(files.beginInsert(spec, truncation), _ -> PartitionChanges.NONE);
+      return createCommit(files.beginInsert(spec, truncation), (_, _) -> PartitionChanges.NONE);
     }
     List<String> names = listMatchingNames(truncation);
     List<String> paths = new ArrayList<>();
@@ -227,8 +265,8 @@ record HiveWriter(
     }
     return createCommit(
         files.beginDeletion(spec, paths),
-        _ -> {
-          getPartitions().removeStatistics(getPartitions().findPartitions(names).toList());
+        (_, partitions) -> {
+          getPartitions().findPartitions(names).forEach(partitions::add);
           return PartitionChanges.NONE;
         });
   }
@@ -238,11 +276,15 @@ record HiveWriter(
    * null.
    */
   private @Nullable String findOwnPath(Partition partition) {
-    String location = metastore.toStoreLocation(partition.getSd().getLocation());
-    String prefix = spec.location() + "/";
-    return location.startsWith(prefix)
-            && location.substring(prefix.length()) instanceof String path
-            && path.split("/", -1).length == partition.getValuesSize()
+    List<String> segments =
+        List.of(metastore.toStoreLocation(partition.getSd().getLocation()).split("/", -1));
+    String path =
+        String.join(
+            "/",
+            segments.subList(
+                Math.max(0, segments.size() - partition.getValuesSize()), segments.size()));
+    return hasLocation(partition, path)
+            && path.matches("[^/=]+=[^/]*(/[^/=]+=[^/]*)*")
             && RegisteredFiles.parsePath(path).equals(partition.getValues())
         ? path
         : null;
@@ -278,6 +320,7 @@ record HiveWriter(
               metastore.checkAllowed(uri);
               uris.put(getPartitions().toName(path), uri);
             });
+    PendingRequests.checkPartitions(layout.table(), uris.keySet());
     if (add.ifExists() == TableChange.ExistingPartition.FAIL) {
       // An earlier driver of this job may have added some.
       getPartitions()
@@ -294,27 +337,46 @@ record HiveWriter(
                             getPartitions().formatName(partition.getValues()), layout.getKey()));
               });
     }
-    return beginAdditions(uris);
+    return beginAdditions(uris, add.ifExists() == TableChange.ExistingPartition.FAIL);
   }
 
-  Transaction beginRecoverPartitions() {
+  Transaction beginRecoverPartitions(boolean isSync) {
     checkRegisteredPartitions();
     Map<String, String> uris = new TreeMap<>();
     files
         .discoverPartitions(spec)
         .forEach(path -> uris.put(getPartitions().toName(path), layout.uri() + "/" + path));
-    getPartitions().listNames().forEach(uris::remove);
-    return beginAdditions(uris);
+    List<String> names = getPartitions().listNames();
+    if (isSync) {
+      getPartitions()
+          .findPartitions(names.stream().filter(name -> !uris.containsKey(name)).toList())
+          .forEach(this::checkHasDirectory);
+    }
+    names.forEach(uris::remove);
+    return beginAdditions(uris, /* mustBeNew= */ false);
+  }
+
+  private void checkHasDirectory(Partition partition) {
+    String location = metastore.toStoreLocation(partition.getSd().getLocation());
+    if (ConcurrentIo.callUnchecked(() -> metastore.store().findEntry(location) == null)) {
+      throw createPartitionError(
+          partition, "has no directory, and SYNC PARTITIONS does not drop it. Use DROP PARTITION");
+    }
   }
 
   /** Adding is idempotent, so a later driver simply repeats it. */
-  private Transaction beginAdditions(Map<String, String> uris) {
+  private Transaction beginAdditions(Map<String, String> uris, boolean mustBeNew) {
     return new EntryCommit(
         metastore,
         layout.getKey(),
         EntryCommit.Operation.REPEATABLE,
         Map.of(),
-        _ -> getPartitions().addPartitions(uris, job));
+        updates -> {
+          getPartitions().addPartitions(uris, job, updates);
+          if (mustBeNew) {
+            var _ = getPartitions().verifyLocations(uris);
+          }
+        });
   }
 
   /** Deletes only the files that a managed table has in the partitions' default directories. */
@@ -322,9 +384,10 @@ record HiveWriter(
     checkRegisteredPartitions();
     List<String> names =
         listNames(
+            drop.equalityKeys(),
             values -> values.size() == spec.partitionFields().size() && drop.filter().test(values));
     List<String> paths =
-        TableLayout.isManaged(layout.table())
+        FileOwnership.ownsFiles(metastore, layout.table())
             ? getPartitions()
                 .findPartitions(names)
                 .flatMap(partition -> Stream.ofNullable(findOwnPath(partition)))
@@ -332,17 +395,22 @@ record HiveWriter(
             : List.of();
     return createCommit(
         paths.isEmpty() ? null : files.beginDeletion(spec, paths),
-        _ -> new PartitionChanges(Map.of(), names));
+        (_, _) -> new PartitionChanges(Map.of(), names));
   }
 
-  /** {@code planner} runs just before the commit of the files, and may still refuse it. */
-  private Transaction createCommit(
-      @Nullable ExternalTransaction write, Function<List<WrittenFile>, PartitionChanges> planner) {
+  /** Runs just before the commit of the files, and may still refuse it. */
+  @FunctionalInterface
+  private interface PartitionPlanner {
+    /** Adds the registered partitions whose files change to {@code changed}. */
+    PartitionChanges planChanges(List<WrittenFile> written, List<Partition> changed);
+  }
+
+  private Transaction createCommit(@Nullable ExternalTransaction write, PartitionPlanner planner) {
     return new FileCommit(
         metastore,
         job,
         write,
-        written -> {
+        (written, log) -> {
           Table current = metastore.findTable(layout.getKey());
           if (current == null
               || !Metastore.getIdentity(current).equals(Metastore.getIdentity(layout.table()))
@@ -353,14 +421,39 @@ record HiveWriter(
                     + layout.getKey()
                     + " was dropped, or its location, format or columns changed, while the job was running");
           }
-          PartitionChanges changes = planner.apply(written);
-          Table changed = current.deepCopy();
-          if (TableStatistics.removeStatistics(changed.getParameters())) {
-            metastore.alterTable(current, changed, job.id() + " statistics " + UUID.randomUUID());
-          }
+          List<Partition> changed = new ArrayList<>();
+          PartitionChanges changes = planner.planChanges(written, changed);
+          Set<String> names = new HashSet<>(changes.added().keySet());
+          names.addAll(changes.dropped());
+          changed.forEach(
+              partition -> names.add(getPartitions().formatName(partition.getValues())));
+          PendingRequests.checkPartitions(current, names);
+          getPartitions().checkValues(changes.added().keySet());
+          removeStatistics(current, changed, log);
           return new FileCommit.Plan(
-              layout.getKey().toString(), Metastore.getIdentity(current), null, changes);
+              layout.getKey().toString(),
+              Metastore.getIdentity(current),
+              null,
+              changes,
+              !written.isEmpty());
         });
+  }
+
+  private void removeStatistics(Table current, List<Partition> partitions, CommitLog log) {
+    getPartitions().removeStatistics(partitions, new MetastoreUpdates(metastore, log));
+    Table changed = current.deepCopy();
+    if (TableStatistics.removeStatistics(changed.getParameters())) {
+      // An attempt of its own, since its request may stay unanswered like any alteration.
+      String mark = job.id() + " statistics " + UUID.randomUUID();
+      new EntryCommit(
+              metastore,
+              layout.getKey(),
+              EntryCommit.Operation.REPEATABLE,
+              Map.of(),
+              updates -> updates.alterTable(current, changed, mark))
+          .commit(List.of(), log);
+      log.clearAttempt();
+    }
   }
 
   /** Added columns are NULL in the new files. */

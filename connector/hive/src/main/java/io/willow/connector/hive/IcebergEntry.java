@@ -21,6 +21,7 @@ import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,9 +69,14 @@ record IcebergEntry(Metastore metastore, Connector iceberg, TableKey key, JobCon
 
       @Override
       public Transaction beginChange(TableChange change) {
-        return change instanceof TableChange.Rename rename
-            ? new EntryChanges(metastore, job).beginRename(table, rename)
-            : wrapTransaction(snapshot.beginChange(change));
+        EntryChanges entry = new EntryChanges(metastore, job);
+        return switch (change) {
+          case TableChange.Rename rename -> entry.beginRename(table, rename);
+          case TableChange.AlterProperties alter
+              when alter.removals().equals(Set.of(PendingRequests.PARAMETER)) ->
+              entry.beginPropertyChange(table, alter);
+          default -> wrapTransaction(snapshot.beginChange(change));
+        };
       }
     };
   }
@@ -122,6 +128,9 @@ record IcebergEntry(Metastore metastore, Connector iceberg, TableKey key, JobCon
         throw new WillowException(
             ErrorCode.TABLE_ALREADY_EXISTS, entry.key + " exists, and is not an Iceberg table");
       }
+      if (table != null) {
+        PendingRequests.checkTable(table);
+      }
       return toRecord(getMetadataLocation(table));
     }
 
@@ -144,9 +153,11 @@ record IcebergEntry(Metastore metastore, Connector iceberg, TableKey key, JobCon
               base,
               NEW_LOCATION,
               next,
+              MetastoreUpdates.SENT,
+              MetastoreUpdates.NO_REQUEST,
               CommitLog.ATOMIC,
               "true"));
-      boolean isSwapped = entry.swapPointer(base, next);
+      boolean isSwapped = entry.swapPointer(base, next, delegate);
       if (!isSwapped) {
         delegate.clearAttempt();
       }
@@ -154,10 +165,10 @@ record IcebergEntry(Metastore metastore, Connector iceberg, TableKey key, JobCon
     }
   }
 
-  boolean recoverCommit(Map<String, String> intent) {
+  boolean recoverCommit(Map<String, String> intent, CommitLog log) {
     try {
       return swapPointer(
-          requireNonNull(intent.get(BASE_LOCATION)), requireNonNull(intent.get(NEW_LOCATION)));
+          requireNonNull(intent.get(BASE_LOCATION)), requireNonNull(intent.get(NEW_LOCATION)), log);
     } catch (WillowException e) {
       throw new WillowException(
           ErrorCode.COMMIT_OUTCOME_UNKNOWN, String.valueOf(e.getMessage()), e);
@@ -165,19 +176,18 @@ record IcebergEntry(Metastore metastore, Connector iceberg, TableKey key, JobCon
   }
 
   /** Returns false only if another version has followed {@code base}. */
-  private boolean swapPointer(String base, String next) {
+  private boolean swapPointer(String base, String next, CommitLog log) {
+    MetastoreUpdates updates = new MetastoreUpdates(metastore, log);
     Table current;
-    try (TableLock _ = TableLock.acquireLock(metastore, key, job)) {
+    try (TableLock _ = TableLock.acquireLock(metastore, key, job, base)) {
+      updates.checkRepeatable((_, _) -> listHistory(metastore.findTable(key)).contains(next));
       current = metastore.findTable(key);
       if (getMetadataLocation(current).equals(base)) {
-        writePointer(current, next);
+        writePointer(current, next, updates);
         return true;
       }
     }
-    List<?> history =
-        current == null || !isIceberg(current)
-            ? List.of()
-            : listHistory(getMetadataLocation(current));
+    List<String> history = listHistory(current);
     if (history.contains(next)
         || history.contains(base)
         || (base.equals(NO_TABLE) && current != null)) {
@@ -188,7 +198,11 @@ record IcebergEntry(Metastore metastore, Connector iceberg, TableKey key, JobCon
         "Iceberg table " + key + " was dropped, replaced or changed too often during the commit");
   }
 
-  private List<String> listHistory(String metadataLocation) {
+  private List<String> listHistory(@Nullable Table table) {
+    if (table == null || !isIceberg(table)) {
+      return List.of();
+    }
+    String metadataLocation = getMetadataLocation(table);
     TableSnapshot.MetadataRows entries =
         loadVersion(metadataLocation).readMetadataTable("metadata_log_entries");
     int index = entries.schema().indexOf("file");
@@ -198,7 +212,7 @@ record IcebergEntry(Metastore metastore, Connector iceberg, TableKey key, JobCon
         .toList();
   }
 
-  private void writePointer(@Nullable Table current, String next) {
+  private void writePointer(@Nullable Table current, String next, MetastoreUpdates updates) {
     TableSnapshot.Metadata metadata = loadVersion(next).getMetadata();
     Table changed =
         current == null
@@ -222,10 +236,10 @@ record IcebergEntry(Metastore metastore, Connector iceberg, TableKey key, JobCon
               new TableColumns(metadata.schema(), List.of(), Map.of()).toHiveColumns(columns),
               Metastore.toUri(requireNonNull(metadata.properties().get(TableRecord.LOCATION))),
               Map.of()));
-      metastore.createTable(changed);
+      updates.createTable(changed);
     } else {
       changed.putToParameters("previous_metadata_location", getMetadataLocation(current));
-      metastore.alterTable(current, changed, job.id(), METADATA_LOCATION);
+      updates.alterTable(current, changed, job.id(), METADATA_LOCATION);
     }
   }
 }

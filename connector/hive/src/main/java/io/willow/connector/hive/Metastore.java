@@ -1,7 +1,5 @@
 package io.willow.connector.hive;
 
-import static java.util.Objects.requireNonNull;
-
 import io.trino.hive.thrift.metastore.ClientCapabilities;
 import io.trino.hive.thrift.metastore.ClientCapability;
 import io.trino.hive.thrift.metastore.Database;
@@ -15,21 +13,14 @@ import io.willow.filesystem.FileStore;
 import io.willow.filesystem.FileStores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.UUID;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The requests for tables and databases. They exist in metastores 2.3 to 4.
- *
- * <p>Each change of a table by Willow leaves the job's id in a parameter, and is conditional on the
- * former value of that parameter. So a job can tell whether it has committed, and a delayed or
- * repeated copy of its request fails.
- */
+/** The lookups of tables and databases. Their requests exist in metastores 2.3 to 4. */
 record Metastore(String catalog, MetastoreClient client, FileStore store) {
   static final String JOB_PARAMETER = "willow.job";
   static final String DDL_TIME = "transient_lastDdlTime";
@@ -44,6 +35,17 @@ record Metastore(String catalog, MetastoreClient client, FileStore store) {
     GetTableRequest request = new GetTableRequest(key.database(), key.table());
     request.setCapabilities(createCapabilities());
     return client.findObject(key, thrift -> thrift.getTableReq(request).getTable()).orElse(null);
+  }
+
+  /** Returns the current entry of {@code table}, which must still have its name and location. */
+  Table reloadTable(Table table) {
+    TableKey key = TableKey.fromTable(table);
+    if (findTable(key) instanceof Table current
+        && getIdentity(current).equals(getIdentity(table))) {
+      return current;
+    }
+    throw new WillowException(
+        ErrorCode.FILE_CHANGED, "Table " + key + " was dropped or moved while the job was running");
   }
 
   /** Omits the names that do not exist. {@code database} must exist. */
@@ -98,6 +100,42 @@ record Metastore(String catalog, MetastoreClient client, FileStore store) {
     return store.normalizeLocation(FileStores.toLocation(uri));
   }
 
+  /** Also compares through symbolic links, and a NameNode's address with its nameservice. */
+  boolean isSameLocation(String uri, String otherUri) {
+    return store
+        .resolveLocation(toStoreLocation(uri))
+        .equals(store.resolveLocation(toStoreLocation(otherUri)));
+  }
+
+  /**
+   * Metastores 2.3.9, 2.3.10 and 3.1 report the same version. So this sends a rename with a false
+   * condition into a database that does not exist, which each refuses for one of the two reasons.
+   */
+  boolean checksConditions(Table table) {
+    TableKey key = TableKey.fromTable(table);
+    Table probe = table.deepCopy();
+    probe.setDbName("willow_absent_" + UUID.randomUUID().toString().replace("-", ""));
+    probe.putToParameters(JOB_PARAMETER, "probe");
+    FileOwnership.preventMove(probe);
+    EnvironmentContext context = createContext(JOB_PARAMETER, "probe");
+    try {
+      client.runUpdate(
+          key,
+          thrift ->
+              thrift.alterTableWithEnvironmentContext(key.database(), key.table(), probe, context));
+      return false;
+    } catch (WillowException | UncheckedIOException e) {
+      if (String.valueOf(e.getMessage()).contains("The table has been modified")) {
+        return true;
+      }
+      if (e instanceof UncheckedIOException
+          && !String.valueOf(e.getMessage()).contains(probe.getDbName())) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   /** Throws unless jobs may use the files at {@code uri}. */
   void checkAllowed(String uri) {
     try {
@@ -121,44 +159,6 @@ record Metastore(String catalog, MetastoreClient client, FileStore store) {
     return table.getCreateTime() + " " + table.getSd().getLocation();
   }
 
-  /** Returns once {@code table} exists with its own {@link #JOB_PARAMETER}. */
-  void createTable(Table table) {
-    TableKey key = TableKey.fromTable(table);
-    String mark = requireNonNull(table.getParameters().get(JOB_PARAMETER));
-    if (!hasMark(findTable(key), mark)) {
-      applyUpdate(key, thrift -> thrift.createTable(table), () -> hasMark(findTable(key), mark));
-    }
-  }
-
-  /** Returns once {@code changed}, with {@code mark}, has replaced {@code current}. */
-  void alterTable(Table current, Table changed, String mark) {
-    String condition =
-        current.getParameters().containsKey(JOB_PARAMETER) ? JOB_PARAMETER : DDL_TIME;
-    alterTable(current, changed, mark, condition);
-  }
-
-  /**
-   * Metastores 2.3.10 and 4 refuse the request unless the parameter {@code condition} is as in
-   * {@code current}.
-   */
-  void alterTable(Table current, Table changed, String mark, String condition) {
-    TableKey key = TableKey.fromTable(current);
-    long formerSeconds = parseCount(current.getParameters().get(DDL_TIME));
-    changed.putToParameters(
-        DDL_TIME, Long.toString(Math.max(formerSeconds + 1, Instant.now().getEpochSecond())));
-    changed.putToParameters(JOB_PARAMETER, mark);
-    EnvironmentContext context = createContext();
-    if (current.getParameters().get(condition) instanceof String expected) {
-      context.putToProperties("expected_parameter_key", condition);
-      context.putToProperties("expected_parameter_value", expected);
-    }
-    applyUpdate(
-        key,
-        thrift ->
-            thrift.alterTableWithEnvironmentContext(key.database(), key.table(), changed, context),
-        () -> hasMark(findTable(TableKey.fromTable(changed)), mark));
-  }
-
   /** Keeps the metastore from listing files to compute statistics. */
   static EnvironmentContext createContext() {
     EnvironmentContext context = new EnvironmentContext();
@@ -166,15 +166,13 @@ record Metastore(String catalog, MetastoreClient client, FileStore store) {
     return context;
   }
 
-  /** An error may answer a request that was applied, or a repetition of it. */
-  void applyUpdate(Object subject, MetastoreClient.Update update, BooleanSupplier isApplied) {
-    try {
-      client.runUpdate(subject, update);
-    } catch (WillowException | UncheckedIOException e) {
-      if (!isApplied.getAsBoolean()) {
-        throw e;
-      }
+  static EnvironmentContext createContext(String condition, @Nullable String expected) {
+    EnvironmentContext context = createContext();
+    if (expected != null) {
+      context.putToProperties("expected_parameter_key", condition);
+      context.putToProperties("expected_parameter_value", expected);
     }
+    return context;
   }
 
   /** Returns 0 unless {@code text} is a non-negative integer. */

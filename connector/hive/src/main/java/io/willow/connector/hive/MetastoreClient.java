@@ -160,6 +160,8 @@ final class MetastoreClient {
           new UncheckedIOException(message, new NoReplyException(message, error));
       case TException _ when PERMISSION_ERROR.matcher(reason).find() ->
           new WillowException(ErrorCode.PERMISSION_DENIED, message, error);
+      case TException _ when reason.contains("not matched by whitelist pattern") ->
+          new WillowException(ErrorCode.INVALID_ARGUMENT, message, error);
       case TApplicationException failure
           when failure.getType() == TApplicationException.UNKNOWN_METHOD ->
           new WillowException(ErrorCode.UNSUPPORTED, message, error);

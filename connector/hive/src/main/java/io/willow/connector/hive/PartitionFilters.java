@@ -6,7 +6,6 @@ import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.Call;
 import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.plan.expression.Expression.Literal;
-import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -15,7 +14,7 @@ import java.util.stream.Collectors;
 
 /**
  * Translates a scan's filters to the metastore's filter language. The result accepts at least their
- * partitions.
+ * partitions, so it compares only strings: other values have several spellings.
  */
 record PartitionFilters(Schema scannedColumns, List<Field> partitionFields) {
   /** The metastore parses a list of alternatives recursively. */
@@ -122,9 +121,6 @@ record PartitionFilters(Schema scannedColumns, List<Field> partitionFields) {
           case String text
               when (operator.equals("=") ? PLAIN_TEXT : ORDERED_TEXT).matcher(text).matches() ->
               '"' + text + '"';
-          case Number number when literal.type().isInteger() -> number.toString();
-          case LocalDate date when date.getYear() >= 1900 && date.getYear() <= 9999 ->
-              '"' + date.toString() + '"';
           case null, default -> null;
         };
     String name = scannedColumns.field(reference.index()).name().toLowerCase(Locale.ROOT);

@@ -25,6 +25,7 @@ record StorageFormat(String name, Map<String, String> options) {
   private static final String TEXT_INPUT = "org.apache.hadoop.mapred.TextInputFormat";
   private static final String TEXT_OUTPUT = IO + "HiveIgnoreKeyTextOutputFormat";
   private static final String LAZY_SERDE = SERDE + "lazy.LazySimpleSerDe";
+  private static final String OPEN_CSV_SERDE = SERDE + "OpenCSVSerde";
 
   /** The classes of a format in Hive. */
   record HiveClasses(String format, String serde, String input, String output) {
@@ -79,13 +80,19 @@ record StorageFormat(String name, Map<String, String> options) {
               IO + "avro.AvroContainerInputFormat",
               IO + "avro.AvroContainerOutputFormat"),
           new HiveClasses("textfile", LAZY_SERDE, TEXT_INPUT, TEXT_OUTPUT),
-          new HiveClasses("opencsv", SERDE + "OpenCSVSerde", TEXT_INPUT, TEXT_OUTPUT),
+          new HiveClasses("opencsv", OPEN_CSV_SERDE, TEXT_INPUT, TEXT_OUTPUT),
           new HiveClasses(
               "json", "org.apache.hive.hcatalog.data.JsonSerDe", TEXT_INPUT, TEXT_OUTPUT),
           new HiveClasses("json", SERDE + "JsonSerDe", TEXT_INPUT, TEXT_OUTPUT));
 
   static Optional<HiveClasses> findClasses(String format) {
     return CLASSES.stream().filter(classes -> classes.format.equals(format)).findFirst();
+  }
+
+  /** Returns whether the serializer reports each column as a string, whatever its declared type. */
+  static boolean hasOnlyStrings(StorageDescriptor storage) {
+    return storage.isSetSerdeInfo()
+        && OPEN_CSV_SERDE.equals(storage.getSerdeInfo().getSerializationLib());
   }
 
   /** As in Hive, {@code tableParameters} prevail over the serializer's. */
@@ -127,7 +134,9 @@ record StorageFormat(String name, Map<String, String> options) {
 
   /** Hive ignores Spark's options, such as {@code header}, which have no dot. */
   static boolean isSerializerOption(String key) {
-    return (key.contains(".") && !key.matches("(spark|willow)\\..*"))
+    return (key.contains(".")
+            && !key.matches("(spark|willow)\\..*")
+            && !key.equals(FileOwnership.PURGE))
         || key.matches("(?i)(separator|quote|escape)char");
   }
 

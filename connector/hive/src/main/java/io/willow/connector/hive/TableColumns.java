@@ -90,8 +90,15 @@ record TableColumns(Schema schema, List<String> partitionColumns, Map<String, St
     List<Field> fields = new ArrayList<>();
     Map<String, String> rules = new TreeMap<>();
     List<FieldSchema> keys = requireNonNullElse(table.getPartitionKeys(), List.of());
-    for (FieldSchema column :
-        Stream.concat(table.getSd().getCols().stream(), keys.stream()).toList()) {
+    boolean hasOnlyStrings = StorageFormat.hasOnlyStrings(table.getSd());
+    Stream<FieldSchema> dataColumns =
+        table.getSd().getCols().stream()
+            .map(
+                column ->
+                    hasOnlyStrings
+                        ? new FieldSchema(column.getName(), "string", column.getComment())
+                        : column);
+    for (FieldSchema column : Stream.concat(dataColumns, keys.stream()).toList()) {
       fields.add(new Field(column.getName(), HiveTypes.parseHiveType(column.getType())));
       if (HiveTypes.STRING_WITH_LENGTH.matcher(column.getType()).matches()) {
         rules.put(TableSpec.formatColumnProperty(column.getName(), "type"), column.getType());

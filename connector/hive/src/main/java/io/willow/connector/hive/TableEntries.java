@@ -74,6 +74,8 @@ final class TableEntries {
             properties.remove(MANAGED) == null ? "EXTERNAL_TABLE" : "MANAGED_TABLE",
             owner,
             job);
+    // A copied parameter must not make the table own the files at its LOCATION.
+    properties.remove(FileOwnership.TRANSLATED);
     Map<String, String> rules = new TreeMap<>();
     Map<String, String> options = new TreeMap<>();
     properties.forEach(

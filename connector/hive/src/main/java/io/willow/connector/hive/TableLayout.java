@@ -5,15 +5,22 @@ import static java.util.Objects.requireNonNullElse;
 import io.trino.hive.thrift.metastore.FieldSchema;
 import io.trino.hive.thrift.metastore.Partition;
 import io.trino.hive.thrift.metastore.Table;
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +37,7 @@ record TableLayout(
   /** The parameters that are not the user's properties. */
   static final Pattern INTERNAL_PARAMETER =
       Pattern.compile(
-          "spark\\.sql\\..*|willow\\..*|EXTERNAL|comment|transient_lastDdlTime|last_modified_(by|time)|"
+          "spark\\.sql\\..*|willow\\.(?!pending-request$).*|EXTERNAL|TRANSLATED_TO_EXTERNAL|comment|transient_lastDdlTime|last_modified_(by|time)|"
               + TableStatistics.HIVE_PARAMETERS);
 
   /** Throws unless Willow reads the table's rows exactly. */
@@ -88,16 +95,6 @@ record TableLayout(
         .orElse(null);
   }
 
-  static boolean isManaged(Table table) {
-    return table.getTableType().equals("MANAGED_TABLE");
-  }
-
-  /** Returns whether the metastore may delete the table's files when it drops the table. */
-  static boolean ownsFiles(Table table) {
-    return isManaged(table)
-        || Boolean.parseBoolean(table.getParameters().get("external.table.purge"));
-  }
-
   TableKey getKey() {
     return TableKey.fromTable(table);
   }
@@ -110,12 +107,18 @@ record TableLayout(
 
   /** Spark reads all partitions of a data source alike. */
   StorageFormat readFormat(Partition partition) {
-    return isDataSource
-        ? format
-        : StorageFormat.readHiveFormat(
-            "Partition " + partition.getValues() + " of table " + getKey(),
-            partition.getSd(),
-            table.getParameters());
+    if (isDataSource) {
+      return format;
+    }
+    String subject = "Partition " + partition.getValues() + " of table " + getKey();
+    if (StorageFormat.hasOnlyStrings(partition.getSd())
+        && !columns.getDataColumns().stream()
+            .allMatch(column -> column.type().equals(DataType.VARCHAR))) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          subject + " has OpenCSVSerde, which reads only strings, but the table has other types");
+    }
+    return StorageFormat.readHiveFormat(subject, partition.getSd(), table.getParameters());
   }
 
   TableSpec createSpec(String location, StorageFormat filesFormat) {
@@ -130,6 +133,34 @@ record TableLayout(
         false);
   }
 
+  /**
+   * Returns {@code spec} with the partition columns as in the directories {@code locations}.
+   * Otherwise they are as Spark would write them: in lower case if it writes through Hive.
+   */
+  TableSpec spellDirectories(TableSpec spec, List<String> locations) {
+    Predicate<String> isUsed =
+        name -> locations.stream().anyMatch(location -> location.contains("/" + name + "="));
+    boolean prefersLowerCase = !isDataSource && !format.name().matches("parquet|orc");
+    List<Field> fields = new ArrayList<>(columns.getDataColumns());
+    List<PartitionField> partitionFields = new ArrayList<>();
+    for (Field column : columns.getPartitionFields()) {
+      String lowerName = column.name().toLowerCase(Locale.ROOT);
+      String name =
+          isUsed.test(lowerName) || (prefersLowerCase && !isUsed.test(column.name()))
+              ? lowerName
+              : column.name();
+      fields.add(new Field(name, column.type()));
+      partitionFields.add(PartitionField.ofColumn(name));
+    }
+    return new TableSpec(
+        new Schema(fields),
+        partitionFields,
+        spec.format(),
+        spec.location(),
+        spec.properties(),
+        spec.hasQuery());
+  }
+
   /** Returns the properties that the planner applies and DESCRIBE shows. */
   Map<String, String> listProperties() {
     Map<String, String> properties = new TreeMap<>(table.getParameters());
@@ -139,6 +170,7 @@ record TableLayout(
             key ->
                 INTERNAL_PARAMETER.matcher(key).matches() || key.equalsIgnoreCase(OVERWRITE_MODE));
     properties.putAll(format.options());
+    properties.put(TableSpec.OPTION_KEYS, String.join("\n", format.options().keySet()));
     properties.putAll(columns.rules());
     Optional.ofNullable(table.getParameters().get("comment"))
         .ifPresent(comment -> properties.put(COMMENT, comment));

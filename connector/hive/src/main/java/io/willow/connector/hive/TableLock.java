@@ -1,5 +1,6 @@
 package io.willow.connector.hive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.trino.hive.thrift.metastore.CheckLockRequest;
@@ -20,19 +21,27 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The metastore's exclusive lock of a table, as Iceberg's own catalog takes it for a commit. */
-record TableLock(Metastore metastore, TableKey key, String agent) implements AutoCloseable {
+/**
+ * The metastore's exclusive lock of a table, as Iceberg's own catalog takes it for a commit.
+ *
+ * @param host names the version that the holder replaces; see {@link #formatHost}
+ */
+record TableLock(Metastore metastore, TableKey key, String agent, String host)
+    implements AutoCloseable {
+  private static final String HOST_PREFIX = "willow-";
   private static final Logger LOG = LoggerFactory.getLogger(TableLock.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  static TableLock acquireLock(Metastore metastore, TableKey key, JobContext job) {
-    TableLock lock = new TableLock(metastore, key, "Willow-" + job.id());
+  static TableLock acquireLock(
+      Metastore metastore, TableKey key, JobContext job, String baseLocation) {
+    TableLock lock = new TableLock(metastore, key, "Willow-" + job.id(), formatHost(baseLocation));
     // An earlier attempt of the job may have left one.
     lock.releaseLocks();
     try {
@@ -44,21 +53,23 @@ record TableLock(Metastore metastore, TableKey key, String agent) implements Aut
     }
   }
 
+  private static String formatHost(String metadataLocation) {
+    return HOST_PREFIX + UUID.nameUUIDFromBytes(metadataLocation.getBytes(UTF_8));
+  }
+
   private void awaitLock() {
     LockComponent component =
         new LockComponent(LockType.EXCLUSIVE, LockLevel.TABLE, key.database());
     component.setTablename(key.table());
     component.setOperationType(DataOperationType.NO_TXN);
-    LockRequest request =
-        new LockRequest(List.of(component), metastore.client().getUser(), "willow");
+    LockRequest request = new LockRequest(List.of(component), metastore.client().getUser(), host);
     request.setAgentInfo(agent);
     AtomicReference<LockResponse> reply = new AtomicReference<>();
     metastore.client().runUpdate(key, thrift -> reply.set(thrift.lock(request)));
     LockResponse response = requireNonNull(reply.get());
     long lockId = response.getLockid();
-    // A repetition of the request waits behind the original.
     if (response.getState() != LockState.ACQUIRED) {
-      listLockIds().stream().filter(id -> id != lockId).forEach(this::releaseLock);
+      releaseDelayedLocks(lockId);
     }
     for (Instant deadline = Instant.now().plus(TIMEOUT);
         response.getState() != LockState.ACQUIRED; ) {
@@ -74,19 +85,47 @@ record TableLock(Metastore metastore, TableKey key, String agent) implements Aut
     }
   }
 
-  private List<Long> listLockIds() {
+  /**
+   * Releases this job's other locks, and those that an ended job's delayed request has taken. A
+   * holder commits nothing once another version has followed its base, so it needs no lock then.
+   */
+  private void releaseDelayedLocks(long ownId) {
+    // In this order, no listed lock has a later base than the current version.
+    List<ShowLocksResponseElement> locks = listLocks();
+    String currentHost = formatHost(IcebergEntry.getMetadataLocation(metastore.findTable(key)));
+    locks.stream()
+        .filter(
+            lock ->
+                agent.equals(lock.getAgentInfo())
+                    ? lock.getLockid() != ownId
+                    : String.valueOf(lock.getHostname()).matches(HOST_PREFIX + "[\\p{XDigit}-]{36}")
+                        && !lock.getHostname().equals(currentHost)
+                        && lock.getState() == LockState.ACQUIRED)
+        .forEach(lock -> releaseLock(lock.getLockid()));
+  }
+
+  private List<ShowLocksResponseElement> listLocks() {
     ShowLocksRequest request = new ShowLocksRequest();
     request.setDbname(key.database());
     request.setTablename(key.table());
-    return metastore.client().runQuery(key, thrift -> thrift.showLocks(request).getLocks()).stream()
+    return metastore.client().runQuery(key, thrift -> thrift.showLocks(request).getLocks());
+  }
+
+  private List<Long> listLockIds() {
+    return listLocks().stream()
         .filter(lock -> agent.equals(lock.getAgentInfo()))
         .map(ShowLocksResponseElement::getLockid)
         .toList();
   }
 
   private void releaseLock(long id) {
-    metastore.applyUpdate(
-        key, thrift -> thrift.unlock(new UnlockRequest(id)), () -> !listLockIds().contains(id));
+    try {
+      metastore.client().runUpdate(key, thrift -> thrift.unlock(new UnlockRequest(id)));
+    } catch (WillowException | UncheckedIOException e) {
+      if (listLocks().stream().anyMatch(lock -> lock.getLockid() == id)) {
+        throw e;
+      }
+    }
   }
 
   private void releaseLocks() {

@@ -10,6 +10,8 @@ import io.trino.hive.thrift.metastore.MetaException;
 import io.trino.hive.thrift.metastore.Partition;
 import io.trino.hive.thrift.metastore.RequestPartsSpec;
 import io.trino.hive.thrift.metastore.Table;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.connector.directory.RegisteredFiles;
 import io.willow.format.HivePartitions;
 import io.willow.spi.ExternalEntry.RelocatedPartition;
@@ -185,7 +187,7 @@ record TablePartitions(Metastore metastore, Table table) {
   }
 
   /** Adds the missing ones of {@code uris}, which are the locations by name. */
-  void addPartitions(Map<String, String> uris, JobContext job) {
+  void addPartitions(Map<String, String> uris, JobContext job, MetastoreUpdates updates) {
     for (List<String> names : Metastore.splitBatches(uris.keySet())) {
       List<Partition> partitions =
           names.stream()
@@ -195,10 +197,53 @@ record TablePartitions(Metastore metastore, Table table) {
           new AddPartitionsRequest(
               table.getDbName(), table.getTableName(), partitions, /* ifNotExists= */ true);
       request.setNeedResult(false);
-      metastore.applyUpdate(
+      updates.applyUpdate(
           getKey(),
           thrift -> thrift.addPartitionsReq(request),
           () -> findPartitions(names).count() == names.size());
+    }
+  }
+
+  /**
+   * Returns the partitions of {@code uris} that no job of Willow has registered, and throws unless
+   * each has its location. Another engine may have added one just before this job.
+   */
+  List<Partition> verifyLocations(Map<String, String> uris) {
+    Map<String, Partition> registered =
+        findPartitions(uris.keySet())
+            .collect(
+                Collectors.toMap(
+                    partition -> formatName(partition.getValues()), partition -> partition));
+    uris.forEach(
+        (name, uri) -> {
+          if (!(registered.get(name) instanceof Partition partition
+              && metastore.isSameLocation(partition.getSd().getLocation(), uri))) {
+            throw new WillowException(
+                ErrorCode.FILE_CHANGED,
+                "Partition %s of table %s is not registered with the location %s, because another program has added or dropped it meanwhile"
+                    .formatted(name, getKey(), uri));
+          }
+        });
+    return registered.values().stream()
+        .filter(partition -> !partition.getParameters().containsKey(Metastore.JOB_PARAMETER))
+        .toList();
+  }
+
+  /** The metastore would refuse such a partition only after its files are committed. */
+  void checkValues(Collection<String> names) {
+    List<String> values =
+        names.stream()
+            .flatMap(name -> RegisteredFiles.parsePath(name).stream())
+            .distinct()
+            .toList();
+    if (!values.isEmpty()) {
+      var _ =
+          metastore
+              .client()
+              .runQuery(
+                  getKey(),
+                  thrift ->
+                      thrift.partitionNameHasValidCharacters(values, /* throwException= */ true));
     }
   }
 
@@ -227,20 +272,19 @@ record TablePartitions(Metastore metastore, Table table) {
   }
 
   /** Hive would answer {@code count(*)} from the row counts of {@code partitions} after a write. */
-  void removeStatistics(List<Partition> partitions) {
+  void removeStatistics(List<Partition> partitions, MetastoreUpdates updates) {
     List<Partition> analyzed =
         partitions.stream()
             .filter(partition -> TableStatistics.hasTrustedStatistics(partition.getParameters()))
             .toList();
     for (List<Partition> batch : Metastore.splitBatches(analyzed)) {
       batch.forEach(partition -> TableStatistics.removeStatistics(partition.getParameters()));
-      metastore
-          .client()
-          .runUpdate(
-              getKey(),
-              thrift ->
-                  thrift.alterPartitionsWithEnvironmentContext(
-                      table.getDbName(), table.getTableName(), batch, Metastore.createContext()));
+      updates.applyUpdate(
+          getKey(),
+          thrift ->
+              thrift.alterPartitionsWithEnvironmentContext(
+                  table.getDbName(), table.getTableName(), batch, Metastore.createContext()),
+          () -> false);
     }
   }
 }

@@ -23,6 +23,11 @@ record BlockingCommitLog(DriverLog log, Function<String, Set<String>> directoryF
   }
 
   @Override
+  public Map<String, String> readIntent() {
+    return ThreadEventLoop.joinUnwrapped(log.readIntent());
+  }
+
+  @Override
   public @Nullable TableRecord readRecord() {
     return ThreadEventLoop.joinUnwrapped(log.readRecord()).orElse(null);
   }

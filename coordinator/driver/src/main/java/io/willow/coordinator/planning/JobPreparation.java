@@ -163,8 +163,7 @@ final class JobPreparation {
       case PlannedStatement.WriteDirectory write -> statements.writeDirectory(write);
       case PlannedStatement.DeletePartitions delete -> prepareDeletion(delete);
       case PlannedStatement.DropPartitions drop ->
-          statements.changeTable(
-              new TableChange.DropPartitions(PartitionComparisons.createFilter(drop.partitions())));
+          statements.changeTable(PartitionComparisons.createDrop(drop.partitions()));
       case PlannedStatement.AddPartitions add -> prepareAddPartitions(add);
       case PlannedStatement.RewriteFiles rewrite ->
           statements.rewriteFiles(rewrite.fileQuery(), rewrite.writePlanner());

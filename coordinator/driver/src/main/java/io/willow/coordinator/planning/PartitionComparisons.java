@@ -4,18 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.willow.columnar.Field;
 import io.willow.format.HivePartitions;
+import io.willow.spi.TableChange;
 import io.willow.sql.PlannedStatement.PartitionComparison;
 import io.willow.sql.syntax.Operator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Evaluates the comparisons of DROP PARTITION. Unlike pruning, it is exact. */
 final class PartitionComparisons {
   private PartitionComparisons() {}
 
-  /** Returns the filter of {@link io.willow.spi.TableChange.DropPartitions}. */
+  static TableChange.DropPartitions createDrop(List<List<PartitionComparison>> partitions) {
+    return new TableChange.DropPartitions(
+        createFilter(partitions),
+        partitions.stream()
+            .flatMap(List::stream)
+            .filter(comparison -> comparison.operator() == Operator.IS_NOT_DISTINCT_FROM)
+            .map(comparison -> HivePartitions.toKey(comparison.column().name()))
+            .collect(Collectors.toSet()));
+  }
+
   static Predicate<Map<String, String>> createFilter(List<List<PartitionComparison>> partitions) {
     return values ->
         partitions.stream()

@@ -418,6 +418,14 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     if (version == null || version.definition() instanceof TableDefinition.View) {
       return null;
     }
+    if (catalogs.findCatalog(name) instanceof ExternalCatalog catalog
+        && catalog.getName().equals(ExternalCatalog.DEFAULT_NAME)
+        && catalog.hasUnloadedEntry(name)) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "Table %s is both in Willow's own catalog and in %s, where other engines find it. DROP TABLE removes Willow's own"
+              .formatted(name, catalog.getName()));
+    }
     return version.definition().findRecord() instanceof TableRecord record
         ? catalogs.getConnector(record.connector()).loadTable(name, record, job, directories)
         : new ManagedTable(version, request.tables(), catalogs.getSplitPlanner());

@@ -136,13 +136,22 @@ public final class HadoopFileStore implements FileStore {
             Optional::isPresent,
             page ->
                 page.filter(DirectoryListing::hasMore)
-                    .flatMap(
+                    .map(
                         previous ->
-                            ConcurrentIo.callUnchecked(
-                                () -> requestPage(directory, previous.getLastName()))))
+                            ConcurrentIo.callUnchecked(() -> requestNextPage(directory, previous))))
         .flatMap(page -> Arrays.stream(page.orElseThrow().getPartialListing()))
         // The listing of a file has the file itself, without a name.
         .filter(status -> !status.isEmptyLocalName());
+  }
+
+  /** A renamed directory's listed files stay readable, so a partial listing would go unnoticed. */
+  private DirectoryListing requestNextPage(HdfsLocation directory, DirectoryListing previous)
+      throws IOException {
+    return requestPage(directory, previous.getLastName())
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "The directory " + directory + " was renamed or deleted during its listing"));
   }
 
   private Optional<DirectoryListing> requestPage(HdfsLocation directory, byte[] previousName)
@@ -324,7 +333,8 @@ public final class HadoopFileStore implements FileStore {
   public void deleteEmptyDirectory(String directory) throws IOException {
     deleteInode(
         directory,
-        status -> status.isDirectory() && status.getChildrenNum() == 0,
+        status ->
+            status.isDirectory() && status.getChildrenNum() == 0 && !status.isSnapshotEnabled(),
         /* isRecursive= */ false);
   }
 

@@ -156,6 +156,8 @@ final class HdfsClients {
                 "PathComponentTooLongException",
                 "MaxDirectoryItemsExceededException" ->
                 newRefusal(ErrorCode.LIMIT_EXCEEDED, location, reason, failure);
+            case "SnapshotException" ->
+                newRefusal(ErrorCode.UNSUPPORTED, location, reason, failure);
             case "InvalidPathException",
                 "ParentNotDirectoryException",
                 "FileAlreadyExistsException",

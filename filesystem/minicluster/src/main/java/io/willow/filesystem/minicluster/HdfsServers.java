@@ -185,6 +185,10 @@ public final class HdfsServers {
             .getPermission()
             .toString();
       }
+      case "snapshot" -> {
+        cluster.getNameNodeRpc(activeIndex).allowSnapshot(words.get(1));
+        return cluster.getNameNodeRpc(activeIndex).createSnapshot(words.get(1), "snapshot");
+      }
       case "quota" -> limitNewEntries(words.get(1), Integer.parseInt(words.get(2)));
       case "write-open" -> writeOpenFile(words.get(1), HexFormat.of().parseHex(words.get(2)));
       default -> throw new IllegalArgumentException("Unknown command " + words);

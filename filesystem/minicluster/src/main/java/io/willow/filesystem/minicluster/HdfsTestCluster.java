@@ -147,6 +147,10 @@ public final class HdfsTestCluster implements AutoCloseable {
     return executeCommand("mode " + location.replace(ROOT, ""));
   }
 
+  public void createSnapshot(String location) {
+    executeCommand("snapshot " + location.replace(ROOT, ""));
+  }
+
   /** Sets a name quota that allows {@code count} more files and directories. */
   public void limitNewEntries(String location, int count) {
     executeCommand("quota " + location.replace(ROOT, "") + " " + count);

@@ -1,5 +1,6 @@
 package io.willow.coordinator.driver.preparation;
 
+import static io.willow.spi.CommitLog.EXCLUSION_MILLIS;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.WillowException;
@@ -34,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * fails with a {@link CancellationException} once the job has another driver or has ended.
  */
 public final class DriverLog {
-  /** The key of an intent with the longest time for which a new query waits for the commit. */
-  private static final String EXCLUSION_MILLIS = "exclusion-millis";
-
   /**
    * The key of an intent with the last job that the commit waits for, which must not wait in turn.
    */
@@ -65,6 +63,12 @@ public final class DriverLog {
     return propose(
         new Command.SetPendingCommit(job.id(), epoch, new PendingCommit(connector, intent, false)),
         () -> true);
+  }
+
+  public CompletableFuture<Map<String, String>> readIntent() {
+    return CompletableFuture.supplyAsync(
+        () -> findPendingCommit() instanceof PendingCommit commit ? commit.intent() : Map.of(),
+        loop);
   }
 
   public CompletableFuture<Boolean> clearAttempt() {

@@ -1,0 +1,41 @@
+# Requests to a metastore applied late, twice, or without proof
+
+- **Status:** fixed, except for the requests under "Open"
+
+Found by a model that did not write the code (metastore-2, 4, 5, 6, 19, 22; N2, N3, N15, N52).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A paused driver repeated its change over a later job's | It was confirmed before the lookup that supplied its condition | `MetastoreUpdates` logs each request after its lookups, just before it is sent |
+| A job was `cancelled`, and its drop or rename applied later | Any refusal cleared the attempt, even with a request in transit | The intent keeps `metastore.sent` across repetitions. Only an attempt without it is cleared |
+| An `INSERT` reverted Spark's `ADD COLUMNS` | The condition was `willow.job`, which other engines keep | It is `transient_lastDdlTime`. The request waits until that second has passed, so that any later change has another value |
+| An `INSERT` succeeded although Spark had added its partition elsewhere, or emptied it | `ifNotExists` hid that | The job reads its partitions back, and looks for its files in those of another engine |
+| A value outside the metastore's whitelist was retried forever | The reply is a `MetaException`, like an outage | The values are checked before the files' commit |
+| On metastore 3, a delayed alteration undid later commits | It ignores conditions | Such a request is not repeated there, and `PendingRequests` refuses later changes |
+| A delayed drop of a partition hid a later commit | The job ended as unknown, and later jobs went on | `PendingRequests` refuses writes of those partitions |
+| A query saw the new rows of existing partitions without the new partitions | Files and partitions are two steps | Such a commit excludes queries until it has ended |
+| A delayed lock blocked an Iceberg table | Nobody could tell that its job had ended | The lock's host names the version that it replaces. The next commit releases the lock of a former version |
+
+## Tried
+
+- The version cannot tell which metastores check conditions: 2.3.9, 2.3.10 and 3.1.3 all report "3.0". A probe with an unchanged entry would itself be a write that can arrive late. The probe is therefore a rename into a database that does not exist, which every release refuses.
+- Releasing the locks of jobs that the log no longer has would break those of another cluster on the same metastore.
+- An expiry of `willow.pending-request` would assume a longest delay. The job has failed with an unknown outcome, so a user has to act anyway.
+
+## Cost
+
+- Each request adds an entry to the log, and a commit that adds partitions sends two more lookups.
+- An alteration waits for up to a second after the table's former one.
+- An insert into both existing and new partitions waits for the running jobs that use the table, as an overwrite does.
+- On metastore 3, a lost alteration fails its job and blocks the table. It used to be repeated.
+
+## Open
+
+- A delayed request to add a partition, table or database after a later drop. The drop restores the state in which the metastore accepted it, as [in a REST catalog](late-create-recreates-table.md). Blocking the drop would fail each static overwrite after any lost request, although no row is lost. `Metastore2Test.delayedAdditionRestoresNoDroppedPartition` shows it.
+- A delayed removal of a partition's statistics. `alter_partitions` has no condition and carries the location.
+- A copy of a request that was already answered. TCP makes none, but a proxy that repeats requests would.
+- Metastore 3 also reverts another engine's change between Willow's lookup and its request.
+
+The manual said that an unanswered `DROP PARTITION` deletes no file. In a managed table the files are deleted first, as the statement asks; the other order would let the dropped rows return after a failure. The manual now says so.
+
+**Test:** `MetastoreReleaseFixture` and its subclasses, and `ReplacedDriverTest`. `MetastoreFaultFixture` now also delivers delayed locks.

@@ -1,0 +1,17 @@
+# Typed OpenCSV columns, renamed directories, and three statements on metastore tables
+
+- **Status:** fixed, except for `MSCK REPAIR TABLE ... DROP PARTITIONS`
+
+Found by a model that did not write the code (metastore-1, 17, 22).
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| An INT column of `OpenCSVSerde` returned its text's length | The reader wrote strings into vectors of the declared type | Each column is a STRING, as in Spark. Such a partition of a typed table is refused | `Metastore2Test.readsEachColumnOfOpenCsvAsAString` |
+| A query counted part of an HDFS directory during its rename | A missing later page ended the listing | It is an I/O error | `HdfsFileStoreTest.listingFailsIfItsDirectoryDisappearsBetweenTwoPages` |
+| A job read a table as empty during Spark's rename | A missing directory, or table, has no files or partitions | The entry is read again after the partitions, and after a managed table's files | `MetastoreReleaseFixture.failsAScanOfATableThatAnotherProgramRenames` |
+| An overwriting `saveAsTable` worked only once | Only Iceberg tables could be replaced | With an unchanged definition it is an overwrite | `MetastoreReleaseFixture.replacesATableByOneWithTheSameDefinition` |
+| Willow wrote `Day=`, Spark `day=`, and Willow then refused its own partitions | Spark writes text and Avro tables through Hive | Willow starts those in lower case too | `Metastore2Test.namesTheDirectoriesOfAHiveTextTableInLowerCase` |
+| `SYNC PARTITIONS` dropped nothing | The mode was ignored | It is refused if it would have to drop one | `Metastore2Test.refusesToSyncAPartitionWithoutADirectory` |
+
+- **Cost:** One or two lookups for each scan.
+- **Not done:** A replacement with another definition would be a drop and a creation, and a failure between them would lose the table. `DROP PARTITIONS` starts no job, and making it one would renumber the writes of a repeated script, which has committed an insert twice before. `Metastore2Test.repairDropsAPartitionWithoutADirectory` shows that.

@@ -1,0 +1,89 @@
+package io.willow.tests.hive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.tests.hive.MetastoreProxy.Message;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Also has the cases that do not depend on the release. */
+@EnabledIfSystemProperty(named = "willow.spark.python", matches = ".+")
+class Metastore2Test extends MetastoreReleaseFixture {
+  @Test
+  void insertKeepsAConcurrentChange() {
+    assertInsertKeepsAConcurrentChange();
+  }
+
+  @Test
+  void readsEachColumnOfOpenCsvAsAString() throws IOException {
+    String serde = " ROW FORMAT SERDE 'org.apache.hadoop.hive.serde2.OpenCSVSerde'";
+    execute("CREATE TABLE typed (a STRING, b STRING)" + serde + " STORED AS TEXTFILE");
+    alterEntry("typed", table -> table.getSd().getCols().getFirst().setType("int"));
+    Files.writeString(directory.resolve("warehouse/typed/data"), "2500,2026-01-01\n");
+    assertThat(queryRows("SELECT a, b, typeof(a) FROM typed"))
+        .containsExactly("2500|2026-01-01|string");
+  }
+
+  @Test
+  void namesTheDirectoriesOfAHiveTextTableInLowerCase() {
+    execute(
+        "CREATE TABLE days STORED AS TEXTFILE PARTITIONED BY (Day) AS SELECT 1 AS a, 'a' AS Day",
+        "CREATE TABLE other_days (a INT) PARTITIONED BY (Day STRING) STORED AS TEXTFILE",
+        "INSERT INTO other_days SELECT * FROM days");
+    assertThat(directory.resolve("warehouse/days/day=a")).isNotEmptyDirectory();
+    assertThat(directory.resolve("warehouse/other_days/day=a")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void refusesToSyncAPartitionWithoutADirectory() throws IOException {
+    execute(
+        "CREATE TABLE synced" + PARTITIONED,
+        "ALTER TABLE synced ADD PARTITION (p=1)",
+        "MSCK REPAIR TABLE synced SYNC PARTITIONS");
+    Files.delete(directory.resolve("warehouse/synced/p=1"));
+    assertFails(
+        "MSCK REPAIR TABLE synced SYNC PARTITIONS", "p=1 of table default.synced has no directory");
+  }
+
+  @Test
+  @ExpectedToFail("The statement starts no job")
+  void repairDropsAPartitionWithoutADirectory() throws IOException {
+    execute("CREATE TABLE repaired" + PARTITIONED, "ALTER TABLE repaired ADD PARTITION (p=1)");
+    Files.delete(directory.resolve("warehouse/repaired/p=1"));
+    execute("MSCK REPAIR TABLE repaired DROP PARTITIONS");
+    assertThat(queryRows("SHOW PARTITIONS repaired")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A drop restores the state in which the metastore accepts the request")
+  void delayedAdditionRestoresNoDroppedPartition() {
+    execute("CREATE TABLE restored" + PARTITIONED);
+    CompletableFuture<Message> delayed = delayNext("add_partitions");
+    execute("INSERT INTO restored VALUES (1, 1)", "ALTER TABLE restored DROP PARTITION (p=1)");
+    proxy.forwardRequest(delayed.join());
+    assertThat(queryRows("SHOW PARTITIONS restored")).isEmpty();
+  }
+
+  @Test
+  void refusesANameThatBothCatalogsHave() throws IOException {
+    cluster.attachTable("twice", Files.writeString(directory.resolve("twice.csv"), "a,b\n1,2\n"));
+    execute("CREATE TABLE hms.default.twice USING parquet AS SELECT 3 AS a");
+    assertFails("SELECT a FROM twice", "both in Willow's own catalog and in");
+    execute("DROP TABLE twice");
+    assertThat(queryRows("SELECT a FROM twice")).containsExactly("3");
+  }
+
+  @Test
+  void commitReleasesTheDelayedLockOfAnEndedJob() {
+    execute("CREATE TABLE locked (a INT) USING iceberg");
+    CompletableFuture<Message> delayed = delayNext("lock");
+    execute("INSERT INTO locked VALUES (1)");
+    proxy.forwardRequest(delayed.join());
+    execute("INSERT INTO locked VALUES (2)");
+    assertThat(queryRows("SELECT * FROM locked")).containsExactly("1", "2");
+  }
+}

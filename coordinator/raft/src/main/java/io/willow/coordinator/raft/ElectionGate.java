@@ -26,7 +26,7 @@ final class ElectionGate {
 
   /** Call before Ratis receives {@code entries}. */
   void pauseIfOnlyVoter(List<LogEntryProto> entries) throws IOException {
-    if (entries.stream()
+    if (!isPaused && entries.stream()
         .filter(LogEntryProto::hasConfigurationEntry)
         .map(entry -> Voters.of(LogProtoUtils.toRaftConfiguration(entry)))
         .anyMatch(voters -> voters.electsWithoutVotes(server.getId().toString()))) {
@@ -37,7 +37,7 @@ final class ElectionGate {
     }
   }
 
-  /** Call once the log has other voters, or has every entry that the peers reported. */
+  /** Call once the log has every entry that the peers reported. */
   void resumeElections() throws IOException {
     server.leaderElectionManagement(
         LeaderElectionManagementRequest.newResume(

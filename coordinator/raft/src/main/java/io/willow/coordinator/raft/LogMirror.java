@@ -92,7 +92,8 @@ final class LogMirror {
       }
       publishMirror(Math.max(lastIndex, firstIndex - 1));
       LOG.info("Rebuilt {}", directory);
-    } catch (IOException e) {
+    } catch (IOException | IllegalStateException e) {
+      // The latter is from a log that Ratis has closed after a failed write.
       abandonMirror(e);
     }
   }
@@ -216,7 +217,7 @@ final class LogMirror {
     return isActive;
   }
 
-  private void abandonMirror(IOException cause) {
+  private void abandonMirror(Exception cause) {
     LOG.warn("Cannot write {}; the log has one copy until that succeeds", directory, cause);
     isActive = false;
     try {

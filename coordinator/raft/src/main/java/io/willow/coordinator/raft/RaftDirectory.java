@@ -55,6 +55,7 @@ final class RaftDirectory {
   private volatile boolean isVoteLost;
   private volatile boolean isCopy;
   private volatile long initialLogTerm;
+  private volatile List<LogEntryProto> initialConfigurations = List.of();
   private long initialLogIndex = -1;
 
   RaftDirectory(RaftNode.Options options, Predicate<byte[]> isSnapshotIntact) {
@@ -128,6 +129,11 @@ final class RaftDirectory {
     return initialLogTerm;
   }
 
+  /** Returns the configuration entries that {@link #prepareFiles} found in the log. */
+  List<LogEntryProto> listInitialConfigurations() {
+    return initialConfigurations;
+  }
+
   private void repairFiles() throws IOException {
     restoreQuarantinedLog();
     if (options.isOnlyMember()
@@ -141,10 +147,12 @@ final class RaftDirectory {
       }
       return;
     }
-    if (!prepareMembers(prepareLog())) {
+    initialConfigurations = prepareLog();
+    if (!prepareMembers(initialConfigurations)) {
       // The repair of the log may have created the first quarantine.
       Path target = Path.of(quarantinePrefix + Instant.now());
       LOG.warn("Moved {} to {}", directory, Files.move(directory, target));
+      initialConfigurations = List.of();
       initialLogTerm = 0;
       initialLogIndex = -1;
       return;

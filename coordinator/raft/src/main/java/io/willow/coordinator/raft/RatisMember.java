@@ -602,13 +602,15 @@ final class RatisMember implements AutoCloseable {
     // Ratis acknowledges a request with the first index of a pending one without appending it,
     // even if a new leader sent other entries.
     synchronized (appendLock) {
-      electionGate.pauseIfOnlyVoter(entries);
+      if (!isCaughtUp && !guard.isCaughtUp(getStatus().lastEntry())) {
+        // Ratis returns to an earlier configuration when entries follow a snapshot's later one.
+        electionGate.pauseIfOnlyVoter(directory.listInitialConfigurations());
+        electionGate.pauseIfOnlyVoter(entries);
+      }
       try {
         return request.get();
       } finally {
-        if (electionGate.isPaused()
-            && (!getVoters().electsWithoutVotes(options.nodeId())
-                || guard.isCaughtUp(getStatus().lastEntry()))) {
+        if (electionGate.isPaused() && guard.isCaughtUp(getStatus().lastEntry())) {
           electionGate.resumeElections();
         }
       }

@@ -26,10 +26,11 @@ final class ElectionGate {
 
   /** Call before Ratis receives {@code entries}. */
   void pauseIfOnlyVoter(List<LogEntryProto> entries) throws IOException {
-    if (!isPaused && entries.stream()
-        .filter(LogEntryProto::hasConfigurationEntry)
-        .map(entry -> Voters.of(LogProtoUtils.toRaftConfiguration(entry)))
-        .anyMatch(voters -> voters.electsWithoutVotes(server.getId().toString()))) {
+    if (!isPaused
+        && entries.stream()
+            .filter(LogEntryProto::hasConfigurationEntry)
+            .map(entry -> Voters.of(LogProtoUtils.toRaftConfiguration(entry)))
+            .anyMatch(voters -> voters.electsWithoutVotes(server.getId().toString()))) {
       server.leaderElectionManagement(
           LeaderElectionManagementRequest.newPause(
               ClientId.randomId(), server.getId(), RatisMember.GROUP_ID, /* callId= */ 1));

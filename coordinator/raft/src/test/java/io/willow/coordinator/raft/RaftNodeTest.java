@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -60,6 +62,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RaftNodeTest {
   private static final List<String> MEMBER_IDS = List.of("a", "b", "c");
   private static final String SNAPSHOT_HEADER = "snapshot of a set of strings\n";
+
+  /** Every {@link PeerTransport} has a timeout, or a leader would wait for a closed member. */
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private static final String ATTACHED_PREFIX = "attached-";
   private static final String DETACHMENT = "detach all";
@@ -1615,7 +1620,9 @@ class RaftNodeTest {
     FutureTask<byte[]> call = new FutureTask<>(() -> node.handleRequest(request));
     Thread.startVirtualThread(call);
     try {
-      return call.get();
+      return call.get(CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      throw new IOException(request.kind() + " timed out", e);
     } catch (ExecutionException e) {
       throw new IOException(e.getCause());
     } catch (InterruptedException _) {

@@ -9,15 +9,16 @@ With it, a snapshot of 353a5cc7 would have been misread, and a mixed cluster cou
 | `FetchShuffleWithDictionary` | Level 9. A worker does not know the active level, and a request is built before its connection. So it uses the request once a driver has sent it a reader count |
 | A flag inside Raft's status request | Removed. The schema lists do not see nested bytes, so only reading found it. A voter now sends `ANNOUNCE_VOTER` to a peer that lists only itself |
 | `Progress.unfinishedJobCount` | Removed: it only selected a message of the command line |
-| `ConfirmRestore`, and the time of the restore | Level 9 |
+| `ConfirmRestore`, and the time of the restore | Removed; both are epochs of the catalog's history, which level 8 has |
 | Grants that bind a name to an external table | Ignored below level 9, as the earlier release ignores them |
 
-A cluster that starts from a copy of a level-8 directory marks itself as restored in memory, but a level-8 snapshot omits the mark. Other options:
+The first attempt kept the restore in two level-9 components, and set them on the heap at level 8 too, since no command depends on them. A tester broke that twice within minutes:
 
-- Treating every level-8 cluster as restored would fail Iceberg maintenance during an ordinary upgrade.
-- A fence register or a backup operation could carry it at level 8, but both are evicted.
+- A copy without one of its workers stays at level 8. After a snapshot and a restart it expired the original's backups and Iceberg snapshots.
+- In a cluster that 353a5cc7 had restored, a replica that replayed the restore was marked and one with a later snapshot was not, for good.
 
-The gap lasts until the last node is up, and leaves the protection that 353a5cc7 had.
+Treating every level-8 cluster as restored would fail Iceberg maintenance during an upgrade, and fence registers and backup operations are evicted. Epochs are permanent,
+have a random id and record the next job id. So a restore and its confirmation each log an epoch with a tag in its id. A start has the same tag with a probability of 2^-32.
 
 The leader now also activates the level when a coordinator registers, instead of on its next tick, so that a new cluster accepts a level-9 backup at once.
 

@@ -35,6 +35,7 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.Members;
+import io.willow.coordinator.state.RestoreEpochs;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.StateListener;
 import io.willow.format.ClusterTimeZone;
@@ -324,7 +325,7 @@ public final class ControlPlane {
               new BlockInventory(loop, background, state, proposer, workers, environment.random()),
               new BlockRepairer(loop, state, proposer, workers, locator),
               new DiskSeparation(loop, state, proposer, workers, environment.random()),
-              new TimeLimits(state.getJobs(), state.getBackups()::isRestoredJob, proposer::propose),
+              new TimeLimits(state, proposer::propose),
               new FeatureLevelActivator(
                   getOwnLevels().max(), state.getMembers(), workers, proposer),
               new VoterReconciler(self.id(), state.getMembers(), environment.log(), proposer));
@@ -407,6 +408,7 @@ public final class ControlPlane {
         writerIds,
         otherIds,
         heldIds);
+    proposer.propose(RestoreEpochs.createRestore(environment.random()));
     proposer.propose(new Command.SetJobsHeld(heldIds, /* isHeld= */ true));
     // Newest first, so that no writer is merely skipped, which would permit a blind retry.
     isMarkingRestoredJobs = true;

@@ -469,7 +469,7 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   private boolean isRestoredJob(long jobId) {
-    return controlPlane.getState().getBackups().isRestoredJob(jobId);
+    return controlPlane.getState().getMembers().getRestoreEpochs().isRestoredJob(jobId);
   }
 
   private Set<String> getLoggedCatalogNames() {

@@ -1,15 +1,16 @@
 package io.willow.coordinator.leader;
 
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobTable;
+import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 
 /**
  * Cancels the runs that pass their deadline and the jobs that exceed their timeout. Restored jobs
@@ -20,14 +21,14 @@ public final class TimeLimits {
   private record Limit(long atMillis, long firstJobId, Command cancellation) {}
 
   private final JobTable jobs;
-  private final LongPredicate isRestoredJob;
+  private final Members members;
   private final Consumer<Command> proposer;
   private final Map<String, Limit> deadlinesByRunId = new LinkedHashMap<>();
   private final Map<Long, Limit> timeoutsByJobId = new LinkedHashMap<>();
 
-  public TimeLimits(JobTable jobs, LongPredicate isRestoredJob, Consumer<Command> proposer) {
-    this.isRestoredJob = isRestoredJob;
-    this.jobs = jobs;
+  public TimeLimits(ClusterState state, Consumer<Command> proposer) {
+    members = state.getMembers();
+    jobs = state.getJobs();
     this.proposer = proposer;
     jobs.listUnfinishedRuns().forEach(this::onRunChanged);
     jobs.listRunningJobs().forEach(this::onJobChanged);
@@ -68,7 +69,9 @@ public final class TimeLimits {
     for (Collection<Limit> limits : List.of(deadlinesByRunId.values(), timeoutsByJobId.values())) {
       limits.stream()
           .filter(
-              limit -> limit.atMillis <= wallClockMillis && !isRestoredJob.test(limit.firstJobId))
+              limit ->
+                  limit.atMillis <= wallClockMillis
+                      && !members.getRestoreEpochs().isRestoredJob(limit.firstJobId))
           .forEach(limit -> proposer.accept(limit.cancellation));
       limits.removeIf(limit -> limit.atMillis <= wallClockMillis);
     }

@@ -2,15 +2,18 @@ package io.willow.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.coordinator.runtime.StateCodec;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LogEntry;
+import io.willow.coordinator.state.RestoreEpochs;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.StateListener;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class TimeLimitsTest {
@@ -19,16 +22,15 @@ class TimeLimitsTest {
 
   @Test
   void onlyJobsSubmittedAfterARestoreHaveLimits() {
-    applyCommand(new Command.ActivateFeatureLevel(9));
     startJobWithLimits("restored");
-    applyCommand(new Command.FailRestoredJobs(List.of(), List.of()));
+    applyCommand(RestoreEpochs.createRestore(new Random(1)));
     startJobWithLimits("later");
     ClusterState restarted = new ClusterState(new StateListener() {});
-    restarted.restoreSnapshot(state.createSnapshot());
+    restarted.restoreSnapshot(
+        StateCodec.SNAPSHOT.decode(StateCodec.SNAPSHOT.encode(state.createSnapshot(), 8)));
 
     List<Command> proposals = new ArrayList<>();
-    new TimeLimits(restarted.getJobs(), restarted.getBackups()::isRestoredJob, proposals::add)
-        .cancelOverdueJobs(5_000);
+    new TimeLimits(restarted, proposals::add).cancelOverdueJobs(5_000);
 
     assertThat(proposals)
         .containsExactly(

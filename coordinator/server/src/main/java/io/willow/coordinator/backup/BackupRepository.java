@@ -122,7 +122,7 @@ final class BackupRepository {
               + " has the backups of another cluster. Each cluster needs a directory of its own, and a restored cluster is a new one");
     }
     checkContinuesNewestBackup(owner.history());
-    if (owner.unconfirmedRestoreMillis() != 0 && !marker.equals(owner.formatMarker())) {
+    if (owner.findUnconfirmedRestoreId() != 0 && !marker.equals(owner.formatMarker())) {
       throw new BackupException(
           location
               + " has the backups of the cluster from whose directories this one was copied, and that cluster may still use them. Use a new location or, if the original will never run again, run 'willow cluster confirm-restore'");

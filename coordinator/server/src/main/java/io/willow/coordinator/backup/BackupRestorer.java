@@ -11,6 +11,7 @@ import io.willow.coordinator.state.BackupTable;
 import io.willow.coordinator.state.BlockCatalog;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.RestoreEpochs;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.data.BackupFile;
 import io.willow.rpc.data.BackupReply;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -86,6 +88,8 @@ final class BackupRestorer {
                   backupId,
                   String.join("; ", damageReports)));
     }
+    // The restore has already skipped the ids of the backup's jobs.
+    attempt.commit(List.of(RestoreEpochs.createRestore(ThreadLocalRandom.current())));
     commitUpdate(
         new BackupCommand.FinishRestore(putBlobs(encodedState), jobs, attempt.getProgress()));
     // This throws if the command has ended the operation.

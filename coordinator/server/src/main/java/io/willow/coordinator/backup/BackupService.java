@@ -12,7 +12,7 @@ import io.willow.coordinator.state.BackupCommand;
 import io.willow.coordinator.state.BackupTable;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
-import io.willow.coordinator.state.Members;
+import io.willow.coordinator.state.RestoreEpochs;
 import io.willow.coordinator.submission.SubmissionLimits;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileStore;
@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.InvalidPathException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link BackupApi} of one coordinator. It logs operations, which the leader runs. */
@@ -34,14 +35,12 @@ public final class BackupService implements BackupApi {
 
   private final EventLoopClient access;
   private final BackupTable table;
-  private final Members members;
   private final FileStore files;
 
   public BackupService(EventLoopClient access, ClusterState state, FileStore files) {
     this.access = access;
     this.files = files;
     table = state.getBackups();
-    members = state.getMembers();
   }
 
   @Override
@@ -181,11 +180,7 @@ public final class BackupService implements BackupApi {
     if (access.readLatest(() -> table.findRestore() != null)) {
       throw createConflict(RESTORE_IS_INCOMPLETE);
     }
-    if (access.readLatest(members::getFeatureLevel) < 9) {
-      throw createConflict(
-          "A restore can be confirmed once feature level 9 is active; see 'willow cluster upgrade --check'");
-    }
-    access.commit(new Command.ChangeBackups(new BackupCommand.ConfirmRestore()));
+    access.commit(RestoreEpochs.createConfirmation(ThreadLocalRandom.current()));
   }
 
   @Override

@@ -85,8 +85,7 @@ public final class BackupSupervisor {
     running = new Running(attempt, transfers);
     BackupRepository repository =
         new BackupRepository(environment.files(), attempt.getRequest().location());
-    BackupOwner owner =
-        new BackupOwner(environment.state().getHistory(), table.getUnconfirmedRestoreMillis());
+    BackupOwner owner = new BackupOwner(environment.state().getHistory());
     BackupExpiry expiry = new BackupExpiry(attempt, repository, owner);
     ConcurrentIo.Step work =
         switch (attempt.getRequest().kind()) {

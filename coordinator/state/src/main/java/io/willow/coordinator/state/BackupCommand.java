@@ -2,11 +2,10 @@ package io.willow.coordinator.state;
 
 import io.willow.api.BackupOperation;
 import io.willow.api.BackupRequest;
-import io.willow.columnar.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A change of the {@link BackupTable}. */
+/** A change of the {@link BackupTable} that concerns one operation. */
 public sealed interface BackupCommand {
   /** Has no effect while an operation runs, or if the request's id is known. */
   record Start(BackupRequest request) implements BackupCommand {}
@@ -21,10 +20,6 @@ public sealed interface BackupCommand {
 
   /** Applies {@code update} if {@code attempt} is the current one of a running operation. */
   record Apply(String operationId, int attempt, Update update) implements BackupCommand {}
-
-  /** Records that the original of this restored cluster will never run again. */
-  @Since(9)
-  record ConfirmRestore() implements BackupCommand {}
 
   sealed interface Update {}
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.BackupOperation;
 import io.willow.api.BackupRequest;
-import io.willow.columnar.Since;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -24,10 +23,8 @@ public final class BackupTable {
       List<BackupOperation> operations,
       long sessionId,
       List<Long> retainedVersionIds,
-      @Nullable Restore restore,
-      @Since(9) long unconfirmedRestoreMillis,
-      @Since(9) long lastRestoredJobId) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), 0, List.of(), null, 0, 0);
+      @Nullable Restore restore) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), 0, List.of(), null);
   }
 
   private final ClusterState state;
@@ -42,11 +39,6 @@ public final class BackupTable {
 
   private List<Long> retainedVersionIds = List.of();
   private @Nullable Restore restore;
-
-  // No command's effect depends on these two, so they are set at feature level 8 too, although its
-  // snapshots omit them.
-  private long unconfirmedRestoreMillis;
-  private volatile long lastRestoredJobId;
 
   BackupTable(ClusterState state, ApplySteps steps, StateListener listener) {
     this.state = state;
@@ -89,25 +81,6 @@ public final class BackupTable {
     return restore;
   }
 
-  /**
-   * Returns when this cluster was restored from a backup or started from a copy of another's
-   * directories, or 0 if it was not, or after {@link BackupCommand.ConfirmRestore}. Until then the
-   * original may be running, and using the files outside the cluster that both catalogs name.
-   */
-  public long getUnconfirmedRestoreMillis() {
-    return unconfirmedRestoreMillis;
-  }
-
-  /** Returns whether the job came from a backup or a copy of a cluster. Thread-safe. */
-  public boolean isRestoredJob(long jobId) {
-    return jobId <= lastRestoredJobId;
-  }
-
-  void markRestored(long timeMillis) {
-    unconfirmedRestoreMillis = timeMillis;
-    lastRestoredJobId = state.getJobs().getNextJobId() - 1;
-  }
-
   /** Returns whether the cluster has never had a job, and so has neither tables nor blocks. */
   public boolean isClusterUnused() {
     return state.getJobs().getNextJobId() == 1 && restore == null;
@@ -140,7 +113,6 @@ public final class BackupTable {
               running, BackupOperation.State.CANCELLED, running.progress(), null, timeMillis);
         }
       }
-      case BackupCommand.ConfirmRestore _ -> unconfirmedRestoreMillis = 0;
       case BackupCommand.Apply apply -> {
         if (isCurrentAttempt(apply.operationId(), apply.attempt())) {
           applyUpdate(requireNonNull(findRunning()), apply.update(), timeMillis);
@@ -251,14 +223,7 @@ public final class BackupTable {
   }
 
   Snapshot createSnapshot() {
-    boolean hasLevel9 = state.getMembers().getFeatureLevel() >= 9;
-    return new Snapshot(
-        List.copyOf(operations.values()),
-        sessionId,
-        retainedVersionIds,
-        restore,
-        hasLevel9 ? unconfirmedRestoreMillis : 0,
-        hasLevel9 ? lastRestoredJobId : 0);
+    return new Snapshot(List.copyOf(operations.values()), sessionId, retainedVersionIds, restore);
   }
 
   void restoreSnapshot(Snapshot snapshot) {
@@ -267,7 +232,5 @@ public final class BackupTable {
     sessionId = snapshot.sessionId();
     retainedVersionIds = snapshot.retainedVersionIds();
     restore = snapshot.restore();
-    unconfirmedRestoreMillis = snapshot.unconfirmedRestoreMillis();
-    lastRestoredJobId = snapshot.lastRestoredJobId();
   }
 }

@@ -373,7 +373,6 @@ public final class ClusterState {
 
   private void failRestoredJobs(
       Command.FailRestoredJobs fail, String otherReason, long timeMillis) {
-    backups.markRestored(timeMillis);
     steps.deferForEach(fail.writerIds().iterator(), jobId -> failRestoredWriter(jobId, timeMillis));
     JobOutcome outcome = JobOutcome.ofError(JobState.FAILED, otherReason);
     steps.deferForEach(

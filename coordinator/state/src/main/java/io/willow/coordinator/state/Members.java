@@ -76,7 +76,7 @@ public final class Members {
   private final Set<String> drainingWorkerIds = new LinkedHashSet<>();
   private final Map<String, Long> inventoryIncarnations = new TreeMap<>();
 
-  private List<CatalogHistory.Epoch> epochs = List.of();
+  private volatile List<CatalogHistory.Epoch> epochs = List.of();
   private CoordinatorSet coordinatorChanges = CoordinatorSet.EMPTY;
   private DiskCheck diskCheck = DiskCheck.NONE;
   private int featureLevel = FeatureLevels.SUPPORTED.min();
@@ -282,6 +282,11 @@ public final class Members {
 
   List<CatalogHistory.Epoch> getEpochs() {
     return epochs;
+  }
+
+  /** Thread-safe. */
+  public RestoreEpochs getRestoreEpochs() {
+    return new RestoreEpochs(epochs);
   }
 
   void addEpoch(CatalogHistory.Epoch epoch) {

@@ -137,7 +137,8 @@ public final class DriverLog {
 
   public CompletableFuture<Boolean> hasUnconfirmedRestore() {
     return propose(
-        new Command.Barrier(), () -> state.getBackups().getUnconfirmedRestoreMillis() != 0);
+        new Command.Barrier(),
+        () -> state.getMembers().getRestoreEpochs().findUnconfirmedRestoreId() != 0);
   }
 
   public CompletableFuture<List<TableRecord>> listOtherRecords() {

@@ -77,6 +77,11 @@ class UserCallPlanTest {
         "SELECT draw() r, count(*) FROM events GROUP BY r",
         "SELECT url FROM events e JOIN pages p ON e.page_id = draw(p.category)",
         "SELECT count(*) FROM events WHERE draw() > 0",
+        "SELECT page_id, draw(sum(event_id)) r FROM events GROUP BY page_id HAVING r < 5",
+        "SELECT page_id + 1, draw(page_id + 1) r FROM events GROUP BY 1 HAVING r < 5 AND r > 1",
+        "SELECT draw(event_id) r, explode(array(r)) FROM events",
+        "CREATE TEMPORARY FUNCTION pair(x INT, a BOOLEAN, b BOOLEAN) RETURN if(a, x, 0) + if(b, x, 0); SELECT sum(pair(draw(), page_id > 0, page_id > 1)) FROM events",
+        "CREATE TEMPORARY FUNCTION pair(x INT, a INT) RETURN if(a > 0, x, 0) + if(a > 1, x, 0); CREATE TEMPORARY FUNCTION f(a INT) RETURN pair(draw(a), a); SELECT sum(f(page_id)) FROM events",
       })
   void nondeterministicCallIsEvaluatedOnceAndStored(String query) {
     JobPlan plan = planQuery(query);
@@ -100,6 +105,18 @@ class UserCallPlanTest {
     assertThat(findNodes(plan, PlanNode.Join.class)).noneMatch(node -> node.probeKeys().isEmpty());
     assertThat(findNodes(plan, PlanNode.UserCall.class).getFirst().input())
         .isInstanceOf(PlanNode.Scan.class);
+  }
+
+  /** Otherwise the queries of one MERGE could break the ties of their source differently. */
+  @Test
+  void deterministicCallLeavesALongChainOfDefinitionsShared() {
+    StringBuilder query = new StringBuilder("WITH c0 AS (SELECT event_id AS id FROM events)");
+    for (int index = 0; index < 20; index++) {
+      query.append(
+          ", c%d AS (SELECT id FROM c%d JOIN c%<d USING (id))".formatted(index + 1, index));
+    }
+    assertThat(findNodes(planQuery(query + " SELECT pure(id) FROM c20"), PlanNode.UserCall.class))
+        .hasSize(1);
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The stored rows of CACHE TABLE, and when they are renewed or freed. The expected counts are those
@@ -469,6 +470,19 @@ class CachedViewTest {
   }
 
   @Test
+  @ExpectedToFail("A view that another file of the run defines may read any cached stored view")
+  void readerOfAViewOfAnotherFileStoresNoLazyCache() {
+    cluster.runJobs(
+        "CREATE VIEW cached_new AS SELECT 1 AS id",
+        """
+        CREATE OR REPLACE VIEW cached_batch AS SELECT 2 AS id WHERE 2 > (SELECT max(id) FROM cached_source);
+        CACHE LAZY TABLE cached_batch; TABLE cached_new; INSERT INTO cached_source VALUES (2);
+        CREATE OR REPLACE TABLE cached_copy AS TABLE cached_batch
+        """);
+    assertThat(cluster.queryRows("TABLE cached_copy")).isEmpty();
+  }
+
+  @Test
   void dropOfADatabaseDiscardsTheRowsOfItsTablesBehindAView() {
     assertThat(
             cluster.queryRows(
@@ -510,6 +524,36 @@ class CachedViewTest {
         """
                     .formatted(directory, read, written)))
         .containsExactly(List.of(expectedSum));
+  }
+
+  /** In a view, @ is a directory whose CSV file has the lines z, b, y, a. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      SELECT * FROM VALUES (3), (1), (2) t(x) | SELECT collect_list(x) FROM c | [3,1,2]
+      SELECT * FROM VALUES (3), (1), (2) t(x) | SELECT max(x) FROM (TABLE c LIMIT 1) | 3
+      SELECT * FROM VALUES (3), (1), (2) t(x) | SELECT collect_list(x) FROM (SELECT 9 AS x UNION ALL TABLE c) | [9,3,1,2]
+      SELECT * FROM VALUES (3), (1), (2) t(x) | CACHE TABLE d AS TABLE c; SELECT max(x) FROM (TABLE d LIMIT 1) | 3
+      SELECT 9 AS x | SELECT collect_list(x) FROM (TABLE c UNION ALL SELECT 1) | [9,1]
+      SELECT * FROM range(3, 0, -1) | SELECT collect_list(id) FROM c | [3,2,1]
+      SELECT explode(array(3, id, 2)) AS x FROM cached_source | SELECT collect_list(x) FROM c | [3,1,2]
+      SELECT explode(map(3, 0, id, 0)) AS (x, y) FROM cached_source | SELECT collect_list(x) FROM c | [3,1]
+      SELECT x, rank() OVER (ORDER BY -x) FROM (SELECT id + n AS x FROM cached_source, VALUES (0), (1) t(n)) | SELECT first(x) FROM c | 2
+      SELECT * FROM (SELECT id, 2 AS b FROM cached_source) UNPIVOT (x FOR name IN (b, id)) | SELECT collect_list(x) FROM c | [2,1]
+      SELECT * FROM csv.`@` | SELECT min_by(_c0, n) FROM (SELECT *, monotonically_increasing_id() AS n FROM c) | z
+      SELECT * FROM csv.`@` | CACHE TABLE d AS TABLE c; SELECT max_by(_c0, n) FROM (SELECT *, monotonically_increasing_id() AS n FROM d) | a
+      """)
+  void cachedViewKeepsTheOrderOfItsRows(String query, String reader, String expected)
+      throws IOException {
+    Path directory = Files.createTempDirectory(cluster.getFilesDirectory(), "lines");
+    Files.writeString(directory.resolve("a.csv"), "z\nb\ny\na\n");
+    assertThat(
+            cluster.queryRows(
+                "CACHE TABLE c AS " + query.replace("@", directory.toString()) + ";" + reader))
+        .containsExactly(List.of(expected));
   }
 
   private String findCacheTable(String runId) {

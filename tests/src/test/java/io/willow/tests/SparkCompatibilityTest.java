@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.willow.api.ApiException;
 import io.willow.api.QueryResult;
@@ -12,16 +14,21 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs functions and queries on a cluster and compares their results with those recorded from
@@ -57,6 +64,87 @@ class SparkCompatibilityTest {
     assertThat(rows.stream().map(List::getFirst).sorted().collect(joining(" ", "[", "]")))
         .as("%s", query)
         .isEqualTo(expectedRows);
+  }
+
+  /**
+   * A query of the suite in which {@code reader} reads the subquery {@code view} as tested_view.
+   */
+  record SplitQuery(String settings, String view, String reader) {}
+
+  /** Returns a seeded sample of the suite's queries, each split at one subquery or at its top. */
+  static Stream<SplitQuery> sampleSplitQueries() throws IOException {
+    List<SplitQuery> queries = new ArrayList<>();
+    for (String line :
+        Files.readAllLines(TestCluster.HOME.resolve("tests/src/test/resources/spark-jobs.txt"))) {
+      Matcher parts = Pattern.compile("((?:SET [^;]*; )*)([^#].*?) => .*").matcher(line);
+      if (!parts.matches()) {
+        continue;
+      }
+      String query = parts.group(2);
+      queries.add(new SplitQuery(parts.group(1), query, "TABLE tested_view"));
+      for (MatchResult start :
+          Pattern.compile("(?<=FROM |JOIN )\\(SELECT ").matcher(query).results().toList()) {
+        int end = findClosingParenthesis(query, start.start());
+        queries.add(
+            new SplitQuery(
+                parts.group(1),
+                query.substring(start.start() + 1, end),
+                query.substring(0, start.start()) + "tested_view" + query.substring(end + 1)));
+      }
+    }
+    Collections.shuffle(queries, new Random(Long.getLong("willow.split.seed", 1)));
+    return queries.stream().limit(Integer.getInteger("willow.split.count", 100));
+  }
+
+  private static int findClosingParenthesis(String text, int start) {
+    int depth = 0;
+    for (MatchResult token :
+        Pattern.compile("'[^']*'|[()]")
+            .matcher(text)
+            .region(start, text.length())
+            .results()
+            .toList()) {
+      depth += token.group().equals("(") ? 1 : token.group().equals(")") ? -1 : 0;
+      if (depth == 0) {
+        return token.start();
+      }
+    }
+    return text.length() - 1;
+  }
+
+  @ParameterizedTest
+  @MethodSource("sampleSplitQueries")
+  void cachingAViewChangesNoResult(SplitQuery query) {
+    // Spark's cache also stores an unknown IN as false, so NOT of that column is then true.
+    assumeFalse(query.view.matches(".*IN \\(SELECT.*") && query.reader.contains("WHERE NOT "));
+    String suffix =
+        " tested_view AS %s; SELECT string(struct(*)) FROM (%s)"
+            .formatted(query.view, query.reader);
+    assertSameRows(
+        query.settings + "CREATE TEMPORARY VIEW" + suffix, query.settings + "CACHE TABLE" + suffix);
+  }
+
+  @ParameterizedTest
+  @MethodSource("sampleSplitQueries")
+  void sharingADefinitionChangesNoResult(SplitQuery query) {
+    // The second reader keeps the optimizer from inlining the definition.
+    String script =
+        "%s%s, tested_view AS (SELECT * FROM (%s) WHERE EXISTS (TABLE step2)) SELECT string(struct(*)), (SELECT count(*) FROM tested_view) FROM (%s) WHERE "
+            .formatted(query.settings, SharedDefinitionTest.CHAIN, query.view, query.reader);
+    assertSameRows(script + "true", script + SharedDefinitionTest.LONG_CHAIN_CONDITION);
+  }
+
+  /** A subquery is no valid view if it reads a CTE or an outer column, or has a failing column. */
+  private void assertSameRows(String referenceScript, String script) {
+    List<List<String>> expected;
+    try {
+      expected = cluster.queryRows(referenceScript);
+    } catch (ApiException invalid) {
+      expected = abort(invalid.getMessage());
+    }
+    assertThat(assertDoesNotThrow(() -> cluster.queryRows(script), script))
+        .as("%s", script)
+        .containsExactlyInAnyOrderElementsOf(expected);
   }
 
   @ParameterizedTest
@@ -314,6 +402,38 @@ class SparkCompatibilityTest {
                 SELECT take('a') IS NULL, give('a') IS NULL
                 """))
         .containsExactly(List.of("true", "true"));
+  }
+
+  @Test
+  void measureIsNotEvaluatedForAReaderThatOmitsIt() {
+    cluster.queryRows(
+        "CREATE TABLE mixed_amounts AS SELECT id % 2 AS kind, if(id % 2 = 0, 'n/a', '10') AS amount FROM range(1000)");
+    assertThat(
+            cluster.queryRows(
+                """
+                WITH totals AS (SELECT kind, count(*) AS n, sum(int(amount)) AS total FROM mixed_amounts GROUP BY kind)
+                SELECT a.n, b.total FROM totals a, totals b WHERE a.kind = 0 AND b.kind = 1
+                """))
+        .containsExactly(List.of("500", "5000"));
+    String pivots =
+        IntStream.range(0, 24)
+            .mapToObj("sum(CASE WHEN kind = %d THEN int(amount) END) AS total%<d"::formatted)
+            .collect(joining(", "));
+    assertThat(cluster.queryRows("SELECT total1 FROM (SELECT " + pivots + " FROM mixed_amounts)"))
+        .containsExactly(List.of("5000"));
+  }
+
+  @Test
+  void medianKeepsTheSignOfZero() {
+    cluster.queryRows(
+        "CREATE TABLE signed_zeros AS SELECT int(id % 7) AS k, -0.0D * (id % 5) AS x FROM range(700)");
+    String median = "string(median(x) FILTER (WHERE k = %d))";
+    assertThat(
+            cluster.queryRows(
+                IntStream.range(0, 3)
+                    .mapToObj(median::formatted)
+                    .collect(joining(", ", "SELECT ", " FROM signed_zeros"))))
+        .containsExactly(List.of("-0.0", "-0.0", "-0.0"));
   }
 
   @Test

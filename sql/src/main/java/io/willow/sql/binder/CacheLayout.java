@@ -5,13 +5,18 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.sql.PlanningContext;
+import io.willow.sql.logical.CachedOrder;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
+import io.willow.sql.logical.RowOrigin;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.session.ParsedQuery;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +27,11 @@ import java.util.stream.IntStream;
 
 /**
  * The hidden table of a cached view. Its columns are numbered, since a view may repeat a name, and
- * the view's sort keys follow them. Properties have what a table cannot express.
+ * the view's sort keys and its {@link CachedOrder} follow them. Properties have what a table cannot
+ * express.
  */
-public record CacheLayout(List<Expression> values, Schema schema, Map<String, String> properties) {
+public record CacheLayout(
+    Relation relation, List<Expression> values, Schema schema, Map<String, String> properties) {
   /** Marks the rows of a cache or checkpoint whose partitions or order Spark would keep. */
   public static final String REQUESTED_ORDER = "willow.cache.hasRequestedOrder";
 
@@ -33,10 +40,12 @@ public record CacheLayout(List<Expression> values, Schema schema, Map<String, St
   private static final String DESCENDING_PREFIX = "willow.cache.descending.";
   private static final String NULLS_FIRST_PREFIX = "willow.cache.nullsFirst.";
 
-  public static CacheLayout create(BoundQuery query, boolean hasRequestedOrder) {
+  /** {@code allocator} has bound {@code view} to {@code query}. */
+  public static CacheLayout create(
+      BoundQuery query, ParsedQuery view, PlanningContext context, ColumnAllocator allocator) {
     List<Expression> values = new ArrayList<>();
     Map<String, String> properties = new TreeMap<>();
-    if (hasRequestedOrder) {
+    if (RowOrders.hasRequestedOrder(query.relation(), allocator.getSharedDefinitions())) {
       properties.put(REQUESTED_ORDER, "true");
     }
     for (NamedColumn column : query.columns()) {
@@ -48,11 +57,41 @@ public record CacheLayout(List<Expression> values, Schema schema, Map<String, St
       properties.put(NULLS_FIRST_PREFIX + values.size(), String.valueOf(key.nullsFirst()));
       values.add(key.column());
     }
+    List<String> prefixes = new ArrayList<>(Collections.nCopies(values.size(), "c"));
+
+    ExpressionBinder binder =
+        new ExpressionBinder(query, QueryBinder.createEnvironment(view, context, allocator));
+    for (SortKey position : ScanMetadata.bindPositions(binder)) {
+      prefixes.add(CachedOrder.POSITION_PREFIX);
+      values.add(position.column());
+    }
+    // A join removes the sort of literal rows, and then sees the order below it.
+    Relation rows =
+        query.order().isEmpty()
+            ? binder.getRelation()
+            : RowOrders.removeSorts(binder.getRelation());
+    RowOrders.Ordered ordered =
+        new RowOrders(allocator, List.of())
+            .deriveOrder(
+                rows, Expressions.findColumns(query.columns().stream().map(NamedColumn::value)));
+    RowOrigin origin = RowOrders.findOrigin(query.relation());
+    for (SortKey key : ordered.keys()) {
+      if (origin != RowOrigin.TABLES || !query.order().contains(key)) {
+        prefixes.add(CachedOrder.formatKeyPrefix(key));
+        values.add(key.column());
+      }
+    }
+    if (origin != RowOrigin.TABLES) {
+      prefixes.add(CachedOrder.formatOriginPrefix(origin));
+      values.add(Expressions.TRUE);
+    }
     List<Field> fields =
         IntStream.range(0, values.size())
-            .mapToObj(index -> new Field("c" + index, toStoredType(values.get(index).type())))
+            .mapToObj(
+                index ->
+                    new Field(prefixes.get(index) + index, toStoredType(values.get(index).type())))
             .toList();
-    return new CacheLayout(values, new Schema(fields), properties);
+    return new CacheLayout(ordered.relation(), values, new Schema(fields), properties);
   }
 
   /** A file needs unique field names. Only Willow reads these files, so VOID can stay. */
@@ -94,7 +133,7 @@ public record CacheLayout(List<Expression> values, Schema schema, Map<String, St
                 name,
                 allocator.assignColumn(
                     Expressions.createCast(value, restoreType(value.type())), casts)));
-      } else {
+      } else if (properties.containsKey(DESCENDING_PREFIX + index)) {
         order.add(
             new SortKey(
                 value,

@@ -4,6 +4,7 @@ import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.plan.expression.Expression.Literal;
 import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.ExpansionSizes;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 record DefinitionBinder(
     Environment environment, Object definition, Kind kind, Supplier<BoundQuery> binder) {
-  /** Copies of definitions with fewer references multiply the plan only by a constant. */
-  private static final int MIN_SHARED_REFERENCE_COUNT = 2;
-
   enum Kind {
     COMMON_TABLE,
     /** A CTE that can read the columns of an enclosing query. */
@@ -36,19 +34,38 @@ record DefinitionBinder(
   }
 
   BoundQuery bindReference(int offset) {
-    ColumnAllocator allocator = environment.allocator();
-    SharedDefinitions shared = allocator.getSharedDefinitions();
+    SharedDefinitions shared = environment.allocator().getSharedDefinitions();
     shared.countExpansion(definition, offset);
-    if (shared.isSharing() && findOrAddEntry(shared) instanceof SharedDefinitions.Entry entry) {
-      return scanEntry(entry);
-    }
-    Supplier<BoundQuery> expansion = () -> allocator.expandDefinition(definition, binder);
-    // All jobs, and all stored results, read the same columns of the definitions inside a shared
-    // one.
-    return shared.isSharing()
-            || (environment.source().isMultiJob() && !allocator.isInsideDefinition())
+    BoundQuery query =
+        shared.isSharing() && findOrAddEntry(shared) instanceof SharedDefinitions.Entry entry
+            ? scanEntry(entry)
+            : bindCopy(shared);
+    shared.finishReference(definition, offset);
+    return query;
+  }
+
+  private BoundQuery bindCopy(SharedDefinitions shared) {
+    ColumnAllocator allocator = environment.allocator();
+    Supplier<BoundQuery> expansion =
+        () -> allocator.expandDefinition(definition, this::bindDefinition);
+    // All jobs, and all stored results, read the same columns of every definition.
+    return shared.isSharing() || shared.isMultiJob()
         ? FromBinder.bindShared(expansion, allocator)
         : expansion.get();
+  }
+
+  private BoundQuery bindDefinition() {
+    return environment
+        .allocator()
+        .getSharedDefinitions()
+        .getSizes()
+        .measureDefinition(definition, binder);
+  }
+
+  /** A stored result would hide the files of {@code relation} from its readers. */
+  private boolean prefersCopies(Relation relation, ExpansionSizes sizes) {
+    return !sizes.repeatsReferences(definition)
+        || (!sizes.isExponential(definition) && ScanMetadata.findSource(relation) != null);
   }
 
   /**
@@ -62,12 +79,11 @@ record DefinitionBinder(
       return shared.findEntry(key);
     }
     ColumnAllocator allocator = environment.allocator();
-    int formerReferenceCount = shared.getTotalReferenceCount();
     int formerSeedCount = shared.getViewSeedCount();
-    BoundQuery query = FromBinder.bindShared(binder, allocator);
+    BoundQuery query = FromBinder.bindShared(this::bindDefinition, allocator);
     if (kind == Kind.NESTED_COMMON_TABLE
         || !query.order().isEmpty()
-        || shared.getTotalReferenceCount() - formerReferenceCount < MIN_SHARED_REFERENCE_COUNT
+        || prefersCopies(query.relation(), shared.getSizes())
         || shared.getViewSeedCount() > formerSeedCount) {
       shared.markCopied(key);
       return null;
@@ -89,7 +105,12 @@ record DefinitionBinder(
             Expressions.findColumns(
                 Stream.concat(Stream.of(placeholder), outputs.stream().map(NamedColumn::value))));
     Relation relation = Relation.Project.appendColumns(query.relation(), computed);
-    return shared.addEntry(key, relation, columns, new BoundQuery(relation, outputs));
+    return shared.addEntry(
+        key,
+        relation,
+        columns,
+        new BoundQuery(relation, outputs),
+        shared.getSizes().isExponential(definition));
   }
 
   private BoundQuery scanEntry(SharedDefinitions.Entry entry) {

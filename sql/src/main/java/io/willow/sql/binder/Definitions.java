@@ -8,6 +8,7 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.Call;
 import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.expression.UserCalls;
 import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
@@ -20,6 +21,7 @@ import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +101,43 @@ final class Definitions {
     if (caller.lambdas.hasParameters() && hasLambda(body)) {
       throw Errors.createUnsupported("A function with a lambda, called inside a lambda,");
     }
-    return caller.removeCharType(Expressions.substitute(body, values));
+    Expression result = caller.removeCharType(Expressions.substitute(body, values));
+    // The binder of a function's body has no rows, so only the outermost call can add columns.
+    boolean isInFunction =
+        caller.environment.enclosingViews().stream()
+            .anyMatch(view -> Definition.isFunctionKey(view.name()));
+    return isInFunction || caller.lambdas.hasParameters() || !UserCalls.isNondeterministic(result)
+        ? result
+        : assignRepeatedCalls(result, caller);
+  }
+
+  /** As in Spark, a nondeterministic argument is evaluated once, however often the body uses it. */
+  private static Expression assignRepeatedCalls(Expression body, ExpressionBinder caller) {
+    Map<Expression, Integer> useCounts = new LinkedHashMap<>();
+    countNondeterministicParts(body, useCounts);
+    Map<Expression, Expression> columns = new HashMap<>();
+    useCounts.forEach(
+        (part, useCount) -> {
+          if (useCount > 1) {
+            columns.put(
+                part,
+                caller.assignColumn(caller.applyGrouping(Expressions.substitute(part, columns))));
+          }
+        });
+    return Expressions.substitute(body, columns);
+  }
+
+  /** Adds operands before their calls. The operands of a repeated call count once. */
+  private static void countNondeterministicParts(
+      Expression expression, Map<Expression, Integer> useCounts) {
+    if (expression instanceof Call call
+        && call.function() != ScalarFunction.LAMBDA
+        && UserCalls.isNondeterministic(call)) {
+      if (!useCounts.containsKey(call)) {
+        call.arguments().forEach(argument -> countNondeterministicParts(argument, useCounts));
+      }
+      useCounts.merge(call, 1, Integer::sum);
+    }
   }
 
   private static boolean hasLambda(Expression expression) {

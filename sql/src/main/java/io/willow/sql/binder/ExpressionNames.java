@@ -52,6 +52,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Names a column that has no alias after its expression, as Spark does. */
 public final class ExpressionNames {
+  /** If true, the struct field {@code s['a']} is named {@code s[a]}, as before feature level 8. */
+  public static final String LEGACY_SUBSCRIPT_NAMES = "willow.legacy.subscriptNames";
+
   /** Bounds the name of a long IN list or CASE. */
   private static final int MAX_NAME_LENGTH = 1_000;
 
@@ -347,6 +350,12 @@ public final class ExpressionNames {
       return CallNames.formatCall("like", operands);
     }
     if (node.operator() == Operator.SUBSCRIPT
+        && binder
+            .environment
+            .getSettings()
+            .findValue(LEGACY_SUBSCRIPT_NAMES)
+            .filter("true"::equals)
+            .isEmpty()
         && node.operands().getLast() instanceof Constant(_, Literal(String _, _))
         && findType(node.operands().getFirst()) instanceof DataType type
         && (type.kind() == TypeKind.STRUCT

@@ -4,6 +4,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.plan.expression.UserCalls;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
@@ -321,6 +322,9 @@ final class NameResolver {
     prefersAliases = previousPreference;
     isInHaving = wasInHaving;
     aliases.put(names.getFirst(), definition);
+    if (UserCalls.isNondeterministic(value)) {
+      value = binder.rememberValue(definition, binder.assignColumn(binder.applyGrouping(value)));
+    }
     if (names.size() > 1 && !NestedValues.hasField(value.type(), names.get(1))) {
       return binder.scope.findColumn(names);
     }

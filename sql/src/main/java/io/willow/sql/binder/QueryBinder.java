@@ -36,7 +36,7 @@ public final class QueryBinder {
     return bindQuery(query.getRoot(), createEnvironment(query, context, allocator));
   }
 
-  private static Environment createEnvironment(
+  static Environment createEnvironment(
       ParsedQuery source, PlanningContext context, ColumnAllocator allocator) {
     return new Environment(
         context,

@@ -10,6 +10,7 @@ import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.plan.file.MetadataColumns;
 import io.willow.plan.file.RangeTable;
 import io.willow.plan.function.ScalarFunction;
+import io.willow.sql.logical.CachedOrder;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
@@ -21,6 +22,7 @@ import io.willow.sql.logical.StoredResult;
 import io.willow.sql.session.CacheOwner;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Adds {@link MetadataColumns} to a relation whose rows each derive from one row of a file. */
@@ -45,7 +47,7 @@ final class ScanMetadata {
    * Returns the one scan below {@code relation}, or null if there are several or an aggregation
    * hides it.
    */
-  private static Relation.@Nullable Scan findSource(Relation relation) {
+  static Relation.@Nullable Scan findSource(Relation relation) {
     return switch (relation) {
       case Relation.Scan scan when !StoredResult.isStoredName(scan.name()) -> scan;
       case Filter _, Project _, Relation.Explode _, Relation.Window _ ->
@@ -76,8 +78,18 @@ final class ScanMetadata {
    * are NULL in a file that Willow may have written, whose row order depends on spilling.
    */
   static List<SortKey> bindPositions(ExpressionBinder binder) {
-    if (!(findScan(binder.getRelation()) instanceof Relation.Scan scan)
-        || RangeTable.parseName(scan.name()).isPresent()
+    if (!(findScan(binder.getRelation()) instanceof Relation.Scan scan)) {
+      return List.of();
+    }
+    if (CacheOwner.isCacheTable(scan.name())) {
+      List<ColumnReference> positions = CachedOrder.listPositions(scan);
+      positions.forEach(
+          column ->
+              binder.setRelation(
+                  addColumn(binder.getRelation(), UnaryOperator.identity(), column)));
+      return Lists.map(positions, SortKey::createAscending);
+    }
+    if (RangeTable.parseName(scan.name()).isPresent()
         || binder.environment.context().getMetadata(scan.name()).directoryFormat() == null) {
       return List.of();
     }
@@ -108,17 +120,20 @@ final class ScanMetadata {
       throw Errors.createUnsupported("A file name above an aggregation or a join of tables");
     }
     ColumnReference column = binder.environment.allocator().createColumn(field.type());
-    binder.setRelation(addColumn(binder.getRelation(), field, column));
+    binder.setRelation(
+        addColumn(binder.getRelation(), scan -> scan.withColumn(field, column), column));
     return column;
   }
 
-  private static Relation addColumn(Relation relation, Field field, ColumnReference column) {
+  /** Passes up {@code column}, which the scan has after {@code scanRewrite}. */
+  private static Relation addColumn(
+      Relation relation, UnaryOperator<Relation.Scan> scanRewrite, ColumnReference column) {
     if (relation instanceof Relation.Join join) {
       return new Relation.Join(
-          join.type(), addColumn(join.left(), field, column), join.right(), join.conjuncts());
+          join.type(), addColumn(join.left(), scanRewrite, column), join.right(), join.conjuncts());
     }
-    return switch (relation.mapInputs(input -> addColumn(input, field, column))) {
-      case Relation.Scan scan -> scan.withColumn(field, column);
+    return switch (relation.mapInputs(input -> addColumn(input, scanRewrite, column))) {
+      case Relation.Scan scan -> scanRewrite.apply(scan);
       case Project project ->
           Project.create(project.input(), List.of(column), project.assignments());
       case Relation other -> other;

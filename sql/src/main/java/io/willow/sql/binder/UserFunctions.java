@@ -152,7 +152,7 @@ public final class UserFunctions {
     Environment environment = binder.environment;
     FunctionDescription description =
         describeFunction(call.name(), call.code(), arguments, environment);
-    environment.allocator().markUserCall();
+    environment.allocator().markUserCall(description.isDeterministic());
     return UserCalls.createCall(
         new UserFunction(
             call.name(),

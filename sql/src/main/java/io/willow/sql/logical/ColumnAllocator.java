@@ -37,13 +37,15 @@ public final class ColumnAllocator {
   private final InFlags inFlags;
   private final SharedDefinitions sharedDefinitions;
   private final ExpressionSizes expressionSizes = new ExpressionSizes();
-  private int definitionDepth;
   private int expansionCount;
   private int columnCount;
   private boolean hasUserCalls;
+  private boolean hasNondeterministicCalls;
 
   public ColumnAllocator() {
-    this(new InFlags(Set.of()), new SharedDefinitions(SharedDefinitions.Mode.COPY));
+    this(
+        new InFlags(Set.of()),
+        new SharedDefinitions(SharedDefinitions.Mode.COPY, /* isMultiJob= */ false));
   }
 
   public ColumnAllocator(InFlags inFlags, SharedDefinitions sharedDefinitions) {
@@ -147,9 +149,7 @@ public final class ColumnAllocator {
               .formatted(MAX_EXPANSION_COUNT));
     }
     int firstId = columnCount;
-    definitionDepth++;
     T expansion = binder.get();
-    definitionDepth--;
     int offset = firstIdsByDefinition.computeIfAbsent(definition, _ -> firstId) - firstId;
     for (int id = firstId; offset != 0 && id < columnCount; id++) {
       originalIds.put(id, originalIds.computeIfAbsent(id + offset, original -> original));
@@ -195,10 +195,6 @@ public final class ColumnAllocator {
     return sharedQueryEndIds.getOrDefault(column, 0);
   }
 
-  public boolean isInsideDefinition() {
-    return definitionDepth > 0;
-  }
-
   /** Records the name that the statement's output gives to {@code column}, for error messages. */
   public void setOutputName(ColumnReference column, String name) {
     outputNames.putIfAbsent(column, name);
@@ -208,8 +204,13 @@ public final class ColumnAllocator {
     return Optional.ofNullable(outputNames.get(column));
   }
 
-  public void markUserCall() {
+  public void markUserCall(boolean isDeterministic) {
     hasUserCalls = true;
+    hasNondeterministicCalls |= !isDeterministic;
+  }
+
+  public boolean hasNondeterministicCalls() {
+    return hasNondeterministicCalls;
   }
 
   /** Returns whether any expression of the statement may call a user function. */

@@ -96,7 +96,23 @@ public final class PercentileRewriter {
                 weights.computeIfAbsent(
                     countValues(measure), _ -> allocator.createColumn(DataType.BIGINT)));
     weights.forEach((count, weight) -> split.lower().put(weight, count));
+    // Grouping turns -0.0 into 0.0, so a floating-point value is taken from a row of its group.
+    Map<ColumnReference, ColumnReference> minimums = new LinkedHashMap<>();
+    percentiles.values().stream()
+        .map(percentile -> percentile.arguments().getFirst())
+        .filter(value -> value.type().isFloatingPoint() && !aggregate.keys().contains(value))
+        .forEach(value -> minimums.computeIfAbsent(value, allocator::createCopy));
+    minimums.forEach(
+        (value, minimum) ->
+            split.lower().put(minimum, Measure.create(AggregateFunction.MIN, value)));
     input = split.aggregateParts(input, listHistogramKeys());
+    percentiles.replaceAll(
+        (_, measure) -> measure.mapColumns(column -> minimums.getOrDefault(column, column)));
+    Map.copyOf(weights)
+        .forEach(
+            (count, weight) ->
+                weights.put(
+                    count.mapColumns(column -> minimums.getOrDefault(column, column)), weight));
     return Project.create(
         aggregateRanked(split.upper()),
         Lists.concat(aggregate.keys(), percentiles.keySet()),

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -212,6 +213,12 @@ public sealed interface Relation {
       implements Unary {
     public static Aggregate createDistinct(Relation input, List<ColumnReference> keys) {
       return new Aggregate(input, keys.stream().distinct().toList(), new LinkedHashMap<>());
+    }
+
+    public Aggregate retainMeasures(Predicate<ColumnReference> isKept) {
+      SequencedMap<ColumnReference, Measure> kept = new LinkedHashMap<>(measures);
+      kept.keySet().removeIf(isKept.negate());
+      return new Aggregate(input, keys, kept);
     }
 
     @Override

@@ -71,15 +71,18 @@ public final class RowOrders {
 
   /** Returns whether all rows derive from literals, so that Spark reads them in a fixed order. */
   public static boolean readsOnlyLiterals(Relation relation) {
-    return !(relation instanceof Relation.Scan)
-        && relation.inputs().stream().allMatch(RowOrders::readsOnlyLiterals);
+    return relation instanceof Relation.Scan scan
+        ? RowOrigin.LITERALS.matchesScan(scan)
+        : relation.inputs().stream().allMatch(RowOrders::readsOnlyLiterals);
   }
 
   /** Returns false only if {@link #deriveOrder} finds no keys. */
   public static boolean mayHaveOrder(Relation relation) {
     return switch (relation) {
       case Aggregate _ -> false;
-      case Relation.Scan scan when StoredResult.isStoredName(scan.name()) -> true;
+      case Relation.Scan scan
+          when StoredResult.isStoredName(scan.name()) || !CachedOrder.listKeys(scan).isEmpty() ->
+          true;
       case Relation.Scan _, Relation.Union _ ->
           readsOnlyLiteralsAndRanges(relation)
               || (relation instanceof Relation.Union
@@ -104,7 +107,7 @@ public final class RowOrders {
 
   public static boolean readsOnlyLiteralsAndRanges(Relation relation) {
     return relation instanceof Relation.Scan scan
-        ? RangeTable.parseName(scan.name()).isPresent()
+        ? RangeTable.parseName(scan.name()).isPresent() || RowOrigin.RANGES.matchesScan(scan)
         : relation.inputs().stream().allMatch(RowOrders::readsOnlyLiteralsAndRanges);
   }
 
@@ -209,7 +212,7 @@ public final class RowOrders {
               new Ordered(scan, List.of(SortKey.createAscending(scan.columns().getFirst())), true);
           case Relation.Scan scan -> {
             allocator.getSharedDefinitions().requireOrder(scan);
-            yield new Ordered(scan, List.of(), false);
+            yield new Ordered(scan, CachedOrder.listKeys(scan), false);
           }
           case Relation.Union union when union.inputs().stream().allMatch(RowOrders::isSingleRow) ->
               numberBranches(union);
@@ -287,8 +290,16 @@ public final class RowOrders {
         false);
   }
 
+  public static RowOrigin findOrigin(Relation relation) {
+    if (readsOnlyLiterals(relation)) {
+      return isInline(relation) ? RowOrigin.INLINE_TABLE : RowOrigin.LITERALS;
+    }
+    return readsOnlyLiteralsAndRanges(relation) ? RowOrigin.RANGES : RowOrigin.TABLES;
+  }
+
   private static boolean isInline(Relation relation) {
     return relation instanceof Relation.Values
+        || (relation instanceof Relation.Scan scan && RowOrigin.INLINE_TABLE.matchesScan(scan))
         || ((relation instanceof Project || relation instanceof Relation.Union)
             && relation.inputs().stream().allMatch(RowOrders::isInline));
   }

@@ -15,8 +15,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Normally each reference gets its own copy of a definition, which is then optimized for its
  * reader. Once {@link #countExpansion} has detected exponential growth, the statement is bound
- * again, and references scan one {@link StoredResult} of each definition that has references
- * itself.
+ * again, and references scan one {@link StoredResult} of each definition whose copies repeat
+ * references.
+ *
+ * <p>The queries of one MERGE or multi-insert choose their modes separately, but must break ties
+ * and draw random values alike. So in each of them such an operator reads the stored result of an
+ * {@linkplain ExpansionSizes#isExponential exponential} definition, and a copy of any other.
  */
 public final class SharedDefinitions {
   /** Ends a binding that expands exponentially. */
@@ -29,13 +33,14 @@ public final class SharedDefinitions {
   }
 
   /** Nesting may multiply the references of the most often read definition by this factor. */
-  private static final int MAX_NESTING_FACTOR = 16;
+  static final int MAX_NESTING_FACTOR = 16;
 
   /** A position in the text that refers to a definition. */
   private record Reference(Object definition, int offset) {}
 
   /** {@code outputs} is the binder's description of the stored columns. */
-  public record Entry(Object definition, StoredResult result, Object outputs) {}
+  public record Entry(
+      Object definition, StoredResult result, Object outputs, boolean isExponential) {}
 
   /** Which definitions a binding copies for each reference. */
   public enum Mode {
@@ -47,6 +52,8 @@ public final class SharedDefinitions {
   }
 
   private final Mode mode;
+  private final boolean isMultiJob;
+  private final ExpansionSizes sizes = new ExpansionSizes();
   private final Set<Object> copiedDefinitions;
   private final Map<Reference, Integer> expansionCounts = new HashMap<>();
   private final Map<Object, Integer> referenceCounts = new HashMap<>();
@@ -56,22 +63,23 @@ public final class SharedDefinitions {
   private final Set<String> orderedNames = new HashSet<>();
   private final List<Relation> links = new ArrayList<>();
   private int maxReferenceCount;
-  private int totalReferenceCount;
   private int viewSeedCount;
   private boolean isOutdated;
 
-  public SharedDefinitions(Mode mode) {
-    this(mode, new HashSet<>());
+  /** {@code isMultiJob} is true for one of several queries of a statement. */
+  public SharedDefinitions(Mode mode, boolean isMultiJob) {
+    this(mode, isMultiJob, new HashSet<>());
   }
 
-  private SharedDefinitions(Mode mode, Set<Object> copiedDefinitions) {
+  private SharedDefinitions(Mode mode, boolean isMultiJob, Set<Object> copiedDefinitions) {
     this.mode = mode;
+    this.isMultiJob = isMultiJob;
     this.copiedDefinitions = copiedDefinitions;
   }
 
   /** Returns the state for another binding of the statement. */
   public SharedDefinitions createSuccessor() {
-    return new SharedDefinitions(mode, copiedDefinitions);
+    return new SharedDefinitions(mode, isMultiJob, copiedDefinitions);
   }
 
   public boolean isSharing() {
@@ -80,7 +88,6 @@ public final class SharedDefinitions {
 
   /** Counts the expansion of the reference at {@code offset}. */
   public void countExpansion(Object definition, int offset) {
-    totalReferenceCount++;
     if (mode != Mode.DETECT) {
       return;
     }
@@ -93,8 +100,20 @@ public final class SharedDefinitions {
     }
   }
 
-  public int getTotalReferenceCount() {
-    return totalReferenceCount;
+  /** Call once the reference at {@code offset} is bound. */
+  public void finishReference(Object definition, int offset) {
+    sizes.addReference(new Reference(definition, offset), definition);
+    if (mode == Mode.DETECT && isMultiJob && sizes.isExponential(definition)) {
+      throw new ExpansionException();
+    }
+  }
+
+  public ExpansionSizes getSizes() {
+    return sizes;
+  }
+
+  public boolean isMultiJob() {
+    return isMultiJob;
   }
 
   /** Records a random seed that differs between the references to an enclosing view. */
@@ -120,9 +139,18 @@ public final class SharedDefinitions {
   }
 
   public Entry addEntry(
-      Object definition, Relation relation, List<ColumnReference> columns, Object outputs) {
-    String name = StoredResult.formatSharedName(entriesByName.size());
-    Entry entry = new Entry(definition, new StoredResult(name, relation, columns), outputs);
+      Object definition,
+      Relation relation,
+      List<ColumnReference> columns,
+      Object outputs,
+      boolean isExponential) {
+    // A reader of literal rows uses their order, for which the definition is copied.
+    String name =
+        StoredResult.formatSharedName(
+            entriesByName.size(),
+            isExponential ? RowOrigin.TABLES : RowOrders.findOrigin(relation));
+    Entry entry =
+        new Entry(definition, new StoredResult(name, relation, columns), outputs, isExponential);
     entriesByDefinition.put(definition, entry);
     entriesByName.put(name, entry);
     if (RowOrders.hasRequestedOrder(relation, this)) {
@@ -162,6 +190,34 @@ public final class SharedDefinitions {
       copiedDefinitions.add(entry.definition);
       isOutdated = true;
     }
+  }
+
+  /**
+   * Ties and random values depend on the ids and the origin of their input's columns, which a
+   * stored result changes. So the next binding copies the definitions below such operators.
+   */
+  public void copyInputsOfTies(Relation root) {
+    copyInputsOfTies(root, /* isBelowTies= */ false, new HashSet<>());
+  }
+
+  private void copyInputsOfTies(Relation relation, boolean isBelowTies, Set<String> visitedNames) {
+    if (relation instanceof Relation.Scan scan
+        && entriesByName.get(scan.name()) instanceof Entry entry) {
+      if (isBelowTies && !entry.isExponential && copiedDefinitions.add(entry.definition)) {
+        isOutdated = true;
+        copyInputsOfTies(entry.result.relation(), /* isBelowTies= */ true, visitedNames);
+      } else if ((isMultiJob || !entry.isExponential) && visitedNames.add(scan.name())) {
+        // Only other jobs need to agree on the ties inside an exponential definition.
+        copyInputsOfTies(entry.result.relation(), /* isBelowTies= */ false, visitedNames);
+      }
+    }
+    boolean breaksTies =
+        relation instanceof Relation.Window window
+            ? window.call().dependsOnTies()
+            : relation instanceof Relation.Limit && !RowOrders.isSortMarker(relation);
+    relation
+        .inputs()
+        .forEach(input -> copyInputsOfTies(input, isBelowTies || breaksTies, visitedNames));
   }
 
   /** Returns whether the statement must be bound again, with {@link #createSuccessor}. */

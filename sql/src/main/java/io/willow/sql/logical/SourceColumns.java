@@ -33,6 +33,9 @@ public final class SourceColumns {
       case Relation.Scan scan ->
           IntStream.range(0, scan.columns().size())
               .filter(index -> !POSITION_FIELDS.contains(scan.table().schema().field(index)))
+              .filter(
+                  index ->
+                      !CachedOrder.isOrderField(scan.name(), scan.table().schema().field(index)))
               .mapToObj(scan.columns()::get)
               .toList();
       case Project project

@@ -22,8 +22,12 @@ public record StoredResult(String name, Relation relation, List<ColumnReference>
     return PREFIX + index;
   }
 
-  static String formatSharedName(int index) {
-    return PREFIX + "shared/" + index;
+  /** The name tells {@link RowOrders} what the rows derive from. */
+  static String formatSharedName(int index, RowOrigin origin) {
+    return PREFIX
+        + "shared/"
+        + index
+        + (origin == RowOrigin.TABLES ? "" : "/" + origin.formatName());
   }
 
   /** Returns a scan in which {@code scanColumns} correspond to {@link #columns}. */

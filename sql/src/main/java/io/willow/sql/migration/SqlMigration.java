@@ -7,6 +7,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
+import io.willow.sql.binder.ExpressionNames;
 import io.willow.sql.binder.QueryBinder;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
@@ -55,7 +56,7 @@ public final class SqlMigration {
       PlanningContext context) {
     Semantics semantics = Semantics.findForView(sql, semanticsVersion);
     if (!semantics.isAtMost(Semantics.VERSION_2)) {
-      return new CatalogEntry.View(() -> sql, columnTypes);
+      return new CatalogEntry.View(() -> addNameSetting(sql, semantics), columnTypes);
     }
     String remedy =
         "stored the view "
@@ -65,12 +66,21 @@ public final class SqlMigration {
     return new CatalogEntry.View(
         () -> {
           if (migrated.isEmpty()) {
-            migrated.add(addRemedy(remedy, () -> migrateView(sql, semantics, context)));
+            migrated.add(
+                addRemedy(
+                    remedy, () -> migrateView(addNameSetting(sql, semantics), semantics, context)));
           }
           return migrated.getFirst();
         },
         // The columns of a view of version 0.1 follow the types of its tables.
         semantics == Semantics.VERSION_2 ? columnTypes : List.of());
+  }
+
+  /** The text and the readers of a view may refer to the names that its columns had. */
+  private static String addNameSetting(String sql, Semantics semantics) {
+    return semantics != Semantics.CURRENT && sql.contains("[")
+        ? "SET " + ExpressionNames.LEGACY_SUBSCRIPT_NAMES + "=true;" + sql
+        : sql;
   }
 
   private static String migrateView(String sql, Semantics semantics, PlanningContext context) {

@@ -1,5 +1,7 @@
 package io.willow.sql.optimizer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.plan.node.JoinType;
@@ -57,15 +59,20 @@ final class AggregateMerger {
   private final IdentityHashMap<Relation, Relation> replacements = new IdentityHashMap<>();
   private final IdentityHashMap<Relation, Double> separateCosts = new IdentityHashMap<>();
 
+  private final IdentityHashMap<Relation, Set<ColumnReference>> readColumns =
+      new IdentityHashMap<>();
+
   private AggregateMerger(ColumnAllocator allocator, Estimator estimator) {
     this.allocator = allocator;
     this.estimator = estimator;
   }
 
   /** Requires that predicates have been pushed to the scans. */
-  static Relation mergeAggregates(Relation root, ColumnAllocator allocator, Estimator estimator) {
+  static Relation mergeAggregates(
+      Relation root, Set<ColumnReference> outputs, ColumnAllocator allocator, Estimator estimator) {
     AggregateMerger merger = new AggregateMerger(allocator, estimator);
     Relation normalized = merger.normalizeRelation(root);
+    merger.collectReadColumns(normalized, outputs);
     merger.aggregatesByShape.descendingMap().values().forEach(merger::mergeShape);
     return merger.replacements.isEmpty() ? root : merger.replaceAggregates(normalized);
   }
@@ -88,6 +95,17 @@ final class AggregateMerger {
     }
     shapeIdsByNode.put(relation, indexShape(relation));
     return relation;
+  }
+
+  private void collectReadColumns(Relation relation, Set<ColumnReference> required) {
+    Relation pruned = relation;
+    if (relation instanceof Aggregate aggregate) {
+      Aggregate retained = aggregate.retainMeasures(required::contains);
+      readColumns.put(aggregate, Set.copyOf(retained.columns()));
+      pruned = retained;
+    }
+    Set<ColumnReference> read = pruned.findInputColumns(required);
+    relation.inputs().forEach(input -> collectReadColumns(input, read));
   }
 
   private int getShapeId(Relation relation) {
@@ -145,23 +163,34 @@ final class AggregateMerger {
     if (!(tryFuse(members) instanceof Fused fused)) {
       return false;
     }
-    // Exact copies share their stages already.
-    if (fused.views().stream()
-            .map(view -> List.of(view.conditions(), List.copyOf(view.values().values())))
-            .distinct()
-            .count()
-        == 1) {
+    if (areExactCopies(members)) {
       return true;
     }
     for (int index = 0; index < members.size(); index++) {
       View view = fused.views().get(index);
       replacements.put(
           members.get(index),
-          Project.create(
-              Filter.create(fused.relation(), view.conditions()), List.of(), view.values()));
+          RedundancyRemover.appendNulls(
+              Project.create(
+                  Filter.create(fused.relation(), view.conditions()), List.of(), view.values()),
+              Lists.filter(
+                  members.get(index).columns(), column -> !view.values().containsKey(column))));
       markReplaced(members.get(index));
     }
     return true;
+  }
+
+  /** These share their stages already, whichever measures each reads. */
+  private boolean areExactCopies(List<Aggregate> members) {
+    return new SubplanFusion(allocator, estimator)
+                .tryFuse(
+                    Lists.map(members, member -> new Source(member, Set.copyOf(member.columns()))))
+            instanceof Fused fused
+        && fused.views().stream()
+                .map(view -> List.of(view.conditions(), List.copyOf(view.values().values())))
+                .distinct()
+                .count()
+            == 1;
   }
 
   private void markReplaced(Relation relation) {
@@ -172,7 +201,7 @@ final class AggregateMerger {
   /** Returns null unless the fusion is possible and cheaper. */
   private @Nullable Fused tryFuse(List<Aggregate> members) {
     SubplanFusion fusion = new SubplanFusion(allocator, estimator);
-    return fusion.tryFuse(Lists.map(members, AggregateMerger::createSource)) instanceof Fused fused
+    return fusion.tryFuse(Lists.map(members, this::createSource)) instanceof Fused fused
             && (members.getFirst().keys().isEmpty()
                 || MIN_SCANNED_ROWS_PER_GROUP * estimator.estimateRows(fused.relation())
                     <= estimator.estimateScannedRows(fused.relation()))
@@ -193,8 +222,8 @@ final class AggregateMerger {
         });
   }
 
-  private static Source createSource(Aggregate aggregate) {
-    return new Source(aggregate, Set.copyOf(aggregate.columns()));
+  private Source createSource(Aggregate aggregate) {
+    return new Source(aggregate, requireNonNull(readColumns.get(aggregate)));
   }
 
   private Relation replaceAggregates(Relation relation) {

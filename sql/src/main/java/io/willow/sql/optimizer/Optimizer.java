@@ -52,11 +52,14 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
                     FieldPusher.pushFields(uncollected, allocator), order, allocator));
     // Only the following rewrites use statistics, so ties do not depend on them.
     Relation ordered =
-        pushPredicates(TieBreaker.breakTies(aligned, required, allocator), List.of());
+        pushPredicates(
+            PivotRewriter.removeUnreadPivots(
+                TieBreaker.breakTies(aligned, required, allocator), required),
+            List.of());
     Relation pruned =
         new RedundancyRemover(estimator)
             .removeOperators(
-                AggregateMerger.mergeAggregates(ordered, allocator, estimator), required);
+                AggregateMerger.mergeAggregates(ordered, required, allocator, estimator), required);
     Relation keyed =
         new JoinKeyDeriver(allocator, estimator)
             .deriveKeys(

@@ -71,6 +71,29 @@ final class PivotRewriter {
     }
   }
 
+  /**
+   * Call before {@link #tryRewrite}, which evaluates a template in the slots of all measures. One
+   * that is not among {@code required} could fail there.
+   */
+  static Relation removeUnreadPivots(Relation relation, Set<ColumnReference> required) {
+    Relation pruned = relation;
+    List<ColumnReference> unread = List.of();
+    if (relation instanceof Aggregate aggregate
+        && aggregate.measures().size() >= MIN_REDUCING_SLOT_COUNT
+        && aggregate.input() instanceof Project top) {
+      Set<ColumnReference> pivots = findPivots(aggregate, mergeProjections(top)).keySet();
+      if (pivots.size() >= MIN_REDUCING_SLOT_COUNT) {
+        unread = Lists.filter(pivots, column -> !required.contains(column));
+        pruned =
+            aggregate.retainMeasures(
+                column -> required.contains(column) || !pivots.contains(column));
+      }
+    }
+    Set<ColumnReference> read = pruned.findInputColumns(required);
+    return RedundancyRemover.appendNulls(
+        pruned.mapInputs(input -> removeUnreadPivots(input, read)), unread);
+  }
+
   /** Returns null if the aggregation has too few pivot measures. */
   static @Nullable Relation tryRewrite(
       Aggregate aggregate, ColumnAllocator allocator, Estimator estimator) {

@@ -59,7 +59,7 @@ public final class SharedDefinitionOptimizer {
     }
     Lists.filter(definitions, definition -> readerCounts.containsKey(definition.name()))
         .forEach(this::prepareDefinition);
-    Relation optimized = optimizer.optimize(rewriteScans(root), outputs, order);
+    Relation optimized = optimizePart(rewriteScans(root), outputs, order);
     addDemands(optimized, Set.copyOf(Lists.concat(outputs, Lists.map(order, SortKey::column))));
     List<StoredResult> results = new ArrayList<>();
     for (StoredResult definition : definitions.reversed()) {
@@ -68,6 +68,11 @@ public final class SharedDefinitionOptimizer {
       }
     }
     return new UserCallOptimizer.Result(optimized, results);
+  }
+
+  /** No part has a nondeterministic call, so none gets further stored results. */
+  private Relation optimizePart(Relation part, Set<ColumnReference> outputs, List<SortKey> order) {
+    return new UserCallOptimizer(allocator, estimator).optimize(part, outputs, order).relation();
   }
 
   private void countReaders(Relation relation) {
@@ -79,18 +84,27 @@ public final class SharedDefinitionOptimizer {
 
   /** A definition with one reader is inlined. The scans of another get its estimated size. */
   private void prepareDefinition(StoredResult definition) {
-    StoredResult result =
-        new StoredResult(
-            definition.name(), rewriteScans(definition.relation()), definition.columns());
-    if (readerCounts.getOrDefault(result.name(), 0) == 1) {
-      scanRewrites.put(result.name(), scan -> result.renameColumns(scan.columns()));
+    String name = definition.name();
+    Relation relation = rewriteScans(definition.relation());
+    if (readerCounts.getOrDefault(name, 0) == 1) {
+      StoredResult inlined = new StoredResult(name, relation, definition.columns());
+      scanRewrites.put(name, scan -> inlined.renameColumns(scan.columns()));
       return;
     }
+    DeferredColumns deferred = new DeferredColumns(definition);
+    StoredResult result = new StoredResult(name, relation, deferred.listStoredColumns());
     Relation ordered =
         optimizer.pushPredicates(RowOrders.applyOrders(result.relation(), allocator), List.of());
     double rowCount = estimator.estimateRows(ordered);
     double sizeBytes = estimator.estimateBytes(ordered, result.columns());
-    scanRewrites.put(result.name(), scan -> result.createScan(scan.columns(), rowCount, sizeBytes));
+    scanRewrites.put(
+        result.name(),
+        scan ->
+            deferred.computeColumns(
+                result.createScan(
+                    deferred.createScanColumns(scan.columns(), allocator), rowCount, sizeBytes),
+                scan.columns(),
+                allocator));
     demands.put(result.name(), new Demand(result, new BitSet(), new LinkedHashSet<>()));
   }
 
@@ -139,8 +153,7 @@ public final class SharedDefinitionOptimizer {
                     Lists.map(demand.filters, Expressions::createConjunction),
                     DataType.BOOLEAN));
     Relation optimized =
-        optimizer.optimize(
-            Filter.create(result.relation(), conjuncts), Set.copyOf(columns), List.of());
+        optimizePart(Filter.create(result.relation(), conjuncts), Set.copyOf(columns), List.of());
     addDemands(optimized, Set.copyOf(columns));
     return new StoredResult(result.name(), optimized, columns);
   }

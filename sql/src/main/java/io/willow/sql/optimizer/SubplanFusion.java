@@ -125,6 +125,10 @@ final class SubplanFusion {
   }
 
   private static Source findBase(Source source) {
+    if (source.relation instanceof Aggregate aggregate) {
+      // A measure that the member does not read could fail on its rows.
+      return new Source(aggregate.retainMeasures(source.required::contains), source.required);
+    }
     return source.relation instanceof Filter || source.relation instanceof Project
         ? findBase(getInput(source, 0))
         : source;

@@ -229,7 +229,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     }
     JobPlanner planner = new JobPlanner(context);
     BoundQuery query = planner.bindQuery(view);
-    CacheLayout layout = CacheLayout.create(query, planner.hasRequestedOrder(query));
+    CacheLayout layout = planner.createCacheLayout(query, view);
     // A comparison with a CHAR column ignores trailing spaces, so its length must be stored too.
     Map<String, String> properties = new TreeMap<>(layout.properties());
     for (int index = 0; index < query.columns().size(); index++) {
@@ -240,7 +240,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     }
     return new PlannedStatement.CreateTable(
         planner.planWrite(
-            new BoundQuery(query.relation(), query.columns(), List.of()),
+            new BoundQuery(layout.relation(), query.columns(), List.of()),
             layout.values(),
             layout.schema(),
             List.of(),

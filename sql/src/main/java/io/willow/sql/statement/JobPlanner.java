@@ -22,6 +22,7 @@ import io.willow.spi.PartitionField;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.binder.BoundQuery;
+import io.willow.sql.binder.CacheLayout;
 import io.willow.sql.binder.ColumnValues;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.binder.QueryBinder;
@@ -88,6 +89,11 @@ final class JobPlanner {
     return RowOrders.hasRequestedOrder(query.relation(), allocator.getSharedDefinitions());
   }
 
+  /** {@code query} is the result of {@link #bindQuery} for {@code view}. */
+  CacheLayout createCacheLayout(BoundQuery query, ParsedQuery view) {
+    return CacheLayout.create(query, view, context, allocator);
+  }
+
   /** Binds the only query of this planner. */
   BoundQuery bindQuery(ParsedQuery query) {
     try {
@@ -103,7 +109,7 @@ final class JobPlanner {
     try {
       BoundQuery bound = bindQuery(query, SharedDefinitions.Mode.SHARE);
       // The copies of a nondeterministic call are found only within one tree.
-      return allocator.hasUserCalls() ? null : bound;
+      return allocator.hasNondeterministicCalls() ? null : bound;
     } catch (WillowException error) {
       // Definitions that cannot be shared are bound more often than in the other modes.
       if (error.code() == ErrorCode.LIMIT_EXCEEDED) {
@@ -114,7 +120,7 @@ final class JobPlanner {
   }
 
   private BoundQuery bindQuery(ParsedQuery query, SharedDefinitions.Mode mode) {
-    BoundQuery bound = bindQuery(query, Set.of(), new SharedDefinitions(mode));
+    BoundQuery bound = bindQuery(query, Set.of(), new SharedDefinitions(mode, query.isMultiJob()));
     SharedDefinitions shared = allocator.getSharedDefinitions();
     Set<Object> negatedSubqueries =
         allocator
@@ -135,6 +141,7 @@ final class JobPlanner {
               Stream.of(bound.relation()),
               shared.listResults().stream().map(StoredResult::relation))
           .forEach(relation -> RowOrders.applyOrders(relation, allocator));
+      shared.copyInputsOfTies(bound.relation());
     }
     return shared.isOutdated()
         ? bindQuery(query, negatedSubqueries, shared.createSuccessor())

@@ -8,6 +8,7 @@ import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.TestCatalog;
+import io.willow.sql.parser.StatementParser;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.List;
 import java.util.Map;
@@ -154,6 +155,19 @@ class SqlMigrationTest {
     String withLocation = "ALTER TABLE events ADD PARTITION (day = 1) LOCATION '/x'";
     assertThat(SqlMigration.migrateJob(withLocation, 3, "events", new TestCatalog()))
         .isEqualTo(withLocation);
+  }
+
+  @Test
+  void oldViewKeepsTheNameOfASubscriptedField() {
+    String view =
+        "SET willow.firstReleaseView=false;SET willow.earlierRelease=false;SELECT `s[a]` FROM (SELECT s['a'] FROM (SELECT named_struct('a', 1) s))";
+    String migrated =
+        SqlMigration.createViewEntry("v", view, 3, List.of(), new TestCatalog()).query().get();
+    assertThat(
+            SqlPlanner.describeQuery(
+                    StatementParser.parseStatement(migrated, Map.of()), new TestCatalog())
+                .names())
+        .containsExactly("s[a]");
   }
 
   @Test

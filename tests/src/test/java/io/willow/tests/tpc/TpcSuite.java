@@ -66,6 +66,8 @@ enum TpcSuite {
         .replace("cast(pmc AS", "cast(nullif(pmc, 0) AS")
         // DuckDB's concat skips NULL arguments, and Spark's returns NULL.
         .replace("concat(c_last_name, ', ', c_first_name)", "c_last_name || ', ' || c_first_name")
+        // DuckDB rounds in q54's cast to INT, and Spark truncates.
+        .replace("cast((revenue / 50) AS INT)", "cast(floor(revenue / 50) AS INT)")
         // q49 ranks quotients. Rounded decimal quotients have ties that DuckDB's doubles lack.
         .replace("AS DECIMAL(15, 4)) /\n", "AS DOUBLE) /\n");
   }

@@ -1,0 +1,10 @@
+# CACHE TABLE changed the results of first, last and collect_list
+
+Found by a model that did not write the code.
+
+- **Symptom:** Over a cached `VALUES`, `range`, `explode`, `UNPIVOT` or ordered window they followed the values instead of the rows. So did `LIMIT` of literal rows, and `monotonically_increasing_id` of a directory.
+- **Cause:** The hidden table had only the keys of a top-level sort.
+- **Fix:** It also has the keys that `RowOrders` derives, the positions in a directory's files, and whether the rows are literals (`CachedOrder`). The names of these columns say what they are.
+- **Rejected:** Marking the scan as sorted, which would sort each reader's output and refuse stateful functions. An earlier release does read the new columns that way.
+- **Test:** `CachedViewTest.cachedViewKeepsTheOrderOfItsRows`. `SparkCompatibilityTest.cachingAViewChangesNoResult` caches a seeded sample of the suite's queries and subqueries; `-Dwillow.split.count=3000` takes all. Of those 795, two differ: a cached unknown `IN` is false, so `NOT` of it is true. Spark 4.1.2 has the same counts with and without its cache.
+- **Cost:** A few columns. A cached generator or `UNPIVOT` over a table numbers its input rows, which takes a shuffle. Not timed.

@@ -1,0 +1,11 @@
+# Sharing a deep chain of CTEs changed the rows of other CTEs
+
+Found by a model that did not write the code.
+
+- **Symptom:** If only one query of an `UPDATE`, `MERGE` or multi-insert read such a chain, their sources differed: rows were skipped, lost or repeated. An unrelated CTE lost its row order and its file names.
+- **Cause:** The chain made its query store every definition with two references inside. A stored result has other column ids, by which ties are broken, and hides the table that `rand` hashes.
+- **Fix:** A definition whose copy is no larger than its text is never stored, nor is one that only selects from files. Below ties and random values a definition is stored only if it is exponential itself, which is the same in every query. A stored result's name says if its rows are literals. A deterministic user function no longer prevents sharing.
+- **Rejected:** Storing only exponential definitions, or never those of literals. The seventh level then has 128 copies of the first, and a query of literal joins took 10 s instead of 0.3 s on a loaded machine.
+- **Test:** `SharedDefinitionTest`, and `SparkCompatibilityTest.sharingADefinitionChangesNoResult`.
+- **Cost:** A statement of several queries has those 128 copies if each level breaks ties. Its nested views break ties by all their columns, as the outermost ones did.
+- **Remains:** One query copies an exponential source, while another stores it, if only the first calls a nondeterministic function or uses the source's row order.

@@ -16,6 +16,7 @@ Each action binds the client's plan anew. Spark fixes several things when a Data
 | A view's `*` and a pivot followed their table | They were expanded in each action | Their names and values are recorded |
 | A DataFrame that had become the view of its input's name was applied twice | Its plan read that view | `ShadowingViews` replaces the plan by a read of the view |
 
+- Regressions of the listings, found by reading: An overwrite of its own input would have deleted newer files unread, and a write would have missed the files of a queued job. A job now ignores the listing of what it writes, and none is recorded while a writer is unfinished.
 - Format: The records are settings of the session, and reach a job in the `source_info` of its relations. The previous release ignores both.
 - Cost: `dropDuplicates`, limits and windows with ties read all columns of their DataFrame. A reader's first use costs a description, a listing and a log entry, and each action lists the recorded files once more.
 - Rejected: Refusing a DataFrame whose path the session has written, which stops ordinary incremental loads and misses other writers. Selecting files by their time, which a rename keeps. Hashing a DataFrame's outputs everywhere, which changes most seeded samples.

@@ -1,6 +1,6 @@
 # A cached DataFrame failed, lost its rows, or committed twice during an upgrade
 
-Found by a model that did not write the code (t-clients-1 to 3, t-operator-2, t-operator-3), before any release stored such rows.
+Found by a model that did not write the code (t-clients-1 to 3 and 9, t-operator-2, t-operator-3), before any release stored such rows.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -10,6 +10,7 @@ Found by a model that did not write the code (t-clients-1 to 3, t-operator-2, t-
 | `unpersist()` of a table ended the caches that read it | It cascaded like `UNCACHE TABLE` | Only that statement cascades |
 | Registering an equal view, a pivot without values, or a new or moved file bypassed the cache | The name had plan ids and current pivot values, and each reader bound the source again | Plan ids count only where rows depend on them. Pivots and listings are recorded. A missing path falls back to the stored columns |
 | A cache missed another thread's write for good | A request's second storing job joined its first, and a refresh did not wait for a running one | Each job has its own id, and a refresh takes the lock |
+| A write that was repeated after a crash filled its cache again | Its own effect on the caches had been replicated before its job | The session records that effect, and a copy of the request first reverts it |
 | A failed cache failed an unrelated write | Each job named all caches | It names only the stored ones |
 
 - Cost: A request that is sent again may fill a cache a second time.

@@ -133,6 +133,18 @@ class ActionTest(SessionTest):
         self.spark.range(7).write.mode("overwrite").parquet(self.path)
         self.assertEqual(target.count(), 7)
 
+    def test_overwrite_of_its_own_input_reads_the_newer_files(self) -> None:
+        self.spark.range(3).write.option("path", self.path).saveAsTable(self.table)
+        for row_count, overwrite in (
+            (4, lambda frame: frame.write.mode("overwrite").parquet(self.path)),
+            (5, lambda frame: frame.write.insertInto(self.table, overwrite=True)),
+        ):
+            files = self.spark.read.parquet(self.path)
+            self.assertEqual(files.count(), row_count - 1)
+            self.spark.range(1).write.mode("append").parquet(self.path)
+            overwrite(files)
+            self.assertEqual(self.spark.table(self.table).count(), row_count)
+
     def test_view_keeps_its_files_until_it_is_refreshed(self) -> None:
         directory = Path(self.path)
         directory.mkdir()

@@ -23,7 +23,10 @@ public enum SessionRecords {
   OUTCOMES("outcomes", 16 << 10),
 
   /** What a DataFrame's first use has fixed: the values of {@link Annotation}. */
-  ANNOTATIONS("annotations", 128 << 10);
+  ANNOTATIONS("annotations", 128 << 10),
+
+  /** The cached views before and after the effect of each recent write, by its job's id. */
+  WRITE_EFFECTS("writeEffects", 16 << 10);
 
   private static final String KEY_PREFIX = "willow.session.records.";
 

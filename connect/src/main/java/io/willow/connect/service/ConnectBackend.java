@@ -58,6 +58,9 @@ public interface ConnectBackend {
   /** Returns whether Willow's catalog has the view {@code name}. It checks no privilege. */
   boolean isView(String name);
 
+  /** Returns whether an unfinished job writes files at {@code location}. */
+  boolean hasUnfinishedWriter(String location);
+
   CacheScope.NameKind findNameKind(String name);
 
   /** The caller closes the result. One request may run several queries. */

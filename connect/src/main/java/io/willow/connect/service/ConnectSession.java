@@ -224,6 +224,12 @@ final class ConnectSession {
 
   /** Replicates the effect of {@code action} on the cached views, and frees no rows. */
   CacheChange changeCaches(ClientCall call, Consumer<SessionReplay> action) {
+    return changeCaches(call, action, /* writeId= */ null);
+  }
+
+  /** With {@code writeId}, {@link #revertUnsubmittedWrite} can undo the change. */
+  CacheChange changeCaches(
+      ClientCall call, Consumer<SessionReplay> action, @Nullable String writeId) {
     AtomicReference<CacheChange> change = new AtomicReference<>();
     updateLog(
         call.createRepeatableCall(),
@@ -233,8 +239,16 @@ final class ConnectSession {
           createCacheTracker(replay).assignTable();
           CachedViews views = replay.getSession().getCachedViews();
           change.set(new CacheChange(log.getCachedViews(), views));
-          return new Update(
-              views.equals(log.getCachedViews()) ? null : log.withCachedViews(views), "");
+          if (views.equals(log.getCachedViews())) {
+            return new Update(null, "");
+          }
+          SessionLog changed = log.withCachedViews(views);
+          if (writeId != null) {
+            SequencedMap<String, String> effects = SessionRecords.WRITE_EFFECTS.readRecords(log);
+            effects.putLast(writeId, formatEffect(views) + log.getCachedViews().formatValue());
+            changed = SessionRecords.WRITE_EFFECTS.writeRecords(changed, effects);
+          }
+          return new Update(changed, "");
         });
     return requireNonNull(change.get());
   }
@@ -250,6 +264,26 @@ final class ConnectSession {
                     ? log.withCachedViews(change.before)
                     : null,
                 ""));
+  }
+
+  private static String formatEffect(CachedViews after) {
+    return UUID.nameUUIDFromBytes(after.formatValue().getBytes(UTF_8)) + " ";
+  }
+
+  /**
+   * A coordinator may have died between a write's effect on the caches and its submission. The
+   * repeated write must read the rows that its first copy would have read.
+   */
+  void revertUnsubmittedWrite(ClientCall call, SessionLog log, String writeId) {
+    String after = formatEffect(log.getCachedViews());
+    if (SessionRecords.WRITE_EFFECTS.readRecords(log).get(writeId) instanceof String effect
+        && effect.startsWith(after)
+        && !backend.isWriteSubmitted(writeId)) {
+      revertCacheChange(
+          call,
+          new CacheChange(
+              CachedViews.parseValue(effect.substring(after.length())), log.getCachedViews()));
+    }
   }
 
   void freeCacheTables(CacheChange change) {

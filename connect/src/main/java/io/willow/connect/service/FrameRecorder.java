@@ -1,5 +1,10 @@
 package io.willow.connect.service;
 
+import org.jspecify.annotations.Nullable;
+import io.willow.spi.TableSpec;
+import java.io.UncheckedIOException;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 import com.google.protobuf.Message;
 import io.willow.connect.plan.Annotation;
 import io.willow.connect.plan.Messages;
@@ -39,31 +44,40 @@ record FrameRecorder(ConnectSession session, ClientCall call) {
       }
       if (relation.hasLimit() && isWrite) {
         added.put(key, "");
-      } else if (relation.getRead().hasDataSource() && isReadable(queries, relation)) {
-        added.put(
-            key,
-            String.join(
-                ",",
-                Lists.map(
-                    new Sources(settings).listFiles(relation.getRead()),
-                    files ->
-                        Objects.requireNonNullElse(
-                            queries.backend().encodeListing(files), Annotation.NO_LISTING))));
+      } else if (relation.getRead().hasDataSource()
+          && encodeListings(queries, relation, settings) instanceof String listings) {
+        added.put(key, listings);
       }
     }
     return added.isEmpty() ? queries : queries.withLog(addRecords(queries.log(), added));
   }
 
-  /** Checks the user's privileges, too. The action itself reports an error. */
-  private static boolean isReadable(SessionQueries queries, Relation read) {
+  /** Returns null if a later action is to list the paths. The action itself reports an error. */
+  private static @Nullable String encodeListings(
+      SessionQueries queries, Relation read, SessionSettings settings) {
+    ConnectBackend backend = queries.backend();
     try {
+      // This checks the user's privileges.
       queries.describeQuery(read);
-      return true;
+      List<TableSpec> paths = new Sources(settings).listFiles(read.getRead());
+      // A write follows the earlier writers of its inputs, and must read their files.
+      if (paths.stream()
+          .anyMatch(files -> backend.hasUnfinishedWriter(requireNonNull(files.location())))) {
+        return null;
+      }
+      return String.join(
+          ",",
+          Lists.map(
+              paths,
+              files -> requireNonNullElse(backend.encodeListing(files), Annotation.NO_LISTING)));
+    } catch (UncheckedIOException _) {
+      // A commit may have interrupted the listing, which a job repeats.
+      return null;
     } catch (RuntimeException e) {
       if (!RpcException.isStatementError(e)) {
         throw e;
       }
-      return false;
+      return null;
     }
   }
 

@@ -71,6 +71,7 @@ final class PlanExecutor {
     SessionQueries initial = SessionQueries.create(session, backend, call, operation.requestId);
     call.checkConnected();
     DataSourceOptions.checkOptions(original);
+    session.revertUnsubmittedWrite(call, initial.log(), operation.requestId);
     request = ShadowingViews.replaceFrames(original, initial.log());
     settings = session.replaySettings(initial.log());
     recorder = new FrameRecorder(session, call);

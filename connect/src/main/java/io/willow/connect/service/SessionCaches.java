@@ -95,7 +95,7 @@ record SessionCaches(ConnectSession session, ClientCall call, String requestId) 
    * Runs {@code submission}, the job of {@code write}. Its effect on the caches is replicated
    * first, because the job commits even if this coordinator dies.
    */
-  void followWrite(SessionLog log, Plan write, Runnable submission) {
+  void followWrite(String runId, SessionLog log, Plan write, Runnable submission) {
     if (log.getCachedViews().entries().isEmpty()) {
       submission.run();
       return;
@@ -103,7 +103,7 @@ record SessionCaches(ConnectSession session, ClientCall call, String requestId) 
     Statement statement = session.replayLog(log).translatePlan(write);
     Consumer<SessionReplay> effect =
         replay -> session.createCacheTracker(replay).followJob(statement);
-    ConnectSession.CacheChange change = session.changeCaches(call, effect);
+    ConnectSession.CacheChange change = session.changeCaches(call, effect, runId);
     try {
       submission.run();
     } catch (RuntimeException failure) {

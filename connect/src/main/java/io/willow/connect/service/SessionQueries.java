@@ -126,7 +126,7 @@ record SessionQueries(
 
   private void executeWrite(String runId, Plan write) {
     SessionLog prepared = storeCaches(write).log;
-    caches.followWrite(prepared, write, () -> submitWrite(runId, prepared, write));
+    caches.followWrite(runId, prepared, write, () -> submitWrite(runId, prepared, write));
   }
 
   /** Stores the stale caches that {@code plan} reads, and returns the session with their rows. */

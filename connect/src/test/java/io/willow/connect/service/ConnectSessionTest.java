@@ -1,5 +1,6 @@
 package io.willow.connect.service;
 
+import io.willow.sql.session.CachedViews;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,7 +33,7 @@ class ConnectSessionTest {
                 switch (method.getName()) {
                   case "getDefaultSettings" -> Map.of();
                   case "readSession" -> stored;
-                  case "storesCaches" -> false;
+                  case "storesCaches", "isWriteSubmitted" -> false;
                   case "findNameKind" -> CacheScope.NameKind.TABLE;
                   case "trySaveSession" -> trySave((long) arguments[1], (String) arguments[2]);
                   default -> throw new UnsupportedOperationException(method.getName());
@@ -107,6 +108,23 @@ class ConnectSessionTest {
     assertThat(queries.log().getCachedViews().entries())
         .singleElement()
         .matches(entry -> !entry.isStored());
+  }
+
+  @Test
+  void repeatedWriteFindsTheCachesThatItsFirstCopyFound() {
+    Relation frame = SessionQueries.createSql("SELECT * FROM target");
+    paused.cacheFrame(createCall(), frame, ConnectSession.DEFAULT_STORAGE_LEVEL);
+    ConnectSession.CacheChange change =
+        paused.changeCaches(
+            createCall(),
+            replay -> replay.getSession().addCacheChange(CachedViews.ChangeKind.WRITE, "target"),
+            "write");
+
+    current.revertUnsubmittedWrite(createCall(), current.readLog(createCall()), "write");
+
+    assertThat(current.readLog(createCall()).getCachedViews())
+        .isEqualTo(change.before())
+        .isNotEqualTo(change.after());
   }
 
   @Test

@@ -1,5 +1,10 @@
 package io.willow.tests.connect;
 
+import io.willow.api.RunRequest.JobSource;
+import io.willow.api.RunRequest;
+import java.util.Map;
+import java.util.List;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.tests.TestCluster;
@@ -63,6 +68,30 @@ class SparkConnectTest {
   @ExpectedToFail("A session records the listings of small directories only")
   void readerKeepsItsListingOfManyFiles() throws IOException {
     runActionTest("KnownIssueTest.check_listing_of_many_files");
+  }
+
+  @Test
+  void writeReadsTheFilesOfAnEarlierJob() throws IOException {
+    Path directory = cluster.getFilesDirectory().resolve("ordered");
+    cluster.runCommand(
+        "sql", "CREATE TABLE ordered USING parquet LOCATION '" + directory + "' AS SELECT 1 AS id");
+    String slowInsert =
+        "INSERT INTO ordered SELECT max(hash(a.id, b.id)) FROM range(30000) a, range(30000) b";
+    cluster
+        .getClient()
+        .submitRun(
+            new RunRequest("ordered", List.of(new JobSource("slow", slowInsert)), 0, 0, Map.of()));
+
+    String program =
+        """
+        import sys
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        spark.read.parquet(sys.argv[1]).write.saveAsTable("ordered_copy")
+        print(spark.table("ordered_copy").count())
+        """;
+
+    assertThat(client.runProcess(client.createProcess("-c", program, directory))).isEqualTo("2\n");
   }
 
   private static void runActionTest(String name) throws IOException {

@@ -1,5 +1,6 @@
 package io.willow.coordinator.planning;
 
+import io.willow.plan.file.TableOptions;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
@@ -540,7 +541,19 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   @Override
   public final String findFiles(TableSpec files) {
     authorizer.checkReadPath(requireNonNull(files.location()), files.properties());
-    return loadFiles(files);
+    return loadFiles(removeListingIfWritten(files));
+  }
+
+  /** A job that writes what it reads must see all of it, or an overwrite loses the newer files. */
+  private TableSpec removeListingIfWritten(TableSpec files) {
+    if (!files.properties().containsKey(TableOptions.LISTING)
+        || !new LocationLock("", catalogs.resolveLocation(requireNonNull(files.location())), false).isWrittenBy(request.job().spec().locks().locations())) {
+      return files;
+    }
+    Map<String, String> options = new TreeMap<>(files.properties());
+    options.remove(TableOptions.LISTING);
+    return new TableSpec(
+        files.schema(), files.partitionFields(), files.format(), files.location(), options, false);
   }
 
   /** Like {@link #findFiles}, for a location that the user's privileges are known to cover. */

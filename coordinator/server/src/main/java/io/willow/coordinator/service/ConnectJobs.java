@@ -1,5 +1,6 @@
 package io.willow.coordinator.service;
 
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.api.ApiException;
 import io.willow.api.QueryRequest;
 import io.willow.columnar.Schema;
@@ -118,6 +119,13 @@ record ConnectJobs(
   public boolean isView(String name) {
     return access.callOnLoop(() -> state.getCatalog().findTable(name)) instanceof TableVersion table
         && table.definition() instanceof TableDefinition.View;
+  }
+
+  @Override
+  public boolean hasUnfinishedWriter(String location) {
+    LocationLock read = new LocationLock("", checks.catalogs().resolveLocation(location), false);
+    return access.callOnLoop(state.getJobs()::listUnfinishedJobs).stream()
+        .anyMatch(job -> read.isWrittenBy(job.spec().locks().locations()));
   }
 
   @Override

@@ -106,6 +106,11 @@ public record LocationLock(String name, String location, boolean isWrite) {
         && overlap.otherRows().mayOverlap(rows);
   }
 
+  /** Returns whether one of {@code locks} writes files at this location. */
+  public boolean isWrittenBy(List<LocationLock> locks) {
+    return locks.stream().anyMatch(lock -> lock.isWrite && findOverlap(lock) != null);
+  }
+
   /** Returns false only if no file can be at or below both locations. */
   public static boolean mayOverlap(String left, String right) {
     String[] leftSegments = left.split("/", -1);

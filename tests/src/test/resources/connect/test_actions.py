@@ -113,6 +113,13 @@ class ActionTest(SessionTest):
             frame.unpersist()
             self.assertCountEqual(keyed.collect(), rows)
 
+    def test_result_of_sql_keeps_its_random_values(self) -> None:
+        text = "SELECT uuid(), rand() AS value FROM range(5)"
+        keyed = self.spark.sql(text)
+        self.assertEqual(keyed.columns, ["uuid()", "value"])
+        self.assertCountEqual(keyed.collect(), self.write_rows(keyed))
+        self.assertEqual(keyed.intersect(self.spark.sql(text)).count(), 0)
+
     def test_pivot_keeps_its_columns(self) -> None:
         self.people.write.saveAsTable(self.table)
         pivot = self.spark.table(self.table).groupBy().pivot("team").count()

@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import io.willow.columnar.Hashing;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.FragmentParser;
+import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.SessionSettings;
 import io.willow.sql.syntax.ExpressionNode;
@@ -60,7 +61,6 @@ public final class PlanIndex {
   private final Map<Long, Relation> subqueriesByPlanId = new HashMap<>();
   private final Set<Long> referencedPlanIds = new HashSet<>();
   private final @Nullable Long sessionSeed;
-  private final boolean isView;
   private int position;
   private int subqueryDepth;
 
@@ -70,19 +70,12 @@ public final class PlanIndex {
   /**
    * The indexes of one statement and its views must not overlap in their positions.
    *
-   * <p>Spark fixes the random seeds of a DataFrame's expressions once, and those of {@code
-   * spark.sql} when its result becomes a view. Here they derive from {@code sessionSeed} and the
-   * DataFrame's plan id.
+   * <p>Spark fixes the random seeds of a DataFrame's expressions and SQL text once. Here they
+   * derive from {@code sessionSeed} and the DataFrame's plan id.
    */
-  PlanIndex(
-      Session session,
-      CachedFrames frames,
-      int firstPosition,
-      @Nullable Long sessionSeed,
-      boolean isView) {
+  PlanIndex(Session session, CachedFrames frames, int firstPosition, @Nullable Long sessionSeed) {
     this.frames = frames;
     this.sessionSeed = sessionSeed;
-    this.isView = isView;
     this.session = session;
     settings = session.getSettings();
     position = firstPosition;
@@ -94,11 +87,11 @@ public final class PlanIndex {
 
   /** Returns the query that binds {@code relation}, after adding it to this index. */
   QueryNode createQuery(Relation relation) {
-    return createQuery(relation, /* isCollected= */ false);
+    return createQuery(relation, /* keepsOrder= */ false);
   }
 
-  /** If {@code isCollected}, local rows and ranges keep their order, which costs a sort. */
-  QueryNode createQuery(Relation relation, boolean isCollected) {
+  /** If {@code keepsOrder}, local rows and ranges keep their order, which costs a sort. */
+  QueryNode createQuery(Relation relation, boolean keepsOrder) {
     int sourceCount = sources.size();
     int start = position++;
     addMessage(relation);
@@ -109,7 +102,7 @@ public final class PlanIndex {
           var outputs =
               new RelationTranslator(new FrameBinder(binder, this, null))
                   .translateOutputs(relation);
-          return isCollected ? binder.keepInputOrder(outputs) : outputs;
+          return keepsOrder ? binder.keepInputOrder(outputs) : outputs;
         });
   }
 
@@ -188,10 +181,7 @@ public final class PlanIndex {
     int sourceIndex = sources.size();
     Long outerSeed = fragmentSeed;
     if (message instanceof Relation relation) {
-      fragmentSeed =
-          sessionSeed == null || !relation.getCommon().hasPlanId() || (isSql(relation) && !isView)
-              ? null
-              : Hashing.hashLong(sessionSeed + relation.getCommon().getPlanId());
+      fragmentSeed = deriveSeed(relation);
     }
     switch (message) {
       case Expression.Literal _ -> {}
@@ -252,6 +242,12 @@ public final class PlanIndex {
       }
       sourceRanges.put(relation, new SourceRange(sourceIndex, sources.size(), subqueryDepth));
     }
+  }
+
+  private @Nullable Long deriveSeed(Relation relation) {
+    return sessionSeed == null || !relation.getCommon().hasPlanId()
+        ? null
+        : Hashing.hashLong(sessionSeed + relation.getCommon().getPlanId());
   }
 
   /** A job needs the persistent functions that it calls in its snapshot, as it does tables. */
@@ -320,6 +316,12 @@ public final class PlanIndex {
         beginsStatement
             ? parser.beginStatement(sql.getQuery())
             : parser.parseStatement(sql.getQuery());
+    // Any other statement runs only once, and a random value without a seed needs no shuffle.
+    if (beginsStatement
+        && statement instanceof Statement.Select query
+        && ParsedQuery.callsRand(query.query())) {
+      statement = parser.withRandomSeed(deriveSeed(relation)).beginStatement(sql.getQuery());
+    }
     if (!relation.hasWithRelations()) {
       return statement;
     }
@@ -330,7 +332,7 @@ public final class PlanIndex {
     List<CommonTable> tables = new ArrayList<>();
     for (Relation reference : relation.getWithRelations().getReferencesList()) {
       // The query is a source of the WITH, which also hides its name.
-      PlanIndex own = new PlanIndex(session, frames, position, sessionSeed, isView);
+      PlanIndex own = new PlanIndex(session, frames, position, sessionSeed);
       tables.add(
           new CommonTable(
               reference.getSubqueryAlias().getAlias().toLowerCase(Locale.ROOT),

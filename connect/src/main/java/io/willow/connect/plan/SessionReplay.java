@@ -128,7 +128,7 @@ public final class SessionReplay {
   private PlanIndex beginPlan(Plan plan) {
     Command command = plan.getCommand();
     session.beginStatement(new SourceText("", Writes.hasSinglePartition(command)));
-    return new PlanIndex(session, frames, position, randomSeed, command.hasCreateDataframeView());
+    return new PlanIndex(session, frames, position, randomSeed);
   }
 
   /** Begins the statement of a job. No entry may be applied afterwards. */
@@ -157,7 +157,7 @@ public final class SessionReplay {
       return translateCatalogCall(root.getCatalog(), index);
     }
     if (!PlanIndex.isSql(root)) {
-      return new Statement.Select(index.createQuery(root, /* isCollected= */ true));
+      return new Statement.Select(index.createQuery(root, /* keepsOrder= */ true));
     }
     Statement statement = index.parseSql(root, /* beginsStatement= */ true);
     if (statement instanceof Statement.Select && frames.mayBeCached(root)) {

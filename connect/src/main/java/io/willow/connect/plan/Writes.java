@@ -80,7 +80,7 @@ record Writes(PlanIndex index, TableScope scope) {
 
   /** A single file has local rows and ranges in their order. */
   private QueryNode createInput(Relation input) {
-    return index.createQuery(input, hasSinglePartition(input));
+    return index.createQuery(input, /* keepsOrder= */ hasSinglePartition(input));
   }
 
   Statement translateCommand(Command command) {

@@ -1,10 +1,8 @@
 package io.willow.connect.service;
 
-import org.jspecify.annotations.Nullable;
-import io.willow.spi.TableSpec;
-import java.io.UncheckedIOException;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.Message;
 import io.willow.connect.plan.Annotation;
 import io.willow.connect.plan.Messages;
@@ -12,17 +10,19 @@ import io.willow.connect.plan.PlanIndex;
 import io.willow.connect.plan.SessionLog;
 import io.willow.connect.plan.SessionRecords;
 import io.willow.connect.plan.Sources;
+import io.willow.spi.TableSpec;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.session.SessionSettings;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.spark.connect.proto.Plan;
 import org.apache.spark.connect.proto.Relation;
+import org.jspecify.annotations.Nullable;
 
 /** Records in the session what makes a DataFrame's later actions agree with its first. */
 record FrameRecorder(ConnectSession session, ClientCall call) {

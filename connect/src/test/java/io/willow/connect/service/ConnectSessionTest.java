@@ -1,12 +1,12 @@
 package io.willow.connect.service;
 
-import io.willow.sql.session.CachedViews;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.connect.plan.Checkpoint;
 import io.willow.sql.script.CacheScope;
 import io.willow.sql.session.CacheOwner;
+import io.willow.sql.session.CachedViews;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;

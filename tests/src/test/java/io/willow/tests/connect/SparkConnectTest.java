@@ -1,14 +1,14 @@
 package io.willow.tests.connect;
 
-import io.willow.api.RunRequest.JobSource;
-import io.willow.api.RunRequest;
-import java.util.Map;
-import java.util.List;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.api.RunRequest;
+import io.willow.api.RunRequest.JobSource;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

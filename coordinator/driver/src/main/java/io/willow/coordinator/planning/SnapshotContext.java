@@ -1,6 +1,5 @@
 package io.willow.coordinator.planning;
 
-import io.willow.plan.file.TableOptions;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
@@ -31,6 +30,7 @@ import io.willow.function.ClassInspector;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.file.ColumnProfile;
 import io.willow.plan.file.ScanSplit;
+import io.willow.plan.file.TableOptions;
 import io.willow.plan.file.TableTarget;
 import io.willow.plan.function.FunctionDescription;
 import io.willow.plan.function.PinnedJar;
@@ -547,7 +547,8 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   /** A job that writes what it reads must see all of it, or an overwrite loses the newer files. */
   private TableSpec removeListingIfWritten(TableSpec files) {
     if (!files.properties().containsKey(TableOptions.LISTING)
-        || !new LocationLock("", catalogs.resolveLocation(requireNonNull(files.location())), false).isWrittenBy(request.job().spec().locks().locations())) {
+        || !new LocationLock("", catalogs.resolveLocation(requireNonNull(files.location())), false)
+            .isWrittenBy(request.job().spec().locks().locations())) {
       return files;
     }
     Map<String, String> options = new TreeMap<>(files.properties());

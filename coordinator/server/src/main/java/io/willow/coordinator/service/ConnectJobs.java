@@ -1,11 +1,11 @@
 package io.willow.coordinator.service;
 
-import io.willow.coordinator.dependency.LocationLock;
 import io.willow.api.ApiException;
 import io.willow.api.QueryRequest;
 import io.willow.columnar.Schema;
 import io.willow.connect.plan.ConnectFormat;
 import io.willow.connect.service.ConnectBackend;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.leader.CacheExpiry;
 import io.willow.coordinator.planning.EncodedStatements;
 import io.willow.coordinator.request.Caller;

@@ -9,3 +9,4 @@ Found on real processes by a model that did not write the code.
 - **Rejected:** Waiting for the rack without a limit, since the loss of one of two racks would stop every job. A file that is committed while only one rack is up is therefore in one, and the status counts it.
 - **Test:** `RackSimulationTest.leaderThatAloneReachesOneRackCommitsNothingThere`.
 - **Cost:** Commits pause once for 15 s when the second-to-last rack fails. While one rack is up, each coordinator logs a report every 2 s.
+- **Failed first:** The report counted every reachable rack, so a third rack without disk space hid the partition. The report and the commit now use one predicate.

@@ -7,3 +7,5 @@ Found on real processes by a model that did not write the code.
 - **Fix:** The leader announces itself to each former member once a second. A copy waits 3 s before its first commit.
 - **Test:** `RaftNodeTest.directoryOfASingleMemberStopsAlthoughThatMemberWasRemoved`.
 - **Cost:** One connection attempt a second to each former address. The handshake does not reveal the token.
+- **A second case:** A copy from the time when the later leader was still joining listed it, and so ignored its calls. A leader's request from a joining member now proves the rollback too. Its other requests do not: it can
+  have a configuration that the only voter lost in a crash. `RaftNodeTest.onlyVoterStopsForAnUnknownVoterOrAJoiningLeaderButNotForARemovedMember`.

@@ -301,6 +301,7 @@ public final class CoordinatorNode implements AutoCloseable {
             .map(CoordinatorMember::id)
             .filter(id -> !voterIds.contains(id))
             .toList(),
+        known.listMembers(Phase.JOINING).stream().map(CoordinatorMember::id).toList(),
         config.dataDirectory().resolve("raft"),
         Math.toIntExact(config.getLong("coordinator.snapshot-interval", DEFAULT_SNAPSHOT_INTERVAL)),
         voterIds.contains(config.nodeId())

@@ -92,7 +92,12 @@ class BackupLocationTest {
       Files.move(location, directory.resolve("unmounted"));
       Files.createDirectory(location);
 
-      assertRefused(cluster.tryCommand("cluster", "backup", location), "Mount that file system");
+      // More than the cluster lists.
+      for (int count = 0; count < 33; count++) {
+        assertThat(
+                runFailingOperation(cluster, BackupRequest.ofBackup(location.toString(), 0, false)))
+            .contains("Mount that file system");
+      }
       assertThat(location).isEmptyDirectory();
       Files.createFile(location.resolve("willow-backups"));
       assertThat(cluster.runCommand("cluster", "backup", location)).contains("Backup 1 ");

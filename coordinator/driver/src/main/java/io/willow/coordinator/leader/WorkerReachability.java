@@ -98,7 +98,7 @@ public final class WorkerReachability {
    * If that rack is down, all coordinators report alike.
    */
   private int discountSingleRack(int workerCount) {
-    return workers.getPlacementPolicy().reachesOneOfSeveralRacks()
+    return workers.getPlacementPolicy().lacksSecondRack()
         ? Math.ceilDiv(workerCount, 2)
         : workerCount;
   }

@@ -160,11 +160,8 @@ public final class PlacementPolicy {
             == 2;
   }
 
-  public boolean reachesOneOfSeveralRacks() {
-    return members.hasSeveralRacks() && topology.get().getRacks().size() == 1;
-  }
-
-  private boolean lacksSecondRack() {
+  /** Returns whether the workers are in several racks, but at most one can take a copy now. */
+  public boolean lacksSecondRack() {
     return members.hasSeveralRacks() && !canSpanRacks();
   }
 

@@ -55,12 +55,14 @@ public final class RaftNode implements AutoCloseable {
    * @param memberIds the voters as last known outside the log, which takes precedence. A node that
    *     is not among them waits until {@link #changeVoters} adds it
    * @param otherIds the coordinators that are being added or removed, or have been removed
+   * @param joiningIds those of {@code otherIds} that are being added
    * @param snapshotInterval the most log entries between snapshots
    */
   public record Options(
       String nodeId,
       List<String> memberIds,
       List<String> otherIds,
+      List<String> joiningIds,
       Path directory,
       int snapshotInterval,
       StartMode startMode) {
@@ -71,11 +73,12 @@ public final class RaftNode implements AutoCloseable {
         Path directory,
         int snapshotInterval,
         StartMode startMode) {
-      this(nodeId, memberIds, List.of(), directory, snapshotInterval, startMode);
+      this(nodeId, memberIds, List.of(), List.of(), directory, snapshotInterval, startMode);
     }
 
     Options withStartMode(StartMode newStartMode) {
-      return new Options(nodeId, memberIds, otherIds, directory, snapshotInterval, newStartMode);
+      return new Options(
+          nodeId, memberIds, otherIds, joiningIds, directory, snapshotInterval, newStartMode);
     }
 
     boolean isOnlyMember() {

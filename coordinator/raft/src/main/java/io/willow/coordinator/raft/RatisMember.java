@@ -511,7 +511,8 @@ final class RatisMember implements AutoCloseable {
     return switch (request.kind()) {
       case REQUEST_VOTE -> {
         RequestVoteRequestProto vote = RequestVoteRequestProto.parseFrom(payload);
-        checkCallingVoter(vote.getServerRequest().getRequestorId().toStringUtf8());
+        checkCallingVoter(
+            vote.getServerRequest().getRequestorId().toStringUtf8(), /* isLeader= */ false);
         guard.checkVote(
             vote.getCandidateTerm(),
             TermIndex.valueOf(vote.getCandidateLastEntry()),
@@ -522,7 +523,8 @@ final class RatisMember implements AutoCloseable {
       }
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto append = AppendEntriesRequestProto.parseFrom(payload);
-        checkCallingVoter(append.getServerRequest().getRequestorId().toStringUtf8());
+        checkCallingVoter(
+            append.getServerRequest().getRequestorId().toStringUtf8(), /* isLeader= */ true);
         recordAnnouncedPeers(append.getCommitInfosList().stream().map(CommitInfoProto::getServer));
         guard.checkLeader(append.getLeaderTerm());
         yield append.getEntriesCount() == 0
@@ -533,7 +535,8 @@ final class RatisMember implements AutoCloseable {
         SnapshotTransfer transfer = SnapshotTransfer.decode(payload);
         InstallSnapshotRequestProto install =
             InstallSnapshotRequestProto.parseFrom(transfer.request());
-        checkCallingVoter(install.getServerRequest().getRequestorId().toStringUtf8());
+        checkCallingVoter(
+            install.getServerRequest().getRequestorId().toStringUtf8(), /* isLeader= */ true);
         LogEntryProto configuration = install.getLastRaftConfigurationLogEntryProto();
         recordAnnouncedPeers(configuration.getConfigurationEntry().getPeersList().stream());
         guard.checkLeader(install.getLeaderTerm());
@@ -560,7 +563,7 @@ final class RatisMember implements AutoCloseable {
         yield new StatusExchange.Reply(incarnation, previous, getVoters(), status).encode();
       }
       case ANNOUNCE_VOTER -> {
-        checkCallingVoter(new String(payload, UTF_8));
+        checkCallingVoter(new String(payload, UTF_8), /* isLeader= */ false);
         yield new byte[0];
       }
       case RESERVE_ATTACHMENTS -> attachmentTransfer.handleReservation(payload);
@@ -577,9 +580,9 @@ final class RatisMember implements AutoCloseable {
   }
 
   /** Until the log is loaded, the voters are unknown and the guard refuses the request. */
-  private void checkCallingVoter(String callerId) throws IOException {
+  private void checkCallingVoter(String callerId, boolean isLeader) throws IOException {
     if (division != null) {
-      rollbackDetector.checkCaller(callerId, getVoters());
+      rollbackDetector.checkCaller(callerId, isLeader, getVoters());
       lastContactId = callerId;
     }
   }

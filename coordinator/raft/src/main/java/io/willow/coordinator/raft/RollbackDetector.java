@@ -34,9 +34,11 @@ final class RollbackDetector {
 
   /**
    * Throws if {@code callerId}, a voter according to its own log, proves a rollback. A member that
-   * has missed its removal is among the other ids of the options, and proves nothing.
+   * has missed its removal is among the other ids of the options, and proves nothing. One that is
+   * being added can have a configuration that this node did not store before a crash, but it cannot
+   * lead without this node.
    */
-  void checkCaller(String callerId, Voters ownVoters) throws IOException {
+  void checkCaller(String callerId, boolean isLeader, Voters ownVoters) throws IOException {
     Set<String> voterIds = ownVoters.getAllIds();
     if (voterIds.size() > 1 || voterIds.contains(callerId)) {
       return;
@@ -44,7 +46,8 @@ final class RollbackDetector {
     RaftNode.Options options = currentOptions.get();
     if (voterIds.contains(options.nodeId())
         && options.isOnlyMember()
-        && !options.otherIds().contains(callerId)) {
+        && (!options.otherIds().contains(callerId)
+            || (isLeader && options.joiningIds().contains(callerId)))) {
       reason =
           "The directory of %s is from before %s was added to the cluster, so it must not run as the only coordinator. Copy the files 'coordinators' and 'coordinator-urls' from the host of %s, and start it again. To return the cluster to this directory instead, first stop all other coordinators"
               .formatted(options.nodeId(), callerId, callerId);

@@ -444,17 +444,26 @@ class RaftNodeTest {
   }
 
   @Test
-  void memberThatMissedItsRemovalDoesNotStopTheOnlyVoter() {
+  void onlyVoterStopsForAnUnknownVoterOrAJoiningLeaderButNotForARemovedMember() {
     RollbackDetector detector =
         new RollbackDetector(
             () ->
                 new RaftNode.Options(
-                    "a", List.of("a"), List.of("b"), directory, 8, RaftNode.StartMode.REJOIN));
+                    "a",
+                    List.of("a"),
+                    List.of("b", "c"),
+                    List.of("c"),
+                    directory,
+                    8,
+                    RaftNode.StartMode.REJOIN));
     Voters voters = new Voters(Set.of("a"), Set.of());
 
-    assertThat(catchThrowable(() -> detector.checkCaller("b", voters))).isNull();
+    assertThat(catchThrowable(() -> detector.checkCaller("b", true, voters))).isNull();
+    assertThat(catchThrowable(() -> detector.checkCaller("c", false, voters))).isNull();
     assertThat(detector.mayAppend()).isTrue();
-    assertThat(catchThrowable(() -> detector.checkCaller("c", voters)))
+    assertThat(catchThrowable(() -> detector.checkCaller("d", false, voters)))
+        .hasMessageContaining("before d was added");
+    assertThat(catchThrowable(() -> detector.checkCaller("c", true, voters)))
         .hasMessageContaining("before c was added");
     assertThat(detector.mayAppend()).isFalse();
   }
@@ -1605,6 +1614,7 @@ class RaftNodeTest {
                 id,
                 listedIds,
                 removedIds,
+                List.of(),
                 directory.resolve(diskName),
                 8,
                 startedIds.add(id) ? RaftNode.StartMode.BOOTSTRAP : restartMode),

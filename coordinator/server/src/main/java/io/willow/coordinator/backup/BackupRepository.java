@@ -76,10 +76,13 @@ final class BackupRepository {
   /** Call for a location that has had backups. A mount point would look like a new location. */
   void checkMounted() throws IOException {
     if (!FileStores.isRemote(location) && files.findEntry(getOwnerLocation()) == null) {
-      throw new BackupException(
-          "This cluster has backed up to %s, but its leader's host lacks the file %s there. Mount that file system or, to start a new series of backups, create that file empty"
-              .formatted(location, OWNER_FILE));
+      throw new BackupException(describeMissingMount());
     }
+  }
+
+  String describeMissingMount() {
+    return "This cluster has backed up to %s, but its leader's host lacks the file %s there. Mount that file system or, to start a new series of backups, create that file empty"
+        .formatted(location, OWNER_FILE);
   }
 
   /** Makes an empty directory the cluster's, and throws unless the location then belongs to it. */

@@ -60,13 +60,15 @@ final class BackupWriter {
     this.owner = owner;
     ClusterState state = attempt.getEnvironment().state();
     snapshotAtMillis = state.getLastEntryMillis();
+    // A refusal counts too, since refusals displace the last success from the listed operations.
     hasUsedLocation =
         state.getBackups().listOperations().stream()
+            .filter(operation -> operation.request().kind() == BackupRequest.Kind.BACKUP)
+            .filter(operation -> operation.request().location().equals(repository.getLocation()))
             .anyMatch(
                 operation ->
                     operation.state() == BackupOperation.State.SUCCEEDED
-                        && operation.request().kind() == BackupRequest.Kind.BACKUP
-                        && operation.request().location().equals(repository.getLocation()));
+                        || repository.describeMissingMount().equals(operation.error()));
     long lastKeptJobId = SnapshotInputs.findLastKeptJobId(state);
     Set<Long> heldIds = new HashSet<>();
     List<Long> writerIds = new ArrayList<>();

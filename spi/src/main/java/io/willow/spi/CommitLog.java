@@ -93,6 +93,18 @@ public interface CommitLog {
     return Set.of();
   }
 
+  /**
+   * The cluster's backups.
+   *
+   * @param locations those of the recent backups, each of which lists the metadata files it needs
+   * @param runningRecords the entries in a running backup, which may not have listed them yet
+   */
+  record Backups(List<String> locations, List<TableRecord> runningRecords) {}
+
+  default Backups describeBackups() {
+    return new Backups(List.of(), List.of());
+  }
+
   /** Returns the entries that the other running jobs have pinned. */
   default List<TableRecord> listPinnedRecords() {
     return List.of();

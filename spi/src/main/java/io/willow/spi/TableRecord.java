@@ -41,6 +41,9 @@ public record TableRecord(
    */
   public static final String HAS_ALL_DIRECTORIES = "all_directories_of";
 
+  /** The property with the file that describes this version, for a format that has one. */
+  public static final String METADATA_LOCATION = "metadata_location";
+
   /** The property that changes whenever the table may lose rows or columns. */
   public static final String CONTENT_ID = "content_id";
 

@@ -3,6 +3,8 @@ package io.willow.filesystem;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
@@ -19,7 +21,36 @@ public final class BackupLocations {
   private static final Pattern SUBDIRECTORY =
       Pattern.compile("(?s)(.*)/(blocks|catalogs|manifests)(/\\d+(/temporary)?)?/*");
 
+  /**
+   * The file in a backup's catalog directory that has one line for each metadata file that its
+   * tables need outside the backup. Jobs delete neither those nor the files that they name.
+   */
+  public static final String METADATA_FILES = "metadata-files";
+
   private BackupLocations() {}
+
+  /** Returns the lines of {@link #METADATA_FILES} of all backups at {@code location}. */
+  public static List<String> listMetadataFiles(FileStore store, String location)
+      throws IOException {
+    try {
+      if (store.findEntry(location + "/" + MARKER) == null) {
+        return List.of();
+      }
+    } catch (WillowException e) {
+      // A backup to such a location has failed, or the location is no longer in use.
+      if (e.code() == ErrorCode.PERMISSION_DENIED) {
+        return List.of();
+      }
+      throw e;
+    }
+    return ConcurrentIo.map(
+            store.listDirectory(location + "/catalogs").filter(FileEntry::isDirectory),
+            backup ->
+                Optional.ofNullable(store.findContent(backup.location() + "/" + METADATA_FILES)))
+        .flatMap(Optional::stream)
+        .flatMap(content -> new String(content, StandardCharsets.UTF_8).lines())
+        .toList();
+  }
 
   /** Returns {@code deletedFiles}, as a stream that throws at a file that belongs to backups. */
   public static Stream<FileEntry> rejectBackupFiles(

@@ -27,6 +27,35 @@ class RestoreBesideOriginalTest {
   @TempDir Path directory;
 
   @Test
+  void originalKeepsTheIcebergFilesOfABackupUntilThatExpires() throws IOException {
+    String location = directory.resolve("backups").toString();
+    Path lake = directory.resolve("lake");
+    String[] options = {"--workers=1", "--allow-path=" + directory};
+    try (TestCluster original = startCluster(options);
+        TestCluster restored = startCluster(options)) {
+      original.queryRows(
+          """
+          CREATE TABLE ice USING iceberg LOCATION '%s' TBLPROPERTIES (
+            'write.metadata.delete-after-commit.enabled' = 'true',
+            'write.metadata.previous-versions-max' = '1') AS SELECT 1 AS id"""
+              .formatted(lake));
+      runOperation(original, BackupRequest.ofBackup(location, 0, false));
+      List<Path> files = BackupTest.listBackupFiles(lake);
+      for (Path file : files) {
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+      }
+      original.queryRows(
+          "INSERT OVERWRITE ice VALUES (2);".repeat(3) + EXPIRY + ";" + ORPHAN_REMOVAL);
+
+      restored.runCommand("cluster", "restore", location);
+      assertThat(restored.queryRows("TABLE ice")).containsExactly(List.of("1"));
+      runOperation(original, BackupRequest.ofBackup(location, 1, false));
+      original.queryRows(ORPHAN_REMOVAL);
+      assertThat(files).noneMatch(Files::exists);
+    }
+  }
+
+  @Test
   void restoredClusterDeletesNoIcebergFileUntilItIsConfirmed() throws IOException {
     String location = directory.resolve("backups").toString();
     Path lake = directory.resolve("lake");

@@ -50,6 +50,11 @@ abstract class ForwardingCommitLog implements CommitLog {
   }
 
   @Override
+  public Backups describeBackups() {
+    return delegate.describeBackups();
+  }
+
+  @Override
   public List<TableRecord> listPinnedRecords() {
     return delegate.listPinnedRecords();
   }

@@ -40,9 +40,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes files that no snapshot of a table, or of its {@link OtherTables}, references. A reference
- * takes 8 bytes of heap: the hash of the file's name and that of its directory, which all spellings
- * of a path share. A collision only spares a file.
+ * Deletes files that no snapshot of a table, or of its {@link OtherTables} and backups, references.
+ * A reference takes 8 bytes of heap: the hash of the file's name and that of its directory, which
+ * all spellings of a path share. A collision only spares a file.
  */
 record FileCleanup(StoreFileIo io, CommitLog log) {
   private static final Logger LOG = LoggerFactory.getLogger(FileCleanup.class);
@@ -114,8 +114,11 @@ record FileCleanup(StoreFileIo io, CommitLog log) {
               Stream.ofNullable(log.readRecord()))
           .flatMap(records -> records)
           .forEach(record -> record.properties().values().forEach(paths::remove));
+      if (!paths.isEmpty()) {
+        paths.removeAll(BackupReferences.listMetadataFiles(io, log));
+      }
       paths.forEach(io::deleteFile);
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       // After an exception the library would delete the manifests of the successful commit.
       LOG.warn("Cannot delete the old metadata files in {}", committed.location(), e);
     }

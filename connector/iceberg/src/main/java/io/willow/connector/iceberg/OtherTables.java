@@ -49,9 +49,19 @@ final class OtherTables {
             .collect(Collectors.toSet());
   }
 
-  /** Returns the tables whose history includes versions of this one. */
-  Stream<TableMetadata> listRegisteredCopies() {
-    return readVersions(listRecordedVersions());
+  /**
+   * Returns the tables whose history includes versions of this one, and its versions in backups.
+   */
+  Stream<TableMetadata> listRegisteredCopies() throws IOException {
+    List<String> ownDirectories =
+        Stream.concat(Stream.of(root), TableRecord.listDirectories(table.properties()).stream())
+            .map(directory -> resolvePath(directory) + "/")
+            .toList();
+    return readVersions(
+        Stream.concat(
+            listRecordedVersions(),
+            BackupReferences.listMetadataFiles(io, log).stream()
+                .filter(file -> ownDirectories.stream().anyMatch(resolvePath(file)::startsWith))));
   }
 
   /**

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
     implements TableHandle {
-  static final String METADATA_LOCATION = "metadata_location";
+  static final String METADATA_LOCATION = TableRecord.METADATA_LOCATION;
 
   /** The metadata file from which the table was registered. Its owner may still use its files. */
   static final String REGISTERED_LOCATION = "registered_metadata_location";

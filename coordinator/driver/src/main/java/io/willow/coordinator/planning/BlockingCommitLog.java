@@ -79,6 +79,11 @@ record BlockingCommitLog(DriverLog log, Function<String, Set<String>> directoryF
   }
 
   @Override
+  public Backups describeBackups() {
+    return ThreadEventLoop.joinUnwrapped(log.describeBackups());
+  }
+
+  @Override
   public List<TableRecord> listPinnedRecords() {
     return ThreadEventLoop.joinUnwrapped(log.listPinnedRecords());
   }

@@ -313,6 +313,15 @@ final class BackupRepository {
         StateCodec.SNAPSHOT.encode(snapshot, snapshot.getFeatureLevel()));
   }
 
+  /** See {@link BackupLocations#METADATA_FILES}. */
+  void writeMetadataFiles(long backupId, List<String> locations) throws IOException {
+    if (!locations.isEmpty()) {
+      writeFile(
+          getCatalogDirectory(backupId) + "/" + BackupLocations.METADATA_FILES,
+          String.join("\n", locations).getBytes(UTF_8));
+    }
+  }
+
   /** Returns the encoded snapshot, which this release can decode. */
   byte[] readState(long backupId) throws IOException {
     String file = getCatalogDirectory(backupId) + "/state";

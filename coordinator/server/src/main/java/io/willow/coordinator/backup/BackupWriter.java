@@ -17,6 +17,7 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.data.BackupFile;
 import io.willow.rpc.data.BackupReply;
 import io.willow.rpc.data.DataRequest;
+import io.willow.spi.TableRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -117,7 +118,15 @@ final class BackupWriter {
     }
     source.streamPages().forEach(this::writeRecords);
     writePart(0, unfinishedJobs);
-    repository.writeState(backupId, source.createSnapshot());
+    ClusterState.Snapshot snapshot = source.createSnapshot();
+    repository.writeState(backupId, snapshot);
+    repository.writeMetadataFiles(
+        backupId,
+        snapshot.catalog().versions().stream()
+            .flatMap(version -> Stream.ofNullable(version.definition().findRecord()))
+            .flatMap(
+                record -> Stream.ofNullable(record.properties().get(TableRecord.METADATA_LOCATION)))
+            .toList());
     BackupPart.Summary summary =
         new BackupPart.Summary(
             owner.getClusterId(),

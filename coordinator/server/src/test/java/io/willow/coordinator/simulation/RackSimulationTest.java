@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RackSimulationTest {
   private static final Logger CONTROL_PLANE_LOG = Logger.getLogger("io.willow.coordinator");
@@ -101,9 +101,11 @@ class RackSimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {3_000, 30_000})
-  void leaderThatAloneReachesOneRackCommitsNothingThere(long partitionMillis) {
-    SimulatedCluster cluster = SimulatedCluster.createWithRacks(1, 3, 2);
+  @CsvSource({"3000, 3, 2", "30000, 3, 2", "30000, 7, 3"})
+  void leaderThatAloneReachesOneRackCommitsNothingThere(
+      long partitionMillis, int workerCount, int rackCount) {
+    SimulatedCluster cluster = SimulatedCluster.createWithRacks(1, workerCount, rackCount);
+    cluster.racks.listWorkers("rack-2").forEach(worker -> worker.diskBytes = 0);
     cluster.time.runFor(20_000);
     SimulatedCoordinator leader = cluster.consensus.leader;
     for (SimulatedWorker worker : cluster.racks.listWorkers("rack-1")) {

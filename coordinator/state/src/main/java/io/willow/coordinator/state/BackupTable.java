@@ -73,6 +73,11 @@ public final class BackupTable {
         && running.attempt() == attempt;
   }
 
+  /** Returns the table versions of the running backup. */
+  public List<Long> getRetainedVersionIds() {
+    return retainedVersionIds;
+  }
+
   public long getSessionId() {
     return sessionId;
   }

@@ -3,6 +3,7 @@ package io.willow.coordinator.driver.preparation;
 import static io.willow.spi.CommitLog.EXCLUSION_MILLIS;
 import static java.util.Objects.requireNonNull;
 
+import io.willow.api.BackupRequest;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.access.LocationClaim;
 import io.willow.coordinator.dependency.AccessSet;
@@ -148,6 +149,23 @@ public final class DriverLog {
             listRecords(
                 state.getCatalog().listTables().stream()
                     .filter(table -> !table.name().equals(job.spec().target()))));
+  }
+
+  public CompletableFuture<CommitLog.Backups> describeBackups() {
+    return propose(
+        new Command.Barrier(),
+        () ->
+            new CommitLog.Backups(
+                state.getBackups().listOperations().stream()
+                    .filter(operation -> operation.request().kind() == BackupRequest.Kind.BACKUP)
+                    // A mistyped location, which may never answer, has given no backup an id.
+                    .filter(operation -> operation.progress().backupId() != 0)
+                    .map(operation -> operation.request().location())
+                    .distinct()
+                    .toList(),
+                listRecords(
+                    state.getBackups().getRetainedVersionIds().stream()
+                        .map(state.getCatalog()::getVersion))));
   }
 
   public CompletableFuture<List<TableRecord>> listPinnedRecords() {

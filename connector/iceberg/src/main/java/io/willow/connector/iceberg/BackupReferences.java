@@ -1,0 +1,30 @@
+package io.willow.connector.iceberg;
+
+import io.willow.filesystem.BackupLocations;
+import io.willow.spi.CommitLog;
+import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Finds the table versions that a restore of one of the cluster's backups would read. */
+final class BackupReferences {
+  private BackupReferences() {}
+
+  /** Returns none for a table of an outside catalog, whose entry no backup has. */
+  static Set<String> listMetadataFiles(StoreFileIo io, CommitLog log) throws IOException {
+    Set<String> files = new TreeSet<>();
+    if (log.readRecord() == null) {
+      return files;
+    }
+    // A backup that ends after this call has written its list by then.
+    CommitLog.Backups backups = log.describeBackups();
+    backups.runningRecords().stream()
+        .flatMap(record -> Stream.ofNullable(StoredTableHandle.findMetadataLocation(record)))
+        .forEach(files::add);
+    for (String location : backups.locations()) {
+      files.addAll(BackupLocations.listMetadataFiles(io.getStore(), location));
+    }
+    return files;
+  }
+}

@@ -10,7 +10,7 @@ Found by a model that did not write the code (metastore-2, 4, 5, 6, 19, 22; N2, 
 | A job was `cancelled`, and its drop or rename applied later | Any refusal cleared the attempt, even with a request in transit | The intent keeps `metastore.sent` across repetitions. Only an attempt without it is cleared |
 | An `INSERT` reverted Spark's `ADD COLUMNS` | The condition was `willow.job`, which other engines keep | It is `transient_lastDdlTime`. The request waits until that second has passed, so that any later change has another value |
 | An `INSERT` succeeded although Spark had added its partition elsewhere, or emptied it | `ifNotExists` hid that | The job reads its partitions back, and looks for its files in those of another engine |
-| A value outside the metastore's whitelist was retried forever | The reply is a `MetaException`, like an outage | The values are checked before the files' commit |
+| A value outside the metastore's whitelist was retried forever | The reply is a `MetaException`, like an outage | The values are checked before the files' commit. Any other error ends the job after 30 minutes, if lookups succeed |
 | On metastore 3, a delayed alteration undid later commits | It ignores conditions | Such a request is not repeated there, and `PendingRequests` refuses later changes |
 | A delayed drop of a partition hid a later commit | The job ended as unknown, and later jobs went on | `PendingRequests` refuses writes of those partitions |
 | A query saw the new rows of existing partitions without the new partitions | Files and partitions are two steps | Such a commit excludes queries until it has ended |
@@ -32,10 +32,10 @@ Found by a model that did not write the code (metastore-2, 4, 5, 6, 19, 22; N2, 
 ## Open
 
 - A delayed request to add a partition, table or database after a later drop. The drop restores the state in which the metastore accepted it, as [in a REST catalog](late-create-recreates-table.md). Blocking the drop would fail each static overwrite after any lost request, although no row is lost. `Metastore2Test.delayedAdditionRestoresNoDroppedPartition` shows it.
-- A delayed removal of a partition's statistics. `alter_partitions` has no condition and carries the location.
+- A delayed removal of a partition's statistics. `alter_partitions` has no condition and carries the location. `Metastore2Test.delayedRemovalOfStatisticsRestoresNoLocation` shows it.
 - A copy of a request that was already answered. TCP makes none, but a proxy that repeats requests would.
 - Metastore 3 also reverts another engine's change between Willow's lookup and its request.
 
 The manual said that an unanswered `DROP PARTITION` deletes no file. In a managed table the files are deleted first, as the statement asks; the other order would let the dropped rows return after a failure. The manual now says so.
 
-**Test:** `MetastoreReleaseFixture` and its subclasses, and `ReplacedDriverTest`. `MetastoreFaultFixture` now also delivers delayed locks.
+**Test:** `MetastoreReleaseFixture` and its subclasses, and `MetastoreUpdatesTest`. `MetastoreFaultFixture` now also delivers delayed locks.

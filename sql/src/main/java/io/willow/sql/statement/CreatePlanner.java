@@ -190,6 +190,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             (key, value) -> {
               if (key.startsWith(ColumnRules.PROPERTY_PREFIX)
                   || (inheritsOptions
+                      && isFormatOption(source, key)
                       && !UNINHERITED_PROPERTIES.contains(key)
                       && !declaredOptions.contains(TableOptions.getCanonicalName(key)))
                   || (clauses.format().isEmpty()
@@ -219,6 +220,11 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
               .formatted(like.source(), create.spec().schema().names()));
     }
     return create;
+  }
+
+  private static boolean isFormatOption(TableSnapshot.Metadata table, String key) {
+    return !(table.properties().get(TableSpec.OPTION_KEYS) instanceof String keys)
+        || keys.lines().anyMatch(key::equals);
   }
 
   PlannedStatement planCache(Statement.StoreCache store) {

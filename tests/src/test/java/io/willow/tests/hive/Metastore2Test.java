@@ -1,5 +1,6 @@
 package io.willow.tests.hive;
 
+import io.trino.hive.thrift.metastore.Partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.tests.hive.MetastoreProxy.Message;
@@ -75,6 +76,38 @@ class Metastore2Test extends MetastoreReleaseFixture {
     assertFails("SELECT a FROM twice", "both in Willow's own catalog and in");
     execute("DROP TABLE twice");
     assertThat(queryRows("SELECT a FROM twice")).containsExactly("3");
+  }
+
+  @Test
+  @ExpectedToFail("The request has no condition, and carries the location")
+  void delayedRemovalOfStatisticsRestoresNoLocation() {
+    execute("CREATE TABLE analyzed" + PARTITIONED, "INSERT INTO analyzed VALUES (1, 1)");
+    callMetastore(
+        client -> {
+          Partition partition = client.getPartition("default", "analyzed", List.of("1"));
+          partition.putToParameters("spark.sql.statistics.totalSize", "1");
+          client.alterPartition("default", "analyzed", partition);
+          return partition;
+        });
+    CompletableFuture<Message> delayed = delayNext("alter_partitions");
+    execute(
+        "INSERT INTO analyzed VALUES (2, 1)",
+        "ALTER TABLE analyzed DROP PARTITION (p=1)",
+        "ALTER TABLE analyzed ADD PARTITION (p=1) LOCATION '" + directory + "/moved'",
+        "INSERT INTO analyzed PARTITION (p=1) VALUES (3)");
+    proxy.forwardRequest(delayed.resultNow());
+    assertThat(queryRows("SELECT * FROM analyzed")).containsExactly("3|1");
+  }
+
+  @Test
+  void likeCopiesOnlyTheOptionsOfTheFormat() throws IOException {
+    Files.writeString(Files.createDirectory(directory.resolve("copy")).resolve("data"), "1;2\n");
+    execute(
+        "CREATE TABLE original (a INT, b INT) USING csv OPTIONS (sep ';') TBLPROPERTIES ('team'='etl')");
+    alterEntry("original", table -> table.putToParameters("header", "true"));
+    execute("CREATE TABLE copy LIKE original LOCATION '" + directory + "/copy'");
+    assertThat(queryRows("SELECT * FROM copy")).containsExactly("1|2");
+    assertThat(queryRows("SHOW TBLPROPERTIES copy")).doesNotContain("team|etl");
   }
 
   @Test

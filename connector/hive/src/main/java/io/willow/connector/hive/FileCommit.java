@@ -203,6 +203,7 @@ record FileCommit(
       }
       if (!(e.getCause() instanceof MetastoreClient.NoReplyException)) {
         log.setDropSent(false);
+        updates.checkRejectionTime(e);
       }
       throw e;
     }

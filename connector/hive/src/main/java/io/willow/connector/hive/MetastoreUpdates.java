@@ -37,6 +37,11 @@ record MetastoreUpdates(Metastore metastore, CommitLog log) {
   /** A request that is not an alteration of a table. */
   static final String OTHER_REQUEST = "other";
 
+  /** The key of an intent with the time, in epoch seconds, of the first reply with an error. */
+  static final String REJECTED_SINCE = "metastore.rejected-since";
+
+  private static final Duration REJECTION_TIMEOUT = Duration.ofMinutes(30);
+
   /** Precedes the table's former name, its new name and the mark, which spaces separate. */
   private static final String ALTERATION = "alteration";
 
@@ -147,8 +152,30 @@ record MetastoreUpdates(Metastore metastore, CommitLog log) {
       }
       if (!(e.getCause() instanceof MetastoreClient.NoReplyException)) {
         logRequest(former);
+        checkRejectionTime(e);
       }
       throw e;
+    }
+  }
+
+  /**
+   * Turns {@code failure} into a refusal once the metastore has long failed the job's changes while
+   * it answers lookups. It reports a permanent error like an outage of its file system.
+   */
+  void checkRejectionTime(RuntimeException failure) {
+    Map<String, String> intent = new TreeMap<>(log.readIntent());
+    if (failure instanceof WillowException || intent.isEmpty()) {
+      return;
+    }
+    long nowSeconds = Instant.now().getEpochSecond();
+    if (!(intent.putIfAbsent(REJECTED_SINCE, Long.toString(nowSeconds)) instanceof String since)) {
+      log.beginAttempt(HiveConnector.NAME, intent);
+    } else if (nowSeconds - Metastore.parseCount(since) > REJECTION_TIMEOUT.toSeconds()) {
+      throw new WillowException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s. It has done so for %d minutes"
+              .formatted(failure.getMessage(), REJECTION_TIMEOUT.toMinutes()),
+          failure);
     }
   }
 

@@ -13,6 +13,7 @@ Found by a model that did not write the code (metastore-2, 4, 5, 6, 19, 22; N2, 
 | A value outside the metastore's whitelist was retried forever | The reply is a `MetaException`, like an outage | The values are checked before the files' commit. Any other error ends the job after 30 minutes, if lookups succeed |
 | On metastore 3, a delayed alteration undid later commits | It ignores conditions | Such a request is not repeated there, and `PendingRequests` refuses later changes |
 | A delayed drop of a partition hid a later commit | The job ended as unknown, and later jobs went on | `PendingRequests` refuses writes of those partitions |
+| A delayed removal of statistics restored a partition's former location | The request carries the whole partition | The table records that location, and Willow refuses to register the partition with another |
 | A query saw the new rows of existing partitions without the new partitions | Files and partitions are two steps | Such a commit excludes queries until it has ended |
 | A delayed lock blocked an Iceberg table | Nobody could tell that its job had ended | The lock's host names the version that it replaces. The next commit releases the lock of a former version |
 
@@ -32,7 +33,7 @@ Found by a model that did not write the code (metastore-2, 4, 5, 6, 19, 22; N2, 
 ## Open
 
 - A delayed request to add a partition, table or database after a later drop. The drop restores the state in which the metastore accepted it, as [in a REST catalog](late-create-recreates-table.md). Blocking the drop would fail each static overwrite after any lost request, although no row is lost. `Metastore2Test.delayedAdditionRestoresNoDroppedPartition` shows it.
-- A delayed removal of a partition's statistics. `alter_partitions` has no condition and carries the location. `Metastore2Test.delayedRemovalOfStatisticsRestoresNoLocation` shows it.
+- A delayed removal of statistics after another engine has moved the partition, after another table has taken the name, or beyond the 4,000 characters of the record. `alter_partitions` has no condition.
 - A copy of a request that was already answered. TCP makes none, but a proxy that repeats requests would.
 - Metastore 3 also reverts another engine's change between Willow's lookup and its request.
 

@@ -1,11 +1,12 @@
 package io.willow.tests.hive;
 
-import io.trino.hive.thrift.metastore.Partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trino.hive.thrift.metastore.Partition;
 import io.willow.tests.hive.MetastoreProxy.Message;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -79,7 +80,6 @@ class Metastore2Test extends MetastoreReleaseFixture {
   }
 
   @Test
-  @ExpectedToFail("The request has no condition, and carries the location")
   void delayedRemovalOfStatisticsRestoresNoLocation() {
     execute("CREATE TABLE analyzed" + PARTITIONED, "INSERT INTO analyzed VALUES (1, 1)");
     callMetastore(
@@ -90,13 +90,16 @@ class Metastore2Test extends MetastoreReleaseFixture {
           return partition;
         });
     CompletableFuture<Message> delayed = delayNext("alter_partitions");
-    execute(
-        "INSERT INTO analyzed VALUES (2, 1)",
-        "ALTER TABLE analyzed DROP PARTITION (p=1)",
-        "ALTER TABLE analyzed ADD PARTITION (p=1) LOCATION '" + directory + "/moved'",
-        "INSERT INTO analyzed PARTITION (p=1) VALUES (3)");
+    execute("INSERT INTO analyzed VALUES (2, 1)", "ALTER TABLE analyzed DROP PARTITION (p=1)");
+    String move = "ALTER TABLE analyzed ADD PARTITION (p=1) LOCATION '" + directory + "/moved'";
+    assertFails(move, "would move partition p=1");
+    execute("INSERT INTO analyzed VALUES (3, 1)");
     proxy.forwardRequest(delayed.resultNow());
     assertThat(queryRows("SELECT * FROM analyzed")).containsExactly("3|1");
+    execute(
+        "ALTER TABLE analyzed UNSET TBLPROPERTIES ('willow.pending-locations')",
+        "ALTER TABLE analyzed DROP PARTITION (p=1)",
+        move);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.willow.connector.hive;
 import static java.util.Objects.requireNonNull;
 
 import io.trino.hive.thrift.metastore.Database;
+import io.trino.hive.thrift.metastore.Table;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.file.TableTarget;
@@ -13,6 +14,7 @@ import io.willow.spi.JobContext;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +32,9 @@ record EntryCommit(
     implements ExternalTransaction {
   static final String OPERATION = "metastore.operation";
   static final String TABLE = "metastore.table";
+
+  /** The key of an intent with the lines for {@link PendingRequests#addLocations}. */
+  static final String LOCATIONS = "metastore.locations";
 
   /**
    * How a later driver finds out whether the change is complete. The names are stored in the log.
@@ -87,6 +92,14 @@ record EntryCommit(
     TableKey key = TableKey.parseName(requireNonNull(intent.get(TABLE)));
     MetastoreUpdates updates = new MetastoreUpdates(metastore, log);
     updates.checkRepeatable();
+    if (intent.get(LOCATIONS) instanceof String lines
+        && !updates.getSentRequest().equals(MetastoreUpdates.NO_REQUEST)
+        && metastore.findTable(key) instanceof Table current) {
+      Table changed = PendingRequests.addLocations(current, lines);
+      if (!changed.equals(current)) {
+        updates.alterTable(current, changed, "pending " + UUID.randomUUID());
+      }
+    }
     boolean isCommitted =
         switch (Operation.valueOf(requireNonNull(intent.get(OPERATION)))) {
           case MARKED -> Metastore.hasMark(metastore.findTable(key), job.id());

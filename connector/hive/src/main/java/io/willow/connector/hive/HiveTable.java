@@ -304,7 +304,11 @@ final class HiveTable implements TableSnapshot {
 
   private static Map<String, String> listDefiningProperties(TableLayout layout) {
     Map<String, String> properties = layout.listProperties();
-    properties.keySet().removeAll(List.of(TableRecord.LOCATION, FileOwnership.PURGE));
+    properties
+        .keySet()
+        .removeAll(
+            List.of(
+                TableRecord.LOCATION, FileOwnership.PURGE, PendingRequests.LOCATIONS_PARAMETER));
     return properties;
   }
 

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -366,6 +367,7 @@ record HiveWriter(
 
   /** Adding is idempotent, so a later driver simply repeats it. */
   private Transaction beginAdditions(Map<String, String> uris, boolean mustBeNew) {
+    PendingRequests.checkLocations(metastore, layout.table(), uris);
     return new EntryCommit(
         metastore,
         layout.getKey(),
@@ -428,6 +430,7 @@ record HiveWriter(
           changed.forEach(
               partition -> names.add(getPartitions().formatName(partition.getValues())));
           PendingRequests.checkPartitions(current, names);
+          PendingRequests.checkLocations(metastore, current, changes.added());
           getPartitions().checkValues(changes.added().keySet());
           removeStatistics(current, changed, log);
           return new FileCommit.Plan(
@@ -440,20 +443,37 @@ record HiveWriter(
   }
 
   private void removeStatistics(Table current, List<Partition> partitions, CommitLog log) {
-    getPartitions().removeStatistics(partitions, new MetastoreUpdates(metastore, log));
     Table changed = current.deepCopy();
     if (TableStatistics.removeStatistics(changed.getParameters())) {
-      // An attempt of its own, since its request may stay unanswered like any alteration.
       String mark = job.id() + " statistics " + UUID.randomUUID();
-      new EntryCommit(
-              metastore,
-              layout.getKey(),
-              EntryCommit.Operation.REPEATABLE,
-              Map.of(),
-              updates -> updates.alterTable(current, changed, mark))
-          .commit(List.of(), log);
-      log.clearAttempt();
+      runAttempt(Map.of(), updates -> updates.alterTable(current, changed, mark), log);
     }
+    List<Partition> analyzed =
+        partitions.stream()
+            .filter(partition -> TableStatistics.hasTrustedStatistics(partition.getParameters()))
+            .toList();
+    for (List<Partition> batch : Metastore.splitBatches(analyzed)) {
+      String locations =
+          batch.stream()
+              .map(
+                  partition ->
+                      PendingRequests.formatLocation(
+                          getPartitions().formatName(partition.getValues()),
+                          partition.getSd().getLocation()))
+              .collect(Collectors.joining("\n"));
+      runAttempt(
+          Map.of(EntryCommit.LOCATIONS, locations),
+          updates -> getPartitions().removeStatistics(batch, updates),
+          log);
+    }
+  }
+
+  /** A request before the commit needs an attempt of its own, since it may stay unanswered. */
+  private void runAttempt(
+      Map<String, String> details, Consumer<MetastoreUpdates> update, CommitLog log) {
+    new EntryCommit(metastore, layout.getKey(), EntryCommit.Operation.REPEATABLE, details, update)
+        .commit(List.of(), log);
+    log.clearAttempt();
   }
 
   /** Added columns are NULL in the new files. */

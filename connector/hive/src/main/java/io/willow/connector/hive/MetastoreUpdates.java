@@ -179,10 +179,10 @@ record MetastoreUpdates(Metastore metastore, CommitLog log) {
     }
   }
 
-  /** Also confirms that this is still the job's driver. It begins no attempt. */
+  /** Also confirms that this is still the job's driver. */
   private void logRequest(String description) {
     Map<String, String> intent = new TreeMap<>(log.readIntent());
-    if (intent.isEmpty() || description.equals(intent.put(SENT, description))) {
+    if (description.equals(intent.put(SENT, description))) {
       var _ = log.readRecord();
     } else {
       log.beginAttempt(HiveConnector.NAME, intent);

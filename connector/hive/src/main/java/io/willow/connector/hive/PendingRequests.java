@@ -5,8 +5,10 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * A table's record of unanswered requests that nothing can invalidate. They could undo a later
@@ -16,6 +18,13 @@ final class PendingRequests {
   /** Has {@link #WHOLE_TABLE}, or the name of one partition on each line. */
   static final String PARAMETER = "willow.pending-request";
 
+  /**
+   * Has the name and the location of one partition on each line. A delayed removal of its
+   * statistics would restore that location, and harms nothing else.
+   */
+  static final String LOCATIONS_PARAMETER = "willow.pending-locations";
+
+  private static final String LOCATION_SEPARATOR = "\t";
   private static final String WHOLE_TABLE = "table";
 
   /** The length of a parameter's value in the databases of older metastores. */
@@ -54,6 +63,43 @@ final class PendingRequests {
     return changed;
   }
 
+  static String formatLocation(String name, String uri) {
+    return name + LOCATION_SEPARATOR + uri;
+  }
+
+  /** Puts {@code lines} first, and omits those that exceed the length of a parameter. */
+  static Table addLocations(Table table, String lines) {
+    StringBuilder value = new StringBuilder();
+    Stream.concat(
+            lines.lines(), table.getParameters().getOrDefault(LOCATIONS_PARAMETER, "").lines())
+        .distinct()
+        .takeWhile(line -> value.length() + line.length() < MAX_LENGTH)
+        .forEachOrdered(line -> value.append(line).append('\n'));
+    Table changed = table.deepCopy();
+    changed.putToParameters(LOCATIONS_PARAMETER, value.toString());
+    return changed;
+  }
+
+  /** {@code uris} has the locations of the partitions that a job adds, by name. */
+  static void checkLocations(Metastore metastore, Table table, Map<String, String> uris) {
+    for (String line :
+        table.getParameters().getOrDefault(LOCATIONS_PARAMETER, "").lines().toList()) {
+      String[] parts = line.split(LOCATION_SEPARATOR, 2);
+      if (parts.length == 2
+          && uris.get(parts[0]) instanceof String uri
+          && !metastore.isSameLocation(uri, parts[1])) {
+        throw new WillowException(
+            ErrorCode.INVALID_QUERY,
+            "The metastore may still apply an earlier job's unanswered request, which would move partition %s of table %s back to %s. %s"
+                .formatted(
+                    parts[0],
+                    TableKey.fromTable(table),
+                    parts[1],
+                    formatAdvice(table, LOCATIONS_PARAMETER)));
+      }
+    }
+  }
+
   static void checkTable(Table table) {
     checkPartitions(table, List.of());
   }
@@ -78,10 +124,14 @@ final class PendingRequests {
   }
 
   static String formatAdvice(Table table) {
+    return formatAdvice(table, PARAMETER);
+  }
+
+  private static String formatAdvice(Table table, String parameter) {
     return "Restart the metastore, or wait until it has finished its requests. Then run %s %s UNSET TBLPROPERTIES ('%s')"
         .formatted(
             ViewEntries.isView(table) ? "in Spark ALTER VIEW" : "ALTER TABLE",
             TableKey.fromTable(table),
-            PARAMETER);
+            parameter);
   }
 }

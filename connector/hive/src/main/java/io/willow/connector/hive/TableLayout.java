@@ -37,7 +37,7 @@ record TableLayout(
   /** The parameters that are not the user's properties. */
   static final Pattern INTERNAL_PARAMETER =
       Pattern.compile(
-          "spark\\.sql\\..*|willow\\.(?!pending-request$).*|EXTERNAL|TRANSLATED_TO_EXTERNAL|comment|transient_lastDdlTime|last_modified_(by|time)|"
+          "spark\\.sql\\..*|willow\\.(?!pending-).*|EXTERNAL|TRANSLATED_TO_EXTERNAL|comment|transient_lastDdlTime|last_modified_(by|time)|"
               + TableStatistics.HIVE_PARAMETERS);
 
   /** Throws unless Willow reads the table's rows exactly. */

@@ -271,20 +271,14 @@ record TablePartitions(Metastore metastore, Table table) {
         .runUpdate(getKey(), beforeSending, thrift -> thrift.dropPartitionsReq(request));
   }
 
-  /** Hive would answer {@code count(*)} from the row counts of {@code partitions} after a write. */
-  void removeStatistics(List<Partition> partitions, MetastoreUpdates updates) {
-    List<Partition> analyzed =
-        partitions.stream()
-            .filter(partition -> TableStatistics.hasTrustedStatistics(partition.getParameters()))
-            .toList();
-    for (List<Partition> batch : Metastore.splitBatches(analyzed)) {
-      batch.forEach(partition -> TableStatistics.removeStatistics(partition.getParameters()));
-      updates.applyUpdate(
-          getKey(),
-          thrift ->
-              thrift.alterPartitionsWithEnvironmentContext(
-                  table.getDbName(), table.getTableName(), batch, Metastore.createContext()),
-          () -> false);
-    }
+  /** Hive would answer {@code count(*)} from the row counts of {@code analyzed} after a write. */
+  void removeStatistics(List<Partition> analyzed, MetastoreUpdates updates) {
+    analyzed.forEach(partition -> TableStatistics.removeStatistics(partition.getParameters()));
+    updates.applyUpdate(
+        getKey(),
+        thrift ->
+            thrift.alterPartitionsWithEnvironmentContext(
+                table.getDbName(), table.getTableName(), analyzed, Metastore.createContext()),
+        () -> false);
   }
 }

@@ -1,26 +1,23 @@
 package io.willow.connector.hive;
 
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import io.trino.hive.thrift.metastore.MetaException;
-import io.willow.columnar.WillowException;
-import java.io.UncheckedIOException;
-import java.util.HashMap;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AutoClose;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.trino.hive.thrift.metastore.GetTableResult;
+import io.trino.hive.thrift.metastore.MetaException;
 import io.trino.hive.thrift.metastore.Table;
 import io.trino.hive.thrift.metastore.ThriftHiveMetastore;
+import io.willow.columnar.WillowException;
 import io.willow.spi.CommitLog;
 import io.willow.spi.ExternalTransaction;
 import io.willow.spi.JobContext;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -29,6 +26,9 @@ import org.apache.thrift.server.TServer;
 import org.apache.thrift.server.TThreadPoolServer;
 import org.apache.thrift.transport.TServerSocket;
 import org.apache.thrift.transport.TTransportException;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Faults whose timing a cluster cannot reproduce, against a fake metastore with one view. */

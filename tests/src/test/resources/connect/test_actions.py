@@ -120,6 +120,12 @@ class ActionTest(SessionTest):
         self.assertCountEqual(keyed.collect(), self.write_rows(keyed))
         self.assertEqual(keyed.intersect(self.spark.sql(text)).count(), 0)
 
+    def test_time_changes_no_random_value(self) -> None:
+        timed = self.create_files().withColumn("time", F.current_timestamp())
+        for step in ("union", "aggregate", "explode"):
+            keys = STEPS[step](timed).sample(0.5, 1).select(F.expr("uuid()"))
+            self.assertCountEqual(keys.collect(), keys.collect())
+
     def test_pivot_keeps_its_columns(self) -> None:
         self.people.write.saveAsTable(self.table)
         pivot = self.spark.table(self.table).groupBy().pivot("team").count()

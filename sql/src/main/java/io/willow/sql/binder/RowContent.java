@@ -11,8 +11,10 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SourceColumns;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
@@ -29,7 +31,15 @@ final class RowContent {
   private RowContent() {}
 
   static List<ColumnReference> listColumns(Relation relation, ColumnAllocator allocator) {
-    return SourceColumns.listColumns(replaceMarkers(relation));
+    return removeClockColumns(
+        SourceColumns.listColumns(replaceMarkers(relation)), relation, allocator);
+  }
+
+  /** Each job has its own time. */
+  private static List<ColumnReference> removeClockColumns(
+      Collection<ColumnReference> columns, Relation relation, ColumnAllocator allocator) {
+    Set<ColumnReference> clockColumns = ClockColumns.listColumns(relation, allocator);
+    return Lists.filter(columns, column -> !clockColumns.contains(column));
   }
 
   /**
@@ -40,7 +50,15 @@ final class RowContent {
     List<Expression> values = Lists.map(original.columns(), NamedColumn::value);
     List<ColumnReference> content = listColumns(original.relation(), allocator);
     if (!values.containsAll(content)) {
-      content = List.copyOf(Expressions.findColumns(values.stream()));
+      content =
+          removeClockColumns(
+              Expressions.findColumns(values.stream()), original.relation(), allocator);
+    }
+    for (ColumnReference column : ClockColumns.listColumns(original.relation(), allocator)) {
+      if (values.contains(column)) {
+        allocator.markClockColumn(
+            (ColumnReference) copy.columns().get(values.indexOf(column)).value());
+      }
     }
     List<ColumnReference> copied =
         Lists.map(

@@ -20,9 +20,11 @@ import io.willow.sql.syntax.SortItem;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,9 @@ final class SelectBinder {
 
   /** The items, such as a cast to the same type, that have a column's value but not its default. */
   private final List<NamedColumn> identityExpressions = new ArrayList<>();
+
+  /** The values of the items that read the job's start time. */
+  private final Set<Expression> clockValues = new HashSet<>();
 
   SelectBinder(Select select, List<SortItem> order, Environment environment) {
     this.select = select;
@@ -63,6 +68,10 @@ final class SelectBinder {
       Expression value = select.distinct() ? Comparisons.normalizeKey(item.value()) : item.value();
       outputs.add(
           new NamedColumn("", name, assignOutput(new NamedColumn("", name, value), namesByColumn)));
+      if (clockValues.contains(item.value())
+          && outputs.getLast().value() instanceof ColumnReference column) {
+        binder.environment.allocator().markClockColumn(column);
+      }
     }
     for (NamedColumn item : identityExpressions) {
       binder
@@ -137,7 +146,11 @@ final class SelectBinder {
         Comparator.comparing(item -> isGenerator(item.stripAlias()) == (binder.grouping != null)));
     IdentityHashMap<ExpressionNode, List<NamedColumn>> columns = new IdentityHashMap<>();
     for (ExpressionNode item : bindingOrder) {
-      columns.put(item, binder.environment.locateErrors(item, () -> bindItem(item)));
+      List<NamedColumn> bound = binder.environment.locateErrors(item, () -> bindItem(item));
+      columns.put(item, bound);
+      if (ClockColumns.readsClock(item)) {
+        bound.forEach(column -> clockValues.add(column.value()));
+      }
     }
     return items.stream().map(columns::get).flatMap(List::stream).toList();
   }

@@ -12,7 +12,9 @@ import io.willow.plan.expression.ExpressionSizes;
 import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.syntax.ColumnRules;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +36,7 @@ public final class ColumnAllocator {
   private final Map<Integer, Integer> extraCopiesByOriginalId = new HashMap<>();
   private final Map<ColumnReference, Integer> sharedQueryEndIds = new HashMap<>();
   private final Map<ColumnReference, ColumnDefault> defaultValues = new HashMap<>();
+  private final Set<ColumnReference> clockColumns = new HashSet<>();
   private final InFlags inFlags;
   private final SharedDefinitions sharedDefinitions;
   private final ExpressionSizes expressionSizes = new ExpressionSizes();
@@ -134,6 +137,15 @@ public final class ColumnAllocator {
 
   private static DataType removeArrays(DataType type) {
     return type.kind() == TypeKind.ARRAY ? removeArrays(type.elementType()) : type;
+  }
+
+  /** Records that {@code column} is computed from the job's start time. */
+  public void markClockColumn(ColumnReference column) {
+    clockColumns.add(column);
+  }
+
+  public Set<ColumnReference> getClockColumns() {
+    return Collections.unmodifiableSet(clockColumns);
   }
 
   public InFlags getInFlags() {

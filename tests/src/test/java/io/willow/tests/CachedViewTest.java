@@ -113,6 +113,35 @@ class CachedViewTest {
     assertTimeCount("2");
   }
 
+  /** In a change, @ creates the table with the tag v1. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      cached_tagged VERSION AS OF 'v1' | INSERT INTO cached_tagged VALUES (2) | 1
+      cached_tagged | ALTER TABLE cached_tagged CREATE TAG v2 | 1
+      cached_tagged VERSION AS OF 'v1' a, cached_tagged b | INSERT INTO cached_tagged VALUES (2) | 2
+      cached_tagged VERSION AS OF 'v1' | @; CACHE TABLE cached_clock | 2
+      """)
+  void onlyAChangeOfTheCachedVersionRenewsTheTime(
+      String source, String change, String expectedTimeCount) throws IOException {
+    String creation =
+        "DROP TABLE IF EXISTS cached_tagged; CREATE TABLE cached_tagged USING iceberg LOCATION '%s' AS SELECT 1 AS id; ALTER TABLE cached_tagged CREATE TAG v1";
+    Path directory = Files.createTempDirectory(cluster.getFilesDirectory(), "tagged");
+    cluster.queryRows(
+        String.join(
+            ";",
+            creation.formatted(directory.resolve("first")),
+            "CACHE TABLE cached_clock AS SELECT now() AS t FROM " + source,
+            READ,
+            change.replace("@", creation.formatted(directory.resolve("second"))),
+            READ,
+            READ));
+    assertTimeCount(expectedTimeCount);
+  }
+
   @Test
   void cachedViewKeepsItsRowsAfterAWriteToTheTableOfItsSubquery() {
     assertThat(

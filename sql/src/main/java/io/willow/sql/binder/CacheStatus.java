@@ -13,8 +13,10 @@ import io.willow.sql.session.TableScope;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -51,8 +53,15 @@ public enum CacheStatus {
     List<String> dropTargets = Lists.map(directInputs, DatabaseTargets::findDropTarget);
     List<String> directories =
         directInputs.stream().flatMap(name -> findDirectory(name, context).stream()).toList();
+    // As in Spark, a write leaves a table's earlier versions cached, unless it replaced the table.
+    List<String> timeTravelInputs = listTimeTravelInputs(query, allInputs, context);
+    directInputs.addAll(Lists.map(timeTravelInputs, CachedViews::formatHistoryName));
     return Lists.filter(
-        cache.changes(),
+        Lists.filter(
+            cache.changes(),
+            change ->
+                change.kind() != CachedViews.ChangeKind.WRITE
+                    || !timeTravelInputs.contains(change.name())),
         change ->
             directInputs.contains(change.name())
                 || dropTargets.contains(change.name())
@@ -64,6 +73,25 @@ public enum CacheStatus {
                     && findDirectory(change.name(), context).orElse(null) instanceof String written
                     && directories.stream()
                         .anyMatch(read -> context.changesReadFiles(written, read))));
+  }
+
+  /** Returns the tables that {@code query} and its views read only with AS OF. */
+  private static List<String> listTimeTravelInputs(
+      ParsedQuery query, Collection<String> allInputs, PlanningContext context) {
+    Map<String, Boolean> isTimeTravelByName = new HashMap<>(query.findTimeTravelInputs());
+    for (String name : allInputs) {
+      if (findEntry(name, context).orElse(null) instanceof CatalogEntry.View view) {
+        query
+            .getParser()
+            .parseView(view.query().get())
+            .findTimeTravelInputs()
+            .forEach(
+                (input, isTimeTravel) ->
+                    isTimeTravelByName.merge(input, isTimeTravel, Boolean::logicalAnd));
+      }
+    }
+    return Lists.filter(
+        isTimeTravelByName.keySet(), name -> isTimeTravelByName.getOrDefault(name, false));
   }
 
   /** Returns the names that {@code query} reaches outside subquery expressions. */

@@ -2,7 +2,6 @@ package io.willow.sql.logical;
 
 import io.willow.columnar.Field;
 import io.willow.plan.expression.Expression.ColumnReference;
-import io.willow.sql.session.CacheOwner;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -11,6 +10,9 @@ import java.util.stream.IntStream;
  * say what they are, so that a scan describes itself to {@link RowOrders}.
  */
 public final class CachedOrder {
+  /** Starts the name of each hidden table. */
+  public static final String TABLE_PREFIX = "$cache_";
+
   private static final String PREFIX = "$order_";
 
   /** Starts the names of the keys that order the rows of a directory's files. */
@@ -34,7 +36,7 @@ public final class CachedOrder {
   }
 
   public static boolean isOrderField(String table, Field field) {
-    return field.name().startsWith(PREFIX) && CacheOwner.isCacheTable(table);
+    return field.name().startsWith(PREFIX) && table.startsWith(TABLE_PREFIX);
   }
 
   /** Returns the keys that {@link RowOrders#deriveOrder} found for the view. */
@@ -58,7 +60,7 @@ public final class CachedOrder {
   }
 
   private static IntStream selectIndexes(Relation.Scan scan, String prefix) {
-    return IntStream.range(0, CacheOwner.isCacheTable(scan.name()) ? scan.columns().size() : 0)
+    return IntStream.range(0, scan.name().startsWith(TABLE_PREFIX) ? scan.columns().size() : 0)
         .filter(index -> scan.table().schema().field(index).name().startsWith(prefix));
   }
 }

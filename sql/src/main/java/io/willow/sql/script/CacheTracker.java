@@ -252,7 +252,9 @@ public final class CacheTracker {
       case Statement.ChangeTable change ->
           switch (change.change()) {
             case TableChange.AlterColumns _, TableChange.Rename _ -> ChangeKind.REDEFINE;
-            case TableChange.AlterProperties _ -> null;
+            case TableChange.AlterProperties _, TableChange.DropReference _ -> null;
+            case TableChange.SetReference reference ->
+                reference.isBranch() ? ChangeKind.WRITE : null;
             default -> ChangeKind.WRITE;
           };
       default -> ChangeKind.WRITE;

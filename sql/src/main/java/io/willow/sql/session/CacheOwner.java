@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.sql.logical.CachedOrder;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ public enum CacheOwner {
   /** A DataFrame's checkpoint, which its client frees like a session's cache. */
   CHECKPOINT("$cache_checkpoint_");
 
-  public static final String TABLE_PREFIX = "$cache_";
+  public static final String TABLE_PREFIX = CachedOrder.TABLE_PREFIX;
 
   private static final Pattern TABLE_NAME =
       Pattern.compile("\\$cache_(run|session|checkpoint)_[0-9a-f]{32}");

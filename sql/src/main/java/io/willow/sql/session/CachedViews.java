@@ -34,6 +34,7 @@ public record CachedViews(List<Entry> entries) {
   private static final Pattern STATEMENT =
       Pattern.compile(Pattern.quote(STATEMENT_PREFIX) + "([^;\\s]*+);");
   private static final String TEMPORARY_PREFIX = "$temporary.";
+  private static final String HISTORY_SUFFIX = ".$history";
   private static final String NAME = "((?:[\\w.*+]|%\\p{XDigit}{2})++)";
   private static final Pattern ENTRY =
       Pattern.compile(
@@ -146,9 +147,19 @@ public record CachedViews(List<Entry> entries) {
     return name.startsWith(TEMPORARY_PREFIX);
   }
 
-  /** Returns false for the names in changes that stand for a temporary view or a database. */
+  /** Returns the name under which a change concerns the earlier versions of {@code table}. */
+  public static String formatHistoryName(String table) {
+    return table + HISTORY_SUFFIX;
+  }
+
+  /**
+   * Returns false for the names in changes that stand for a temporary view, a database or a
+   * history.
+   */
   public static boolean isCatalogName(String name) {
-    return !isTemporaryName(name) && !DatabaseTargets.isDropTarget(name);
+    return !isTemporaryName(name)
+        && !DatabaseTargets.isDropTarget(name)
+        && !name.endsWith(HISTORY_SUFFIX);
   }
 
   public static List<String> listNameParts(String view) {
@@ -243,13 +254,16 @@ public record CachedViews(List<Entry> entries) {
           Lists.concat(entries, List.of(new Entry(view, "", false, false, List.of()))));
     }
     return replaceEntry(
-        entry.withChanges(
-            entry.changes.stream()
-                .map(
-                    change ->
-                        new Change(
-                            change.kind.reachesSubqueries() ? ChangeKind.RECACHE : ChangeKind.WRITE,
-                            change.name))));
+        entry.withChanges(entry.changes.stream().flatMap(CachedViews::convertToRenewals)));
+  }
+
+  private static Stream<Change> convertToRenewals(Change change) {
+    Change renewal =
+        new Change(
+            change.kind.reachesSubqueries() ? ChangeKind.RECACHE : ChangeKind.WRITE, change.name);
+    return change.kind == ChangeKind.UNCACHE && isCatalogName(change.name)
+        ? Stream.of(renewal, new Change(ChangeKind.WRITE, formatHistoryName(change.name)))
+        : Stream.of(renewal);
   }
 
   CachedViews addChange(ChangeKind kind, String name) {

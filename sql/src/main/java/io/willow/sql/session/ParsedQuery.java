@@ -13,6 +13,7 @@ import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.RelationNode.FileTable;
 import io.willow.sql.syntax.RelationNode.JoinedRelation;
 import io.willow.sql.syntax.RelationNode.TableName;
+import io.willow.sql.syntax.RelationNode.TableVersion;
 import io.willow.sql.syntax.SourceText;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -282,6 +283,11 @@ public final class ParsedQuery {
     return inputs.tables;
   }
 
+  /** Returns, for each table or stored view that the query names, whether it always has AS OF. */
+  public Map<String, Boolean> findTimeTravelInputs() {
+    return collectInputs().isTimeTravelByName;
+  }
+
   /** Returns the owner of each name like {@code table.history}, unless the query also names it. */
   public Map<String, String> findImpliedTables() {
     Inputs inputs = collectInputs();
@@ -324,6 +330,7 @@ public final class ParsedQuery {
       Set<String> namedTables,
       Map<String, String> owners,
       Set<ParsedQuery> functions,
+      Map<String, Boolean> isTimeTravelByName,
       boolean includesSubqueries) {}
 
   private Inputs collectInputs() {
@@ -338,6 +345,7 @@ public final class ParsedQuery {
             new HashSet<>(),
             new HashMap<>(),
             new HashSet<>(),
+            new HashMap<>(),
             includesSubqueries);
     collectInputs(root, Set.of(), inputs);
     return inputs;
@@ -355,6 +363,7 @@ public final class ParsedQuery {
           String name = scope.resolveName(table.parts());
           inputs.tables.add(name);
           inputs.namedTables.add(name);
+          inputs.isTimeTravelByName.put(name, false);
           if (scope.findOwningTable(table.parts()) instanceof String owner) {
             inputs.tables.add(owner);
             inputs.owners.put(name, owner);
@@ -365,6 +374,13 @@ public final class ParsedQuery {
             original.collectInputs(original.root, Set.of(), inputs);
           }
         }
+      }
+      case TableVersion version -> {
+        String name = scope.resolveName(version.table().parts());
+        boolean isTimeTravel = inputs.isTimeTravelByName.getOrDefault(name, true);
+        collectInputs(version.table(), localNames, inputs);
+        inputs.isTimeTravelByName.put(name, isTimeTravel);
+        collectInputs(version.value(), localNames, inputs);
       }
       case FunctionCall call -> {
         collectFunctionInputs(call.name(), inputs);

@@ -46,12 +46,16 @@ public final class LegacyCalendar {
         : toLegacyMillis(day * MILLIS_PER_DAY / 1000) / MILLIS_PER_DAY;
   }
 
+  /** As in Spark, a local time that a transition repeats is the later instant. */
   public long toProlepticMicros(long micros) {
     if (micros >= FIRST_COMMON_MICROS) {
       return micros;
     }
     return MICROS_PER_SECOND
-            * getLocalTime(Math.floorDiv(micros, 1000)).atZone(zone).toEpochSecond()
+            * getLocalTime(Math.floorDiv(micros, 1000))
+                .atZone(zone)
+                .withLaterOffsetAtOverlap()
+                .toEpochSecond()
         + Math.floorMod(micros, MICROS_PER_SECOND);
   }
 

@@ -4,7 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -13,7 +13,8 @@ import java.util.function.Supplier;
  * @param id unique among the jobs of all clusters, and usable in a file name
  * @param isRestored the job came from a backup, or from a copy that the cluster has recognized
  * @param timeZone finds the session time zone of the job's statement, which takes a parse
- * @param readsHiveSubdirectories finds whether its settings ask for a Hive table's subdirectories
+ * @param readsHiveSubdirectories finds whether its settings ask for the subdirectories of a Hive
+ *     table of a format
  */
 public record JobContext(
     String id,
@@ -21,9 +22,9 @@ public record JobContext(
     Instant startTime,
     boolean isRestored,
     Supplier<ZoneId> timeZone,
-    BooleanSupplier readsHiveSubdirectories) {
+    Predicate<String> readsHiveSubdirectories) {
   public JobContext(String id, Instant startTime) {
-    this(id, startTime, startTime, false, () -> ZoneOffset.UTC, () -> false);
+    this(id, startTime, startTime, false, () -> ZoneOffset.UTC, _ -> false);
   }
 
   /**

@@ -11,6 +11,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.testing.TestBatches;
 import io.willow.format.TestTables.Memory;
 import io.willow.format.TestTables.Table;
+import io.willow.format.column.StructPartsReader;
 import io.willow.format.scan.SplitScanner;
 import io.willow.format.table.FileCatalog;
 import io.willow.plan.file.MetadataColumns;
@@ -244,6 +245,37 @@ class FormatContractTest {
     TestTables.writeRows(directory, getOptions(), new Schema(fields), rows, Memory.MINIMUM);
     Table table = TestTables.openTable(directory, getOptions());
 
+    assertSameRows(
+        table.readRows(Memory.MINIMUM, ScanFilter.ALL_ROWS, TestTables.SCRATCH_BYTES), rows);
+  }
+
+  @Test
+  void readsWideStructsInsideOtherTypesAtItsMinimum() throws IOException {
+    assumeSelfDescribing();
+    DataType wide =
+        DataType.struct(
+            IntStream.range(0, 150)
+                .mapToObj(
+                    index ->
+                        new Field("f" + index, index % 3 == 0 ? DataType.BIGINT : DataType.VARCHAR))
+                .toList());
+    Schema schema =
+        Schema.of(
+            new Field("list", DataType.array(wide)),
+            new Field(
+                "change",
+                DataType.struct(
+                    List.of(
+                        new Field("id", DataType.INTEGER),
+                        new Field("after", wide),
+                        new Field("byName", DataType.map(DataType.VARCHAR, wide)),
+                        new Field("last", DataType.INTEGER)))));
+    List<List<Object>> rows = new RandomRows(5).createRows(schema, 400);
+    TestTables.writeRows(directory, getOptions(), schema, rows, Memory.AMPLE);
+    Table table = TestTables.openTable(directory, getOptions());
+
+    assertThat(StructPartsReader.splitTypes(schema, schema.types()))
+        .allSatisfy(parts -> assertThat(parts).hasSizeGreaterThan(10));
     assertSameRows(
         table.readRows(Memory.MINIMUM, ScanFilter.ALL_ROWS, TestTables.SCRATCH_BYTES), rows);
   }

@@ -28,4 +28,9 @@ public interface FileMetadata {
   void profileColumn(TableFile file, Field column, ColumnProfiler profiler);
 
   int estimateHeapBytes();
+
+  /** Returns the name of each record in a union, by the lower-case path of its struct field. */
+  default Map<String, String> getUnionMembers() {
+    return Map.of();
+  }
 }

@@ -7,6 +7,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.plan.file.DataFile;
+import io.willow.plan.file.FormatSettings;
 import io.willow.plan.file.TableOptions;
 import java.nio.charset.Charset;
 import java.util.Collections;
@@ -44,6 +45,9 @@ public record FileOptions(SortedMap<String, String> values) {
 
   /** Present in the options of a table that SQL has defined. */
   public static final String SPARK_DIALECT = "spark-dialect";
+
+  /** Present in the options of a table whose columns are not inferred. */
+  public static final String DECLARED_COLUMNS = "declared-columns";
 
   public static final String PARTITION_INFERENCE =
       "spark.sql.sources.partitioncolumntypeinference.enabled";
@@ -102,6 +106,7 @@ public record FileOptions(SortedMap<String, String> values) {
           entry(FIRST_RELEASE_PARTITIONS, FLAG),
           entry(TableOptions.MARKS_UNKNOWN_TYPES, FLAG),
           entry(TIMESTAMP_TYPE, "(?i)timestamp_[ln]tz"),
+          entry(TableOptions.HIVE_TEXT_ZONE, ".+"),
           entry("serialization.format", "(?s).+"),
           entry("serialization.last.column.takes.rest", OFF),
           entry("compression", ANY),
@@ -199,11 +204,25 @@ public record FileOptions(SortedMap<String, String> values) {
             (name, value) -> {
               String key = TableOptions.getCanonicalName(name);
               String pattern = findPattern(SPARK_OPTIONS, key);
-              if (pattern != null) {
+              // An option prevails over the session's setting, whose name sorts after it.
+              if (pattern != null && !(name.startsWith("spark.sql.") && values.containsKey(key))) {
                 values.put(key, validateValue(key, value, pattern));
               }
             });
     return of(values);
+  }
+
+  /**
+   * Throws if a table's {@code properties} make a format's library return or write other rows. This
+   * is apart from parsing, so that a table that already has such a property can be altered.
+   */
+  public static void checkFormatSettings(Map<String, String> properties) {
+    properties.forEach(
+        (name, value) -> {
+          if (FormatSettings.findPropertyValues(name) instanceof String pattern) {
+            var _ = validateValue(name, value, pattern);
+          }
+        });
   }
 
   /** Returns whether {@link #parseSparkOptions} takes {@code name} for an option. */

@@ -45,6 +45,11 @@ public sealed interface Format permits SelfDescribingFormat, SampledFormat {
     return false;
   }
 
+  /** Returns whether a file with these columns is matched by position, for lack of real names. */
+  default boolean lacksNames(Schema fileSchema) {
+    return false;
+  }
+
   /** Throws if a scan could not apply {@code options} to {@code dataColumns}. */
   default void checkTable(FileOptions options, Schema dataColumns) {}
 

@@ -42,4 +42,9 @@ public non-sealed interface SelfDescribingFormat extends Format {
   default int findFooterBytes(byte[] tail) {
     return 0;
   }
+
+  /** Returns whether each file decides which member of a union a field of {@code scanned} has. */
+  default boolean numbersMembersByFile(FileOptions options, Schema scanned) {
+    return false;
+  }
 }

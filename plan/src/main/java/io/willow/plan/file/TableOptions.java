@@ -1,5 +1,8 @@
 package io.willow.plan.file;
 
+import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -14,6 +17,11 @@ public final class TableOptions {
   /** Gives a text column without values the type BINARY, which inference never yields otherwise. */
   public static final String MARKS_UNKNOWN_TYPES = "willow.marks-unknown-types";
 
+  /**
+   * The zone of the timestamps in Hive's delimited text. Hive's serializer uses that of its JVM.
+   */
+  public static final String HIVE_TEXT_ZONE = "serialization.timezone";
+
   private static final Map<String, String> ALIASES =
       Map.of(
           "codec", "compression",
@@ -23,6 +31,7 @@ public final class TableOptions {
           "line.delim", "linesep",
           "colelction.delim", "collection.delim",
           "spark.sql.parquet.binaryasstring", "binaryasstring",
+          "spark.sql.orc.mergeschema", "mergeschema",
           "spark.sql.parquet.mergeschema", "mergeschema");
 
   private TableOptions() {}
@@ -31,5 +40,15 @@ public final class TableOptions {
   public static String getCanonicalName(String name) {
     String lowerName = name.toLowerCase(Locale.ROOT);
     return ALIASES.getOrDefault(lowerName, lowerName);
+  }
+
+  /** Returns whether {@link #HIVE_TEXT_ZONE} affects {@code columns} in {@code format}. */
+  public static boolean needsHiveTextZone(String format, List<Field> columns) {
+    return format.equals("textfile")
+        && columns.stream()
+            .anyMatch(
+                column ->
+                    column.type().equals(DataType.TIMESTAMP)
+                        || needsHiveTextZone(format, column.type().children()));
   }
 }

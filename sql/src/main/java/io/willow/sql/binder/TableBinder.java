@@ -20,6 +20,7 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ParsedQuery;
+import io.willow.sql.session.SessionSettings;
 import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.CommonTable;
@@ -115,7 +116,8 @@ record TableBinder(Environment environment) {
     if (!files.format().matches("parquet|orc|avro|csv|json|text(file)?|")) {
       throw Errors.createUnsupported("Reading a path in the format " + files.format());
     }
-    Map<String, String> options = new TreeMap<>(environment.getSettings().listFileOptions());
+    Map<String, String> options =
+        new TreeMap<>(environment.getSettings().listFileOptions(files.format()));
     options.putAll(files.properties());
     options.put(TableOptions.REQUIRES_PATH, "true");
     return bindScan(findFiles(files, options), String.valueOf(files.location()));
@@ -196,8 +198,8 @@ record TableBinder(Environment environment) {
 
   /** As in Spark, a view keeps its column types when those of its tables change. */
   private BoundQuery bindStoredView(String name, TableName reference, CatalogEntry.View view) {
-    BoundQuery current =
-        bindView(name, reference, environment.source().getParser().parseView(view.query().get()));
+    ParsedQuery definition = environment.source().getParser().parseView(view.query().get());
+    BoundQuery current = bindView(name, reference, definition);
     if (view.columnTypes().size() != current.columns().size()) {
       return current;
     }
@@ -206,6 +208,13 @@ record TableBinder(Environment environment) {
     for (NamedColumn column : current.columns()) {
       DataType type = view.columnTypes().get(columns.size());
       boolean isUnchanged = TypeCoercion.toStoredType(column.value().type()).equals(type);
+      if (!isUnchanged
+          && definition.getSettings().findValue(SessionSettings.BINDS_SCHEMA).isPresent()
+          && !canUpcast(column.value().type(), type)) {
+        throw Errors.createInvalid(
+            "Column %s of view %s is %s, but its query now gives %s, and the view has schema binding. Create the view again"
+                .formatted(column.name(), name, type, column.value().type()));
+      }
       columns.add(
           isUnchanged
               ? column
@@ -223,6 +232,20 @@ record TableBinder(Environment environment) {
     }
     return new BoundQuery(
         Relation.Project.appendColumns(current.relation(), casts), columns, current.order());
+  }
+
+  private static boolean canUpcast(DataType source, DataType target) {
+    if (source.isNested() && !source.equals(DataType.VOID)) {
+      return source.kind() == target.kind()
+          && source.children().size() == target.children().size()
+          && IntStream.range(0, source.children().size())
+              .allMatch(index -> canUpcast(source.childType(index), target.childType(index)));
+    }
+    return target.equals(DataType.VARCHAR)
+        || (source.isInteger() && target.isFloatingPoint())
+        || (source.isTimestamp() && target.isTimestamp())
+        || (!source.equals(DataType.VARCHAR)
+            && TypeCoercion.findCommonType(source, target).filter(target::equals).isPresent());
   }
 
   private BoundQuery bindCache(CachedViews.Entry cache) {

@@ -116,7 +116,7 @@ final class TableClauses {
       clauses.properties.put(TableSpec.CLUSTERED_BY, clauses.bucketColumns.getFirst());
     }
     if (clauses.location != null && !hasQuery && clauses.columns.isEmpty()) {
-      clauses.properties.putAll(context.settings.listFileOptions());
+      clauses.properties.putAll(context.settings.listFileOptions(clauses.format));
     }
     boolean hasHiveSyntax =
         clauses.isHiveTable

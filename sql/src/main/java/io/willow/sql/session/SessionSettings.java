@@ -6,6 +6,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.expression.EvaluationMode;
+import io.willow.plan.file.FormatSettings;
 import io.willow.plan.file.ReadSettings;
 import io.willow.sql.logical.Dialect;
 import java.time.Instant;
@@ -48,6 +49,7 @@ public record SessionSettings(
   public static final String RAW_STRINGS = "spark.sql.parser.escapedStringLiterals";
   private static final String CHAR_AS_STRING = "spark.sql.legacy.charVarcharAsString";
   public static final String KEEPS_OWN_SETTINGS = "willow.view.keepsOwnSettings";
+  public static final String BINDS_SCHEMA = "willow.view.bindsSchema";
   public static final String TOTAL_OF_NO_ROWS = "willow.groupingSets.totalOfNoRows";
   public static final String LEGACY_TEXT = "willow.legacy.textValues";
   private static final String MAP_KEY_POLICY = "spark.sql.mapKeyDedupPolicy";
@@ -97,6 +99,7 @@ public record SessionSettings(
   private static final List<String> FILE_SETTINGS =
       List.of(
           "spark.sql.sources.partitionColumnTypeInference.enabled",
+          "spark.sql.orc.mergeSchema",
           "spark.sql.parquet.mergeSchema",
           "spark.sql.parquet.binaryAsString",
           TIMESTAMP_TYPE);
@@ -132,7 +135,9 @@ public record SessionSettings(
     if (name.equals(TIME_ZONE)) {
       Dialect.checkTimeZone(value);
     }
-    if (!value.matches("(?is)" + getSupportedValues(getCurrentName(name)))) {
+    // Spark passes such a setting to the formats' libraries without the prefix.
+    String key = getCurrentName(name).replaceFirst("^spark\\.hadoop\\.(?!fs\\.)", "");
+    if (!value.matches("(?is)" + getSupportedValues(key))) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
           "The setting %s=%s changes results, and is not supported".formatted(name, value));
@@ -187,8 +192,6 @@ public record SessionSettings(
           "spark.sql.files.ignoreInvalidPartitionPaths",
           "spark.sql.parquet.fieldId.read.enabled",
           "spark.sql.parquet.ignoreVariantAnnotation",
-          "parquet.column.index.access",
-          "hive.lazysimple.extended_boolean_literal",
           "spark.sql.function.concatBinaryAsString" ->
           "false";
       case RAW_STRINGS,
@@ -213,7 +216,6 @@ public record SessionSettings(
           "spark.sql.binaryOutputStyle",
           "mapreduce.input.pathFilter.class",
           "mapred.input.pathFilter.class",
-          "spark.hadoop.mapreduce.input.pathFilter.class",
           "textinputformat.record.delimiter" ->
           "";
       case DEFAULT_FILE_SYSTEM -> "file:/*|\\w+://[\\w.:-]*/?";
@@ -225,7 +227,7 @@ public record SessionSettings(
       default ->
           isLegacySetting(name) && !LENIENCY_SETTING.matcher(name).matches()
               ? "false|corrected|exception"
-              : ".*";
+              : FormatSettings.getSettingValues(name);
     };
   }
 
@@ -327,9 +329,12 @@ public record SessionSettings(
     return hasValue(CHAR_AS_STRING, "true");
   }
 
-  /** Returns the settings that apply to reading files without a table, under lower-case names. */
-  public Map<String, String> listFileOptions() {
+  /** Returns the settings for reading files of {@code format}, under lower-case names. */
+  public Map<String, String> listFileOptions(String format) {
+    String prefix = "spark.sql." + (format.isEmpty() ? "parquet" : format) + ".";
     return FILE_SETTINGS.stream()
+        .filter(
+            name -> name.startsWith(prefix) || !name.matches("spark\\.sql\\.(orc|parquet)\\..*"))
         .filter(values::containsKey)
         .collect(Collectors.toMap(name -> name.toLowerCase(Locale.ROOT), values::get));
   }
@@ -351,11 +356,16 @@ public record SessionSettings(
     return hasValue(REGEX_COLUMNS, "true");
   }
 
-  /** Returns whether Spark would read the subdirectories of a Hive table of Parquet files. */
-  public boolean readsHiveSubdirectories() {
-    return hasValue("spark.sql.hive.convertMetastoreParquet", "false")
-        && (hasValue("mapreduce.input.fileinputformat.input.dir.recursive", "true")
-            || hasValue("mapred.input.dir.recursive", "true"));
+  /**
+   * Returns whether Spark would use Hive's reader for a Hive table of {@code format}, although it
+   * has one of its own. Hive's reader descends into a subdirectory or fails, but never skips it.
+   */
+  public boolean readsHiveSubdirectories(String format) {
+    return switch (format) {
+      case "parquet" -> hasValue("spark.sql.hive.convertMetastoreParquet", "false");
+      case "orc" -> hasValue("spark.sql.hive.convertMetastoreOrc", "false");
+      default -> false;
+    };
   }
 
   public boolean createsHiveTablesByDefault() {

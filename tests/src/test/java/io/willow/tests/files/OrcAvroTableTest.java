@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.tests.TestCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,5 +155,166 @@ class OrcAvroTableTest {
         .hasMessageContaining("needs STRING keys");
     assertThatThrownBy(() -> writeFiles("names", "avro", "SELECT 1 AS `a b`"))
         .hasMessageContaining("a b");
+  }
+
+  @Test
+  void refusesASubdirectoryThatHivesOrcReaderWouldRead() {
+    writeFiles("union/day=1/HIVE_UNION_SUBDIR_1", "orc", "SELECT 1 AS id");
+    cluster.queryRows(
+        "CREATE TABLE formats_union (id INT) PARTITIONED BY (day INT) STORED AS ORC LOCATION '%s'"
+            .formatted(getPath("union")));
+
+    assertThatThrownBy(
+            () ->
+                cluster.queryRows(
+                    "SET spark.sql.hive.convertMetastoreOrc=false; TABLE formats_union"))
+        .hasMessageContaining("HIVE_UNION_SUBDIR_1");
+    assertThat(
+            cluster.queryRows(
+                "SET spark.sql.hive.convertMetastoreParquet=false; TABLE formats_union"))
+        .isEmpty();
+  }
+
+  @Test
+  void mergesSchemasByTheSettingOfTheirFormat() {
+    writeFiles("merged/p=1", "orc", "SELECT 1 AS a");
+    writeFiles("merged/p=2", "orc", "SELECT 2 AS a, 3 AS b");
+    String query = "SET spark.sql.%s.mergeSchema=false; SELECT * FROM orc.`%s` WHERE p = 2";
+
+    assertThat(cluster.queryRows(query.formatted("parquet", getPath("merged"))))
+        .containsExactly(List.of("2", "3", "2"));
+    assertThat(cluster.queryRows(query.formatted("orc", getPath("merged"))))
+        .containsExactly(List.of("2", "2"));
+  }
+
+  @Test
+  void refusesAPropertyThatChangesRowsUntilItIsRemoved() {
+    String property = "TBLPROPERTIES ('orc.proleptic.gregorian.default' = 'true')";
+    String create =
+        "CREATE TABLE formats_property USING orc LOCATION '%s' "
+            .formatted(writeFiles("property", "orc", "SELECT 1 AS a"));
+
+    assertThatThrownBy(() -> cluster.queryRows(create + property))
+        .hasMessageContaining("orc.proleptic.gregorian.default");
+    cluster.queryRows(create + "; ALTER TABLE formats_property SET " + property);
+    assertThatThrownBy(() -> cluster.queryRows("TABLE formats_property"))
+        .hasMessageContaining("orc.proleptic.gregorian.default");
+    cluster.queryRows(
+        "ALTER TABLE formats_property UNSET TBLPROPERTIES ('orc.proleptic.gregorian.default')");
+    assertThat(cluster.queryRows("TABLE formats_property")).containsExactly(List.of("1"));
+  }
+
+  @Test
+  void matchesTheUnnamedColumnsOfOlderOrcFilesByPosition() {
+    writeFiles("unnamed/p=1", "orc", "SELECT 1 AS _col0, 100 AS _col1");
+    cluster.attachTable("formats_unnamed", getPath("unnamed"));
+    writeFiles("unnamed/p=2", "orc", "SELECT 2 AS id, 20 AS amount");
+
+    assertThat(cluster.queryRows("SELECT * FROM orc.`%s` ORDER BY p".formatted(getPath("unnamed"))))
+        .containsExactly(List.of("1", "100", "1"), List.of("2", "20", "2"));
+    assertThatThrownBy(() -> cluster.queryRows("SELECT id FROM formats_unnamed"))
+        .hasMessageContaining("Define the table again");
+  }
+
+  @Test
+  void appliesTheStringLengthsOfAHiveTablesAvroSchema() {
+    String type = "{'type': 'string', 'logicalType': 'char', 'maxLength': 4}";
+    String create =
+        "CREATE TABLE formats_%1$s STORED AS AVRO LOCATION '%2$s' TBLPROPERTIES ('avro.schema.literal' = '%3$s')";
+    cluster.queryRows(
+        create.formatted(
+            "char", getPath("char"), formatRecord("{'name': 'c', 'type': " + type + "}")));
+    cluster.queryRows(
+        create.formatted(
+            "chars",
+            getPath("chars"),
+            formatRecord("{'name': 'c', 'type': {'type': 'array', 'items': " + type + "}}")));
+    cluster.queryRows("INSERT INTO formats_char VALUES ('ab')");
+
+    assertThat(cluster.queryRows("SELECT length(c) FROM formats_char WHERE c = 'ab'"))
+        .containsExactly(List.of("4"));
+    assertThatThrownBy(() -> cluster.queryRows("INSERT INTO formats_char VALUES ('abcde')"))
+        .hasMessageContaining("4");
+    assertThatThrownBy(() -> cluster.queryRows("INSERT INTO formats_chars VALUES (array('abcde'))"))
+        .hasMessageContaining("inside a nested type");
+  }
+
+  @Test
+  void refusesAvroFilesThatNumberTheRecordsOfAUnionDifferently() {
+    String member = "{'type': 'record', 'name': '%s', 'fields': [{'name': 'n', 'type': 'int'}]}";
+    for (String names : List.of("payment_refund", "payment_fee_refund")) {
+      String union = String.join(",", Stream.of(names.split("_")).map(member::formatted).toList());
+      writeAvroRow(
+          getPath("members/" + names + ".avro"),
+          formatRecord("{'name': 'event', 'type': [" + union + "]}"));
+    }
+
+    assertThatThrownBy(
+            () ->
+                cluster.queryRows(
+                    "SELECT sum(event.member1.n) FROM avro.`%s`".formatted(getPath("members"))))
+        .hasMessageContainingAll("event.member1 is the record", "refund", "fee");
+  }
+
+  /** Writes a row of the second member of a union, whose only field is 1. */
+  private static void writeAvroRow(Path file, String schemaText) {
+    Schema schema = new Schema.Parser().parse(schemaText);
+    try (DataFileWriter<Object> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      Files.createDirectories(file.getParent());
+      writer.create(schema, file.toFile()).appendEncoded(ByteBuffer.wrap(new byte[] {2, 2}));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Asia/Tokyo", "UTC"})
+  void dropsTheSameTimestampPartitionForEverySessionZone(String zone) {
+    String name = "formats_zone_" + zone.length();
+    cluster.queryRows(
+        """
+        SET TIME ZONE '%3$s';
+        CREATE TABLE %1$s USING orc PARTITIONED BY (t) LOCATION '%2$s' AS SELECT id, make_timestamp(2026, 1, 1, id, 0, 0) AS t FROM range(3, 22, 9);
+        ALTER TABLE %1$s DROP PARTITION (t = '2026-01-01 12:00:00')
+        """
+            .formatted(name, getPath(name), zone));
+    String query = "SET TIME ZONE '%s'; SELECT id FROM " + name + " ORDER BY id";
+
+    for (String readerZone : List.of("Asia/Tokyo", "UTC")) {
+      assertThat(cluster.queryRows(query.formatted(readerZone)))
+          .containsExactly(List.of("3"), List.of("21"));
+    }
+    cluster.queryRows(
+        "SET TIME ZONE 'Europe/Paris'; ALTER TABLE %s ADD PARTITION (t = '2026-01-01 12:00:00')"
+            .formatted(name));
+    assertThat(cluster.queryRows(query.formatted(zone))).hasSize(3);
+  }
+
+  @Test
+  void keepsAnOrcTimestampBesideATransitionBefore1900() {
+    assertThat(
+            cluster.queryRows(
+                """
+                CREATE TABLE formats_1883 USING orc OPTIONS (orc.timezone 'America/Los_Angeles') LOCATION '%s' AS SELECT TIMESTAMP '1883-11-18 20:03:00' AS t;
+                SELECT string(t) FROM formats_1883
+                """
+                    .formatted(getPath("1883"))))
+        .containsExactly(List.of("1883-11-18 20:03:00"));
+  }
+
+  @Test
+  void parsesDelimitedTextAsHiveDoes() throws IOException {
+    Path directory = Files.createDirectories(getPath("lazy"));
+    Files.writeString(
+        directory.resolve("data"),
+        "2026-02-30,2026-03-01 24:00:00, 1.5,.5\n2026-03,2026-03-01,1.5,-.5\n");
+    Files.writeString(directory.resolve("_batch=1"), "hidden\n");
+    cluster.queryRows(
+        "CREATE TABLE formats_lazy (a DATE, b TIMESTAMP, c DECIMAL(2, 1), d INT) ROW FORMAT DELIMITED FIELDS TERMINATED BY ',' LOCATION '%s' TBLPROPERTIES ('serialization.timezone' = 'UTC')"
+            .formatted(directory));
+
+    assertThat(cluster.queryRows("SELECT string(struct(*)) FROM formats_lazy ORDER BY 1"))
+        .containsExactly(
+            List.of("{2026-03-02, 2026-03-02 00:00:00, null, 0}"), List.of("{null, null, 1.5, 0}"));
   }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Applies ALTER TABLE to a directory table. No file changes. */
 final class DefinitionChanges {
@@ -42,7 +43,7 @@ final class DefinitionChanges {
           changeProperties(addColumns(table, alter.changes()), alter.properties());
       case TableChange.AddPartitions add -> {
         DroppedPartitions dropped = new DroppedPartitions(addPartitions(store, table, add, zone));
-        yield dropped.restorePaths(dropped.selectPaths(add.locations().keySet().stream()));
+        yield dropped.restorePaths(dropped.selectPaths(add.locations().keySet().stream(), zone));
       }
       case TableChange.RecoverPartitions _ -> new DroppedPartitions(table).restoreAll();
       case TableChange.SetLocation(String location) -> {
@@ -148,7 +149,7 @@ final class DefinitionChanges {
       var _ = ConcurrentIo.callUnchecked(() -> store.listDirectory(location));
       String currentLocation = locations.getOrDefault(path, defaultLocation);
       if (add.ifExists() != ExistingPartition.REPLACE
-          && !dropped.containsPartition(partition.getKey())
+          && dropped.selectPaths(Stream.of(partition.getKey()), zone).isEmpty()
           && !location.equals(currentLocation)
           && (locations.containsKey(path)
               || hasOtherFiles(store, table, defaultLocation, location))) {

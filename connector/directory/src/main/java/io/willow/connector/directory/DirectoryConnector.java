@@ -99,6 +99,7 @@ public final class DirectoryConnector implements FileConnector {
     TableInference.Result result =
         ConcurrentIo.callUnchecked(
             () -> new TableInference(store, catalog, budget, snapshot).inferTable(table));
+    FileOptions.checkFormatSettings(given.properties());
     FileOptions options = result.definition().options();
     options.getFileFormat().checkTable(options, result.definition().getDataColumns());
     return result;

@@ -35,7 +35,7 @@ record DirectoryDefinition(
     Map<String, String> properties,
     Map<String, String> partitionLocations) {
   /** An option of a table whose columns come from its statement and not from its files. */
-  static final String DECLARED_COLUMNS = "declared-columns";
+  static final String DECLARED_COLUMNS = FileOptions.DECLARED_COLUMNS;
 
   /** An option of a table whose statement has PARTITIONED BY. */
   static final String DECLARED_PARTITIONS = "declared-partitions";

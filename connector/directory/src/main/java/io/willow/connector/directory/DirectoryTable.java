@@ -22,6 +22,7 @@ import io.willow.plan.file.ColumnProfile;
 import io.willow.plan.file.FieldMapping;
 import io.willow.plan.file.FileFormat;
 import io.willow.plan.file.ScanSplit;
+import io.willow.plan.file.TableOptions;
 import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
 import io.willow.spi.RecordSwap;
@@ -104,6 +105,7 @@ final class DirectoryTable implements TableSnapshot {
     FileOptions resolved = fixed.options();
     try {
       resolved = ResolvedOptions.resolveOptions(resolved, store);
+      FileOptions.checkFormatSettings(fixed.properties());
     } catch (WillowException e) {
       optionsError = e;
     }
@@ -197,8 +199,7 @@ final class DirectoryTable implements TableSnapshot {
   @Override
   public Metadata getMetadata() {
     Map<String, String> properties = new TreeMap<>(definition.properties());
-    definition
-        .options()
+    readOptions
         .values()
         .forEach(
             (key, type) -> {
@@ -267,7 +268,7 @@ final class DirectoryTable implements TableSnapshot {
     DroppedPartitions dropped = new DroppedPartitions(definition);
     Predicate<List<PartitionNames.Segment>> mayMatch =
         segments ->
-            (dropped.isEmpty() || !dropped.containsPartition(selector.getKnownValues(segments)))
+            (dropped.isEmpty() || !dropped.containsPartition(segments, selector))
                 && request
                     .partitionFilter()
                     .test(selector.getKnownValues(segments, request::hasEqualityFilter));
@@ -287,10 +288,12 @@ final class DirectoryTable implements TableSnapshot {
       hasSkippedSubdirectory = true;
     }
     if (selector.findSkippedSubdirectory() instanceof String path
-        && job.readsHiveSubdirectories().getAsBoolean()) {
+        && definition.options().isSparkDialect()
+        && !definition.properties().containsKey(TableOptions.REQUIRES_PATH)
+        && job.readsHiveSubdirectories().test(definition.options().getFormat())) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
-          "Reading the subdirectory %s through Hive's setting input.dir.recursive is not supported. Move its files up, or define the table without PARTITIONED BY and with the option recursiveFileLookup"
+          "Reading the subdirectory %s with Hive's reader, which spark.sql.hive.convertMetastoreOrc or convertMetastoreParquet selects, is not supported. Move its files up, or define the table without PARTITIONED BY and with the option recursiveFileLookup"
               .formatted(path));
     }
   }
@@ -298,9 +301,14 @@ final class DirectoryTable implements TableSnapshot {
   private Stream<ScanSplit> planSplits(Stream<TableFile> files, ScanRequest request) {
     List<String> columnsWithDefault = listColumnsWithDefault(request.columns());
     if (!(definition.options().getFileFormat() instanceof SampledFormat format)) {
+      Stream<TableFile> checked =
+          readOptions.getFileFormat() instanceof SelfDescribingFormat described
+                  && described.numbersMembersByFile(readOptions, request.columns())
+              ? catalog.checkUnions(files, request.columns())
+              : files;
       return splitPlanner.planSplits(
           UnsampledColumns.checkFiles(
-              addMissingColumns(files, request.columns(), columnsWithDefault),
+              addMissingColumns(checked, request.columns(), columnsWithDefault),
               definition,
               request.columns(),
               catalog),

@@ -372,7 +372,9 @@ final class DirectoryWrite implements ExternalTransaction {
                 files.size())
             : null;
     String restoredPaths =
-        new DroppedPartitions(table).selectPaths(files.stream().map(WrittenFile::partitionValues));
+        new DroppedPartitions(table)
+            .selectPaths(
+                files.stream().map(WrittenFile::partitionValues), table.getPartitionZone(job));
     try {
       // A creation whose logged intent has no definition is repeated after its files' commit.
       boolean mayHaveCommitted = kind == Kind.CREATE_TABLE || job.mayBeRestored();

@@ -1,8 +1,10 @@
 package io.willow.connector.directory;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
+import io.willow.connector.directory.PartitionNames.Segment;
 import io.willow.format.HivePartitions;
 import io.willow.spi.CommitLog;
 import io.willow.spi.TableRecord;
@@ -14,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,17 +32,34 @@ final class DroppedPartitions {
   /** The paths are part of the replicated catalog. */
   private static final int MAX_COUNT = 20_000;
 
+  private static final Pattern TIME_WITH_OFFSET = Pattern.compile(".*:[\\d.]+(Z|[+-][\\d:]+)");
+
   private final DirectoryDefinition table;
+  private final PartitionSelector nameParser;
   private final List<Field> columns;
   private final Set<String> paths;
 
   DroppedPartitions(DirectoryDefinition table) {
     this.table = table;
+    nameParser = new PartitionSelector(table, ZoneOffset.UTC);
     columns = table.getPartitionFields();
     paths = table.options().get(OPTION).orElse("").lines().collect(Collectors.toSet());
   }
 
-  /** Unlike a directory's name, this does not depend on the session's time zone. */
+  /**
+   * Returns the entry of a directory. The name of a TIMESTAMP partition is a local time, which each
+   * session converts with its own zone, so its entry has that time and a prefix.
+   */
+  private String formatEntry(List<Segment> segments) {
+    String path = formatPath(nameParser.getKnownValues(segments));
+    if (columns.stream().noneMatch(column -> column.type().equals(DataType.TIMESTAMP))) {
+      return path;
+    }
+    boolean hasOffset =
+        segments.stream().anyMatch(segment -> TIME_WITH_OFFSET.matcher(segment.text()).matches());
+    return (hasOffset ? "instant/" : "local/") + path;
+  }
+
   private String formatPath(Map<String, String> values) {
     return HivePartitions.formatPath(columns, values, ZoneOffset.UTC);
   }
@@ -48,22 +68,34 @@ final class DroppedPartitions {
     return paths.isEmpty();
   }
 
-  /** Returns false for the values of only some columns. */
-  boolean containsPartition(Map<String, String> values) {
-    return !paths.isEmpty()
-        && values.size() == columns.size()
-        && paths.contains(formatPath(values));
+  /**
+   * Returns the entries that drop a directory, which has {@code values} in the session's zone.
+   * Earlier releases stored those values instead of the name.
+   */
+  private Stream<String> findEntries(List<Segment> segments, Map<String, String> values) {
+    return paths.isEmpty() || values.size() != columns.size()
+        ? Stream.empty()
+        : Stream.of(formatEntry(segments), formatPath(values)).filter(paths::contains);
+  }
+
+  /** Returns false for the directory of only some columns. */
+  boolean containsPartition(List<Segment> segments, PartitionSelector selector) {
+    return findEntries(segments, selector.getKnownValues(segments)).findAny().isPresent();
   }
 
   /**
    * Returns the argument of {@link #restorePaths} for those of {@code partitions} that are dropped.
    */
-  String selectPaths(Stream<Map<String, String>> partitions) {
+  String selectPaths(Stream<Map<String, String>> partitions, ZoneId zone) {
     return paths.isEmpty()
         ? ""
         : partitions
-            .filter(this::containsPartition)
-            .map(this::formatPath)
+            .filter(values -> values.size() == columns.size())
+            .flatMap(
+                values ->
+                    findEntries(
+                        PartitionNames.parsePath(HivePartitions.formatPath(columns, values, zone)),
+                        values))
             .distinct()
             .collect(Collectors.joining("\n"));
   }
@@ -103,17 +135,23 @@ final class DroppedPartitions {
         .removeIf(path -> filter.test(ownLocations.getKnownValues(PartitionNames.parsePath(path))));
     // A partition that loses its own location may have files in its default directory too.
     PartitionSelector selector = new PartitionSelector(replacePaths(paths, locations), zone);
-    Predicate<Map<String, String>> mayBeDropped =
-        values ->
-            filter.test(values)
-                || containsPartition(values)
-                || (!paths.isEmpty() && values.size() < columns.size());
+    Predicate<List<Segment>> mayBeDropped =
+        segments ->
+            filter.test(selector.getKnownValues(segments))
+                || containsPartition(segments, selector)
+                || (!paths.isEmpty() && selector.getKnownValues(segments).size() < columns.size());
     Set<String> dropped = new TreeSet<>();
     selector
-        .listFiles(directory, segments -> mayBeDropped.test(selector.getKnownValues(segments)))
-        .map(file -> selector.getKnownValues(file.segments()))
-        .filter(values -> values.size() == columns.size())
-        .forEach(values -> dropped.add(formatPath(values)));
+        .listFiles(directory, mayBeDropped)
+        .map(DirectoryWalker.Node::segments)
+        .forEach(
+            segments -> {
+              Map<String, String> values = selector.getKnownValues(segments);
+              if (values.size() == columns.size() && filter.test(values)) {
+                dropped.add(formatEntry(segments));
+              }
+              findEntries(segments, values).forEach(dropped::add);
+            });
     if (dropped.size() > MAX_COUNT) {
       throw new WillowException(
           ErrorCode.LIMIT_EXCEEDED,

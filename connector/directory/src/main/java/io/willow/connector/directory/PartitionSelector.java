@@ -56,7 +56,10 @@ final class PartitionSelector {
     isRecursive = table.options().getFlag("recursivefilelookup", false);
     boolean isHiveText =
         table.options().get(FileOptions.FORMAT).orElse("").matches("textfile|opencsv");
-    hasHiveInputFormat = isHiveText || table.options().getFlag("avro.hive-serde", false);
+    hasHiveInputFormat =
+        isHiveText
+            || table.options().getFlag("avro.hive-serde", false)
+            || table.options().has("case.insensitive");
     isMatchedByPosition =
         isHiveText || table.options().get(FileOptions.FORMAT).orElse("").equals("csv");
     unpartitionedColumns =
@@ -73,6 +76,10 @@ final class PartitionSelector {
    */
   boolean isTableData(Node node) {
     List<Segment> segments = node.segments();
+    // Unlike Spark's own listing, Hive's also hides a file with '=' in such a name.
+    if (hasHiveInputFormat && !node.isDirectory() && node.entry().getName().startsWith("_")) {
+      return false;
+    }
     if (hasHiveInputFormat
         && !isRecursive
         && node.plainDepth() > 0

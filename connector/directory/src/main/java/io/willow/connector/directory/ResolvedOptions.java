@@ -27,6 +27,7 @@ final class ResolvedOptions {
 
   /** Returns the options of written files, with the CHAR and VARCHAR types of the columns. */
   static FileOptions resolveWriteOptions(DirectoryDefinition table, FileStore store) {
+    FileOptions.checkFormatSettings(table.properties());
     Map<String, String> stringTypes = new HashMap<>();
     for (String column : table.schema().names()) {
       if (table.properties().get(TableSpec.formatColumnProperty(column, "type"))

@@ -156,13 +156,16 @@ final class TableInference {
                     Map.Entry::getKey,
                     Map.Entry::getValue,
                     BinaryOperator.minBy(String::compareTo)));
-    SchemaMerger merger = new SchemaMerger();
-    firstLocations.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue())
-        .map(Map.Entry::getKey)
-        .forEachOrdered(merger::addSchema);
+    List<Schema> schemas =
+        firstLocations.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .toList();
     return new InferredSchema(
-        merger.getSchema(), sampled.options(), sampled.rowCount(), sampled.warnings());
+        SchemaMerger.mergeSchemas(schemas, sampled.options().getFileFormat()),
+        sampled.options(),
+        sampled.rowCount(),
+        sampled.warnings());
   }
 
   /** Decides the partition columns, and which plain subdirectories have table data. */
@@ -359,6 +362,9 @@ final class TableInference {
    * would then drop every record of the older files.
    */
   private static Schema matchColumns(DirectoryDefinition table, Schema fileSchema) {
+    if (table.options().getFileFormat().lacksNames(fileSchema)) {
+      return SchemaMerger.applyNames(fileSchema, table.getDataColumns());
+    }
     if (!table.options().isSparkDialect() || !table.options().getFormat().equals("csv")) {
       return fileSchema;
     }

@@ -10,6 +10,7 @@ import io.willow.format.FileOptions;
 import io.willow.format.TableFile;
 import io.willow.format.TypeMerger;
 import io.willow.format.table.FileCatalog;
+import io.willow.format.table.SchemaMerger;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class UnsampledColumns {
         files,
         file -> {
           Schema fileSchema = catalog.inspectFile(file.file(), options).schema();
+          if (options.getFileFormat().lacksNames(fileSchema)) {
+            fileSchema = SchemaMerger.applyNames(fileSchema, table.getDataColumns());
+          }
           if (findUnknownField(table.schema(), fileSchema) instanceof String path) {
             throw new WillowException(
                 ErrorCode.SCHEMA_MISMATCH,

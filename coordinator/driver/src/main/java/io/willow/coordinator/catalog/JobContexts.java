@@ -33,6 +33,6 @@ public final class JobContexts {
         Instant.ofEpochMilli(job.startedAtMillis()),
         isRestored,
         () -> ZoneOffset.UTC,
-        () -> false);
+        _ -> false);
   }
 }

@@ -125,7 +125,8 @@ record BranchCheck(SnapshotContext context, List<LocationLock> locks) {
     boolean mayBeRecursive =
         table.isAttached()
             || "textfile".equals(table.directoryFormat())
-            || context.readsHiveSubdirectories()
+            || (table.directoryFormat() instanceof String format
+                && context.readsHiveSubdirectories(format))
             || ((segments.stream().anyMatch(segment -> segment.contains("="))
                     || listsPlainSubdirectories(scan.table(), table))
                 && context.mayReadPartitionSubdirectories(scan.table()))

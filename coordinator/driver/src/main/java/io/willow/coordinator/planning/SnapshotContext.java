@@ -240,10 +240,10 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     };
   }
 
-  boolean readsHiveSubdirectories() {
+  boolean readsHiveSubdirectories(String format) {
     JobSpec.Statement statement = request.job().spec().statement();
     return (statement instanceof JobSpec.Sql || statement instanceof JobSpec.Encoded)
-        && parseSettings().readsHiveSubdirectories();
+        && parseSettings().readsHiveSubdirectories(format);
   }
 
   /** Returns whether {@code name} is a path, or a directory table with inferred partitions. */

@@ -10,8 +10,10 @@ import io.willow.memory.NativeMemory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.zip.CRC32;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,13 @@ enum AvroCodec {
   private static final int LIBRARY_HEAP_BYTES = 5 << 20;
 
   private static final int XZ_WRITE_DICTIONARY_BYTES = 128 << 10;
+  private static final int XZ_HEADER_BYTES = 12;
+  private static final int XZ_BLOCK_HEADER_BYTES = 12;
+
+  /** The header's size, no flags, and the filter LZMA2 with one byte for the dictionary size. */
+  private static final int XZ_PLAIN_LZMA2_BLOCK = 0x01_21_00_02;
+
+  private static final byte XZ_DICTIONARY_OF_2_MB = 18;
 
   final BlockCodec blockCodec;
   final String suffix;
@@ -76,6 +85,9 @@ enum AvroCodec {
   /** For a codec that {@link #usesHeap}. Returns the decompressed length. */
   int decompressOnHeap(long source, int bytes, long target, int capacity) {
     try (HeapLease lease = new HeapLease()) {
+      if (this == XZ) {
+        limitDictionary(NativeMemory.asByteBuffer(source, bytes));
+      }
       lease.ensureBytes(this == XZ ? HeapLease.CAPACITY_BYTES : LIBRARY_HEAP_BYTES);
       return InputStreamSource.readAll(
           input ->
@@ -86,6 +98,29 @@ enum AvroCodec {
           target,
           capacity);
     }
+  }
+
+  /**
+   * Lowers the dictionary size in the first block header of an xz {@code stream} to 2 MB. The
+   * library allocates the stated size, but no match reaches back beyond the start of the output.
+   */
+  private static void limitDictionary(ByteBuffer stream) {
+    if (stream.limit() < XZ_HEADER_BYTES + XZ_BLOCK_HEADER_BYTES) {
+      return;
+    }
+    ByteBuffer header =
+        stream.slice(XZ_HEADER_BYTES, XZ_BLOCK_HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    if (header.getInt(0) == XZ_PLAIN_LZMA2_BLOCK
+        && header.get(4) > XZ_DICTIONARY_OF_2_MB
+        && header.getInt(8) == computeChecksum(header.slice(0, 8))) {
+      header.put(4, XZ_DICTIONARY_OF_2_MB).putInt(8, computeChecksum(header.slice(0, 8)));
+    }
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
   }
 
   /** For a codec that {@link #usesHeap}, with the contract of {@link BlockCompressor#compress}. */

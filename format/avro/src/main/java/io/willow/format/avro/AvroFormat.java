@@ -134,4 +134,17 @@ public final class AvroFormat implements SelfDescribingFormat {
   public RowWriter createWriter(WriteContext context) {
     return new AvroWriter(context);
   }
+
+  @Override
+  public boolean numbersMembersByFile(FileOptions options, Schema scanned) {
+    return !options.has(AvroOptions.RESOLVED_SCHEMA) && hasUnion(scanned.fields());
+  }
+
+  private static boolean hasUnion(List<Field> fields) {
+    return fields.stream()
+        .anyMatch(
+            field ->
+                field.name().matches("(?i)" + AvroSchemas.UNION_MEMBER_PREFIX + "\\d+")
+                    || hasUnion(field.type().children()));
+  }
 }

@@ -18,13 +18,21 @@ import io.willow.plan.file.FileFormat;
 import io.willow.plan.file.ScanSplit;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A coordinator's view of a file: its schema, and the size of a record in its first blocks. */
 record AvroMetadata(
-    DataType rowType, long firstBlockOffset, long estimatedRowCount, boolean isCompressed)
+    DataType rowType,
+    Map<String, String> memberNames,
+    long firstBlockOffset,
+    long estimatedRowCount,
+    boolean isCompressed)
     implements FileMetadata {
   private static final int SAMPLE_BYTES = 256 << 10;
   private static final long SPLIT_BYTES = 4 << 20;
@@ -48,8 +56,13 @@ record AvroMetadata(
         rowCount += blocks.getRowCount();
         sampledBytes = blocks.getEndOffset() - header.length();
       }
+      DataType rowType = AvroSchemas.convertSchema(header.getSchema());
+      Map<String, String> memberNames = new HashMap<>();
+      AvroSchemas.collectMemberNames(
+          header.getSchema(), "", Collections.newSetFromMap(new IdentityHashMap<>()), memberNames);
       return new AvroMetadata(
-          AvroSchemas.convertSchema(header.getSchema()),
+          rowType,
+          Map.copyOf(memberNames),
           header.length(),
           dataBytes == 0
               ? 0
@@ -101,5 +114,10 @@ record AvroMetadata(
   @Override
   public int estimateHeapBytes() {
     return (int) InferredSchema.estimateHeapBytes(rowType.children());
+  }
+
+  @Override
+  public Map<String, String> getUnionMembers() {
+    return memberNames;
   }
 }

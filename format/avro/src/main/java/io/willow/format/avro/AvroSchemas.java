@@ -13,6 +13,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.NameValidator;
@@ -71,6 +73,59 @@ final class AvroSchemas {
     }
     PARSED_SCHEMAS.put(text, schema);
     return schema;
+  }
+
+  /**
+   * Like {@link #parseRecord}, accepts any name and default. The library's switches are per thread.
+   */
+  static Schema.Field copyField(Schema.Field field) {
+    NameValidator nameValidator = Schema.getNameValidator();
+    boolean validatesDefaults = Schema.getValidateDefaults();
+    Schema.setNameValidator(NameValidator.NO_VALIDATION);
+    Schema.setValidateDefaults(false);
+    try {
+      return new Schema.Field(field, field.schema());
+    } finally {
+      Schema.setNameValidator(nameValidator);
+      Schema.setValidateDefaults(validatesDefaults);
+    }
+  }
+
+  /**
+   * Adds the name of each record that is a member of a union, by the path of its struct field.
+   * {@link #convertSchema} must have accepted the schema, which bounds this traversal.
+   */
+  static void collectMemberNames(
+      Schema schema, String path, Set<Schema> enclosing, Map<String, String> names) {
+    switch (schema.getType()) {
+      case ARRAY -> collectMemberNames(schema.getElementType(), path, enclosing, names);
+      case MAP -> collectMemberNames(schema.getValueType(), path, enclosing, names);
+      case RECORD -> {
+        if (enclosing.add(schema)) {
+          for (Schema.Field field : schema.getFields()) {
+            collectMemberNames(
+                field.schema(),
+                path + field.name().toLowerCase(Locale.ROOT) + ".",
+                enclosing,
+                names);
+          }
+          enclosing.remove(schema);
+        }
+      }
+      case UNION -> {
+        List<Schema> members = listMembers(schema);
+        for (int index = 0; index < members.size(); index++) {
+          Schema member = members.get(index);
+          String memberPath = members.size() > 1 ? path + UNION_MEMBER_PREFIX + index : path;
+          if (members.size() > 1 && member.getType() == Schema.Type.RECORD) {
+            names.put(memberPath, member.getName());
+          }
+          collectMemberNames(
+              member, members.size() > 1 ? memberPath + "." : path, enclosing, names);
+        }
+      }
+      default -> {}
+    }
   }
 
   /** The type {@code null} is {@link TypeMerger#UNKNOWN}, and a recursive field is unreadable. */

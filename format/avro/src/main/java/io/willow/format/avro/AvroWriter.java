@@ -73,6 +73,7 @@ final class AvroWriter extends CompressingWriter {
                 values.put(name, type);
               }
             });
+    TableSchemas.checkStringLengths(options);
     var _ = createEncoder(FileOptions.of(values), columns);
     return new TableTarget.Encoding(
         values,

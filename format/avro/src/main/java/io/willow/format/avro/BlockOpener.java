@@ -54,10 +54,16 @@ final class BlockOpener implements AutoCloseable {
     if (codec == AvroCodec.SNAPPY && bytes < CHECKSUM_BYTES) {
       throw new MalformedDataException("a Snappy block has no checksum");
     }
+    // A stream of zstd needs the stated window, which a high level makes larger than the block.
+    int maxStoredBytes =
+        codec == AvroCodec.ZSTANDARD ? MAX_HEAP_CODEC_BYTES : BlockCursor.WINDOW_BYTES;
     if (codec.usesHeap()) {
       decompressOnHeap(input, bytes);
-    } else if (bytes > BlockCursor.WINDOW_BYTES || !tryDecompressWhole(input, bytes)) {
+    } else if (bytes > maxStoredBytes || !tryDecompressWhole(input, bytes)) {
       workspace.free();
+      if (codec == AvroCodec.ZSTANDARD) {
+        storedWindow.free();
+      }
       input.setSource(openSource(bytes), valueWindow.ensureCapacity(AvroInput.WINDOW_BYTES));
     }
   }
@@ -68,15 +74,24 @@ final class BlockOpener implements AutoCloseable {
           "a block of %s has %d bytes; the limit is %d"
               .formatted(codec.getName(), bytes, MAX_HEAP_CODEC_BYTES));
     }
-    long source = storedWindow.ensureCapacity(MAX_HEAP_CODEC_BYTES);
-    blocks.openData(0, bytes, valueWindow).readFully(source, bytes);
+    long source = readStoredBytes(bytes);
     long target = workspace.ensureCapacity(MAX_WHOLE_BYTES);
     input.setBytes(target, codec.decompressOnHeap(source, bytes, target, MAX_WHOLE_BYTES));
   }
 
+  private long readStoredBytes(int bytes) {
+    if (storedWindow.getCapacity() < MAX_HEAP_CODEC_BYTES) {
+      storedWindow.free();
+      workspace.free();
+    }
+    long source = storedWindow.ensureCapacity(MAX_HEAP_CODEC_BYTES);
+    blocks.openData(0, bytes, valueWindow).readFully(source, bytes);
+    return source;
+  }
+
   /** The libraries do not tell a large block from a corrupt one, but the incremental path does. */
   private boolean tryDecompressWhole(AvroInput input, int bytes) {
-    long source = blocks.peekData();
+    long source = bytes > BlockCursor.WINDOW_BYTES ? readStoredBytes(bytes) : blocks.peekData();
     if (codec == AvroCodec.NULL) {
       input.setBytes(source, bytes);
       return true;

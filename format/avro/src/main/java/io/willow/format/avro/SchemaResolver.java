@@ -8,6 +8,7 @@ import io.willow.columnar.Field;
 import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
 import io.willow.format.FieldIndex;
+import io.willow.format.TypeMerger;
 import io.willow.memory.NativeMemory;
 import io.willow.plan.file.DataFile;
 import java.io.ByteArrayOutputStream;
@@ -15,6 +16,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -40,11 +43,20 @@ record SchemaResolver(DataFile file, ScalarDecoders scalars, Skippers skippers) 
   record Step(int column, ValueDecoder decoder, Skippers.@Nullable Skipper skipper) {}
 
   private static final ValueDecoder NULL = new ValueDecoder.Null();
+  private static final Set<Schema.Type> NAMED_TYPES =
+      Set.of(Schema.Type.RECORD, Schema.Type.ENUM, Schema.Type.FIXED);
 
   /** Returns steps that consume a record, and decode each of {@code fields} once. */
   Step[] createSteps(Schema stored, @Nullable Schema expected, List<Field> fields) {
     FieldIndex storedFields = indexFields(stored);
     FieldIndex expectedFields = expected == null ? null : indexFields(expected);
+    // A file without a field's name has it under its alias, which another field may have reused.
+    Set<String> renamed = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    if (expected != null) {
+      expected.getFields().stream()
+          .filter(field -> !field.aliases().isEmpty() && storedFields.findField(field.name()) < 0)
+          .forEach(field -> renamed.addAll(field.aliases()));
+    }
     List<Step> steps = new ArrayList<>();
     for (Schema.Field field : stored.getFields()) {
       steps.add(new Step(-1, NULL, skippers.createSkipper(field.schema())));
@@ -56,7 +68,7 @@ record SchemaResolver(DataFile file, ScalarDecoders scalars, Skippers skippers) 
           expectedIndex < 0 ? null : requireNonNull(expected).getFields().get(expectedIndex);
       int index =
           Stream.concat(
-                  Stream.of(field.name()),
+                  Stream.of(field.name()).filter(name -> !renamed.contains(name)),
                   expectedField == null ? Stream.empty() : expectedField.aliases().stream())
               .mapToInt(storedFields::findField)
               .filter(found -> found >= 0)
@@ -115,18 +127,31 @@ record SchemaResolver(DataFile file, ScalarDecoders scalars, Skippers skippers) 
 
   private ValueDecoder createDecoder(Schema stored, @Nullable Schema expected, Field column) {
     Schema union = expected != null ? expected : stored;
-    boolean hasMembers = AvroSchemas.isComplexUnion(union);
-    if (hasMembers && column.type().kind() != TypeKind.STRUCT) {
+    boolean hasMembers =
+        AvroSchemas.isComplexUnion(union) && column.type().kind() == TypeKind.STRUCT;
+    if (!hasMembers && expected != null && AvroSchemas.isComplexUnion(expected)) {
       throw FieldIndex.newTypeError(column, AvroSchemas.convertSchema(union), file);
     }
+    boolean hasSeveralBranches = AvroSchemas.isComplexUnion(stored);
     Function<Schema, ValueDecoder> branchFactory =
         branch -> {
           if (branch.getType() == Schema.Type.NULL) {
             return NULL;
           }
+          Schema member = findMember(hasMembers ? union : expected, branch, !hasSeveralBranches);
+          if (hasSeveralBranches
+              && member == null
+              && (expected != null
+                  || !TypeMerger.canReadAs(AvroSchemas.convertSchema(branch), column.type()))) {
+            // As in Avro, a member that the table lacks fails only a row that has it.
+            return (ValueDecoder.Nested)
+                (_, _) -> {
+                  throw FieldIndex.newTypeError(column, AvroSchemas.convertSchema(branch), file);
+                };
+          }
           return hasMembers
-              ? createMemberDecoder(branch, union, column)
-              : createBranchDecoder(branch, findMember(expected, branch), column);
+              ? createMemberDecoder(branch, member, union, column)
+              : createBranchDecoder(branch, member, column);
         };
     return stored.isUnion()
         ? new ValueDecoder.Union(
@@ -135,26 +160,49 @@ record SchemaResolver(DataFile file, ScalarDecoders scalars, Skippers skippers) 
   }
 
   /**
-   * Returns the member of {@code expected} with the name of {@code branch}, or else with its type.
+   * Returns the member of {@code expected} with the name or alias of {@code branch}, or else the
+   * first to which Avro promotes it. Names do not matter if both sides have only one member.
    */
-  private static @Nullable Schema findMember(@Nullable Schema expected, Schema branch) {
+  private static @Nullable Schema findMember(
+      @Nullable Schema expected, Schema branch, boolean isOnlyBranch) {
     List<Schema> members = expected == null ? List.of() : AvroSchemas.listMembers(expected);
     return Stream.<Predicate<Schema>>of(
             member -> member.getFullName().equals(branch.getFullName()),
             member ->
                 member.getType() == branch.getType()
-                    && (members.size() == 1 || member.getName().equals(branch.getName())),
-            member -> branch.getType() == Schema.Type.INT && member.getType() == Schema.Type.LONG,
+                    && NAMED_TYPES.contains(member.getType())
+                    && member.getAliases().contains(branch.getFullName()),
             member ->
-                branch.getType() == Schema.Type.FLOAT && member.getType() == Schema.Type.DOUBLE)
+                member.getType() == branch.getType()
+                    && ((isOnlyBranch && members.size() == 1)
+                        || member.getName().equals(branch.getName())),
+            member -> listPromotions(branch.getType()).contains(member.getType()))
         .flatMap(matches -> members.stream().filter(matches))
         .findFirst()
         .orElse(null);
   }
 
+  private static List<Schema.Type> listPromotions(Schema.Type type) {
+    return switch (type) {
+      case INT -> List.of(Schema.Type.LONG, Schema.Type.FLOAT, Schema.Type.DOUBLE);
+      case LONG -> List.of(Schema.Type.FLOAT, Schema.Type.DOUBLE);
+      case FLOAT -> List.of(Schema.Type.DOUBLE);
+      case STRING -> List.of(Schema.Type.BYTES);
+      case BYTES -> List.of(Schema.Type.STRING);
+      default -> List.of();
+    };
+  }
+
+  /** Returns whether the table has a union's struct where the file has a plain record. */
+  private static boolean lacksMembers(Schema record, DataType type) {
+    String name = AvroSchemas.UNION_MEMBER_PREFIX + 0;
+    return new io.willow.columnar.Schema(type.children()).indexOf(name) >= 0
+        && record.getFields().stream().noneMatch(field -> field.name().equalsIgnoreCase(name));
+  }
+
   /** The struct of a union has the value in the field of its member, and NULL in the others. */
-  private ValueDecoder.Nested createMemberDecoder(Schema branch, Schema union, Field column) {
-    Schema member = findMember(union, branch);
+  private ValueDecoder.Nested createMemberDecoder(
+      Schema branch, @Nullable Schema member, Schema union, Field column) {
     List<Field> fields = column.type().children();
     int index =
         new FieldIndex(fields.stream().map(Field::name).toList(), file)
@@ -179,7 +227,7 @@ record SchemaResolver(DataFile file, ScalarDecoders scalars, Skippers skippers) 
     ValueDecoder decoder =
         switch (stored.getType()) {
           case RECORD ->
-              type.kind() == TypeKind.STRUCT
+              type.kind() == TypeKind.STRUCT && (expected != null || !lacksMembers(stored, type))
                   ? createStructDecoder(
                       createSteps(stored, expected, type.children()), type.children().size())
                   : null;

@@ -16,6 +16,7 @@ import io.willow.format.SparkTypeNames;
 import io.willow.format.TypeMerger;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** The Avro schema of a table: the one that its options give, or one for its columns. */
 final class TableSchemas {
   private static final Pattern STRING_TYPE = Pattern.compile("(?i)(char|varchar)\\((\\d{1,9})\\)");
+  private static final Pattern STRING_ANNOTATION =
+      Pattern.compile("(?i)\"logicalType\":\"(var)?char\"");
 
   private final FileOptions options;
   private final boolean isForHive;
@@ -68,7 +71,38 @@ final class TableSchemas {
                   literal.isPresent() ? "the table's options" : url.orElseThrow(), e.getMessage()),
           e);
     }
-    return others.withDefaults(Map.of(AvroOptions.RESOLVED_SCHEMA, text));
+    FileOptions resolved = others.withDefaults(Map.of(AvroOptions.RESOLVED_SCHEMA, text));
+    return resolved.withStringTypes(findStringTypes(resolved));
+  }
+
+  /** Returns the CHAR and VARCHAR types of the columns in a Hive table's own schema. */
+  private static Map<String, String> findStringTypes(FileOptions options) {
+    Map<String, String> types = new HashMap<>();
+    if (options.getFlag(AvroOptions.HIVE_SERDE, false)) {
+      for (Schema.Field field : findGivenSchema(options).map(Schema::getFields).orElse(List.of())) {
+        List<Schema> members = AvroSchemas.listMembers(field.schema());
+        if (members.size() == 1) {
+          Schema member = members.getFirst();
+          String type =
+              member.getProp("logicalType") + "(" + member.getObjectProp("maxLength") + ")";
+          if (member.getType() == Schema.Type.STRING && STRING_TYPE.matcher(type).matches()) {
+            types.put(field.name(), type.toLowerCase(Locale.ROOT));
+          }
+        }
+      }
+    }
+    return types;
+  }
+
+  /** A write enforces only the lengths of columns, and Hive's reader truncates a longer value. */
+  static void checkStringLengths(FileOptions options) {
+    String text = findGivenSchema(options).map(Schema::toString).orElse("");
+    if (options.getFlag(AvroOptions.HIVE_SERDE, false)
+        && STRING_ANNOTATION.matcher(text).results().count() > findStringTypes(options).size()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "Writing an Avro schema with CHAR or VARCHAR inside a nested type is not supported");
+    }
   }
 
   private static String readSchemaFile(String url, FileStore store) throws IOException {
@@ -113,8 +147,9 @@ final class TableSchemas {
     names.addAll(scanned);
     List<Schema.Field> fields = new ArrayList<>();
     for (Schema.Field field : findGivenSchema(options).map(Schema::getFields).orElse(List.of())) {
-      if (names.contains(field.name()) && affectsValues(field)) {
-        fields.add(new Schema.Field(field, field.schema()));
+      if ((names.contains(field.name()) && affectsValues(field))
+          || field.aliases().stream().anyMatch(names::contains)) {
+        fields.add(AvroSchemas.copyField(field));
       }
     }
     return fields.isEmpty()

@@ -16,6 +16,8 @@ import io.willow.format.TestTables.Memory;
 import io.willow.format.TestTables.Table;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.util.Arrays;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import org.apache.avro.file.Codec;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.DataFileWriter;
@@ -210,5 +213,123 @@ class AvroScanTest {
                 TestTables.writeRows(
                     other, options, columns, List.of(Arrays.asList("RED", null)), Memory.AMPLE))
         .hasMessageContaining("no NULL in column id");
+  }
+
+  @Test
+  void appliesAnAliasBeforeAReusedName() throws IOException {
+    Path file = writeFile("{'name': 'price', 'type': 'int'}", "{'price': 2}");
+    String fields =
+        "{'name': 'net', 'aliases': ['price'], 'type': 'int'}, {'name': 'price', 'type': ['null', 'int'], 'default': null}";
+
+    assertThat(readWithSchema(file, fields)).containsExactly(Arrays.asList(2, null));
+    assertThat(
+            TestTables.declareTable(
+                    file,
+                    Map.of("format", "avro", "avroSchema", formatRecord(fields)),
+                    Schema.of(new Field("price", DataType.INTEGER)))
+                .readRows())
+        .containsExactly(Arrays.asList((Object) null));
+  }
+
+  private static String formatMember(String name) {
+    return "{'type': 'record', 'name': '%s', 'fields': [{'name': 'n', 'type': 'int'}]}"
+        .formatted(name);
+  }
+
+  @Test
+  void resolvesUnionMembersByAliasAndPromotion() throws IOException {
+    Path file =
+        writeFile(
+            "{'name': 'a', 'type': [%s, 'int']}, {'name': 'b', 'type': 'int'}, {'name': 'c', 'type': ['string', 'int']}"
+                .formatted(formatMember("click")),
+            "{'a': {'click': {'n': 1}}, 'b': 2, 'c': {'string': 'x'}}");
+
+    assertThat(
+            readWithSchema(
+                file,
+                "{'name': 'a', 'type': [%s, 'int']}, {'name': 'b', 'type': ['double', 'string']}, {'name': 'c', 'type': 'string'}"
+                    .formatted(formatMember("tap', 'aliases': ['click'], 'doc': '"))))
+        .containsExactly(List.of(Arrays.asList(List.of(1), null), Arrays.asList(2.0, null), "x"));
+  }
+
+  @Test
+  void refusesARecordThatTheTablesUnionLacks() throws IOException {
+    Path file =
+        writeFile(
+            "{'name': 'a', 'type': [%s, %s]}"
+                .formatted(formatMember("payment"), formatMember("refund")),
+            "{'a': {'refund': {'n': 1}}}");
+
+    assertThatThrownBy(
+            () -> readWithSchema(file, "{'name': 'a', 'type': " + formatMember("payment") + "}"))
+        .hasMessageContaining(file.toString());
+  }
+
+  @Test
+  void ignoresAnInvalidDefaultThatNoFileNeeds() throws IOException {
+    Path file = writeFile("{'name': 'a', 'type': ['null', 'long']}", "{'a': {'long': 1}}");
+
+    assertThat(readWithSchema(file, "{'name': 'a', 'type': ['null', 'long'], 'default': 'null'}"))
+        .containsExactly(List.of(1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"xz", "zstandard"})
+  void readsABlockThatStatesALargeWindow(String codec) throws IOException {
+    List<Long> values = new SplittableRandom(1).longs(70_000).boxed().toList();
+    Path file =
+        writeFile(
+            "{'name': 'id', 'type': 'long'}",
+            codec.equals("xz") ? CodecFactory.xzCodec(7) : new LargeWindowCodec().toFactory(),
+            values.stream().map("{'id': %d}"::formatted).toList());
+
+    assertSameRows(
+        TestTables.openTable(file)
+            .readRows(Memory.MINIMUM, ScanFilter.ALL_ROWS, TestTables.SCRATCH_BYTES),
+        values.stream().map(List::<Object>of).toList());
+  }
+
+  /** Writes uncompressed zstd blocks in a frame with the window of level 12, which is 4 MB. */
+  private static final class LargeWindowCodec extends Codec {
+    CodecFactory toFactory() {
+      return new CodecFactory() {
+        @Override
+        protected Codec createInstance() {
+          return LargeWindowCodec.this;
+        }
+      };
+    }
+
+    @Override
+    public String getName() {
+      return "zstandard";
+    }
+
+    @Override
+    public ByteBuffer compress(ByteBuffer data) {
+      ByteBuffer frame = ByteBuffer.allocate(2 * data.remaining()).order(ByteOrder.LITTLE_ENDIAN);
+      frame.putInt(0xFD2FB528).put((byte) 0).put((byte) 0x60);
+      for (int start = data.position(), length; start < data.limit(); start += length) {
+        length = Math.min(data.limit() - start, 128 << 10);
+        int header = length << 3 | (start + length == data.limit() ? 1 : 0);
+        frame.putShort((short) header).put((byte) (header >> 16)).put(data.slice(start, length));
+      }
+      return frame.flip();
+    }
+
+    @Override
+    public ByteBuffer decompress(ByteBuffer data) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof LargeWindowCodec;
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
+    }
   }
 }

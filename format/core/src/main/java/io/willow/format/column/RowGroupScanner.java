@@ -164,7 +164,9 @@ public final class RowGroupScanner {
     }
     return parts.size() == 1
         ? parts.getFirst()
-        : () -> new StructPartsReader(getType(column), parts.stream().map(Supplier::get).toList());
+        : () ->
+            new StructPartsReader(
+                getType(column), partTypes, parts.stream().map(Supplier::get).toList());
   }
 
   /**

@@ -1,35 +1,89 @@
 package io.willow.format.column;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
+import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.Schema;
 import io.willow.columnar.StringView;
 import io.willow.columnar.TypeKind;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
+import io.willow.format.MalformedDataException;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.plan.sizing.FileMinimums;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a struct whose fields were decoded a few at a time. The encoding of a struct is the
- * concatenation of its fields' encodings, and so also of the encodings of such parts.
+ * Reads a nested column whose leaves were decoded a few at a time. Each part has the column's nulls
+ * and lengths, but only some consecutive fields of its structs.
  */
-public record StructPartsReader(DataType type, List<ColumnReader> parts) implements ColumnReader {
+public final class StructPartsReader implements ColumnReader {
   /** A wide struct is buffered in parts of at least this many leaves. */
   private static final int MIN_PART_LEAVES = 8;
 
   /** The windows of this many parts fit in the workspace of a struct that has several. */
   private static final int MAX_EXTRA_PARTS = 256;
 
+  /** A node of the column's type, and the indexes of the parts that contain it. */
+  private record Node(DataType type, int[] partIndexes, List<Node> children) {}
+
+  private final List<ColumnReader> parts;
+  private final Node root;
+
+  /** The address of the next element in each part's value. */
+  private final long[] positions;
+
+  private final long[] ends;
+  private long target;
+
+  StructPartsReader(DataType type, List<DataType> partTypes, List<ColumnReader> parts) {
+    this.parts = parts;
+    positions = new long[parts.size()];
+    ends = new long[parts.size()];
+    SortedMap<Integer, DataType> typesByPart = new TreeMap<>();
+    partTypes.forEach(partType -> typesByPart.put(typesByPart.size(), partType));
+    root = createNode(type, typesByPart);
+  }
+
+  private static Node createNode(DataType type, SortedMap<Integer, DataType> typesByPart) {
+    List<Node> children = new ArrayList<>();
+    if (typesByPart.size() > 1) {
+      Map<String, SortedMap<Integer, DataType>> typesByChild = new HashMap<>();
+      typesByPart.forEach(
+          (part, partType) -> {
+            for (Field child : partType.children()) {
+              typesByChild
+                  .computeIfAbsent(child.name(), _ -> new TreeMap<>())
+                  .put(part, child.type());
+            }
+          });
+      for (Field child : type.children()) {
+        children.add(createNode(child.type(), requireNonNull(typesByChild.get(child.name()))));
+      }
+    }
+    // Every part has all of a map's key.
+    boolean isDivided = !type.equals(typesByPart.firstEntry().getValue());
+    return new Node(
+        type,
+        typesByPart.keySet().stream().mapToInt(Integer::intValue).toArray(),
+        isDivided ? children : List.of());
+  }
+
   /**
-   * Divides each struct among {@code columns} into structs of consecutive fields, each with at
-   * least one leaf of the file. Any other type is a single part.
+   * Divides the structs at any depth of {@code columns} into structs of consecutive fields, each
+   * with at least one leaf of the file. A column without a wide struct is a single part.
    *
    * @param fileTypes the file's type of each column; null if the file lacks the column
    */
@@ -50,8 +104,19 @@ public record StructPartsReader(DataType type, List<ColumnReader> parts) impleme
 
   private static List<DataType> splitType(
       DataType type, @Nullable DataType fileType, long partLeafCount) {
-    if (type.kind() != TypeKind.STRUCT || fileType == null || !fileType.isNested()) {
+    if (!type.isNested() || fileType == null || fileType.kind() != type.kind()) {
       return List.of(type);
+    }
+    if (type.kind() != TypeKind.STRUCT) {
+      Field value = type.children().getLast();
+      return splitType(value.type(), fileType.children().getLast().type(), partLeafCount).stream()
+          .map(
+              part -> {
+                List<Field> children = new ArrayList<>(type.children());
+                children.set(children.size() - 1, new Field(value.name(), part));
+                return new DataType(type.kind(), 0, 0, children);
+              })
+          .toList();
     }
     Schema fileFields = new Schema(fileType.children());
     List<DataType> types = new ArrayList<>();
@@ -59,15 +124,21 @@ public record StructPartsReader(DataType type, List<ColumnReader> parts) impleme
     long leafCount = 0;
     for (Field field : type.children()) {
       int fileIndex = fileFields.indexOf(field.name());
-      if (fileIndex >= 0) {
+      if (fileIndex < 0) {
+        fields.add(field);
+        continue;
+      }
+      DataType fieldFileType = fileType.childType(fileIndex);
+      List<DataType> fieldParts = splitType(field.type(), fieldFileType, partLeafCount);
+      for (DataType part : fieldParts) {
         if (leafCount >= partLeafCount) {
           types.add(DataType.struct(fields));
           fields = new ArrayList<>();
           leafCount = 0;
         }
-        leafCount += countLeaves(fileType.childType(fileIndex));
+        leafCount += fieldParts.size() > 1 ? partLeafCount : countLeaves(fieldFileType);
+        fields.add(new Field(field.name(), part));
       }
-      fields.add(field);
     }
     types.add(DataType.struct(fields));
     return types;
@@ -90,29 +161,75 @@ public record StructPartsReader(DataType type, List<ColumnReader> parts) impleme
   @Override
   public Vector read(int rowCount, Scratch scratch) {
     List<Vector> vectors = parts.stream().map(part -> part.read(rowCount, scratch)).toList();
-    Vector result = Vector.allocateNullable(type, rowCount, scratch);
+    Vector result = Vector.allocateNullable(root.type, rowCount, scratch);
     for (int row = 0; row < rowCount; row++) {
       if (vectors.getFirst().isNull(row)) {
         Validity.setNull(result.validity(), row);
       } else {
-        concatenateValues(vectors, row, result.valueAddress(row), scratch);
+        mergeValues(vectors, row, result.valueAddress(row), scratch);
       }
     }
     return result;
   }
 
-  private static void concatenateValues(List<Vector> vectors, int row, long view, Scratch scratch) {
-    int length = 0;
-    for (Vector vector : vectors) {
-      length += StringView.length(vector.valueAddress(row));
+  private void mergeValues(List<Vector> vectors, int row, long view, Scratch scratch) {
+    long maxLength = 0;
+    for (int part = 0; part < positions.length; part++) {
+      positions[part] = StringView.dataAddress(vectors.get(part).valueAddress(row));
+      ends[part] = positions[part] + StringView.length(vectors.get(part).valueAddress(row));
+      maxLength += ends[part] - positions[part];
     }
-    long data = scratch.allocate(length);
-    long position = data;
-    for (Vector vector : vectors) {
-      long part = vector.valueAddress(row);
-      NativeMemory.copy(StringView.dataAddress(part), position, StringView.length(part));
-      position += StringView.length(part);
+    long data = scratch.allocate(maxLength);
+    target = data;
+    while (peekTag(0) != NestedEncoding.END) {
+      root.children.forEach(this::mergeElement);
     }
-    StringView.set(view, data, length);
+    checkElement(Arrays.equals(positions, ends));
+    StringView.set(view, data, (int) (target - data));
+  }
+
+  private void mergeElement(Node node) {
+    int first = node.partIndexes[0];
+    if (node.children.isEmpty()) {
+      long start = positions[first];
+      for (int part : node.partIndexes) {
+        checkElement(peekTag(part) != NestedEncoding.END);
+        positions[part] = NestedEncoding.skipElement(node.type, positions[part]);
+      }
+      NativeMemory.copy(start, target, positions[first] - start);
+      target += positions[first] - start;
+      return;
+    }
+    checkElement(peekTag(first) != NestedEncoding.END);
+    if (copyTag(node) != NestedEncoding.NULL) {
+      while (peekTag(first) != NestedEncoding.END) {
+        node.children.forEach(this::mergeElement);
+      }
+      var _ = copyTag(node);
+    }
+  }
+
+  /** Copies the byte that all parts of {@code node} have next. */
+  private byte copyTag(Node node) {
+    byte tag = peekTag(node.partIndexes[0]);
+    for (int part : node.partIndexes) {
+      checkElement(peekTag(part) == tag);
+      positions[part]++;
+    }
+    NativeMemory.putByte(target++, tag);
+    return tag;
+  }
+
+  /** A top-level value has no terminator of its own. */
+  private byte peekTag(int part) {
+    return positions[part] < ends[part]
+        ? NativeMemory.getByte(positions[part])
+        : NestedEncoding.END;
+  }
+
+  private static void checkElement(boolean isConsistent) {
+    if (!isConsistent) {
+      throw new MalformedDataException("the fields of a nested column disagree on its elements");
+    }
   }
 }

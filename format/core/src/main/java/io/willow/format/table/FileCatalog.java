@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileOpener;
 import io.willow.format.ColumnProfiler;
@@ -116,11 +118,13 @@ public final class FileCatalog {
     }
     List<InferredSchema> samples =
         ConcurrentIo.map(files.stream(), file -> inspectFile(file, options)).toList();
-    samples.stream()
-        .limit(options.getFlag("mergeschema", true) ? samples.size() : 1)
-        .forEach(sample -> merger.addSchema(sample.schema()));
     return new InferredSchema(
-        merger.getSchema(),
+        SchemaMerger.mergeSchemas(
+            samples.stream()
+                .limit(options.getFlag("mergeschema", true) ? samples.size() : 1)
+                .map(InferredSchema::schema)
+                .toList(),
+            options.getFileFormat()),
         samples.getFirst().options(),
         samples.stream().mapToLong(InferredSchema::rowCount).sum(),
         List.of());
@@ -148,6 +152,32 @@ public final class FileCatalog {
   /** See {@link FileMetadata#hasColumn}. The file's format is self-describing. */
   public boolean hasColumn(TableFile file, Schema scanned, String name) {
     return getFooter(file).hasColumn(file, scanned, name);
+  }
+
+  /**
+   * Fails if two of {@code files} have different records as one union member of {@code scanned}.
+   */
+  public Stream<TableFile> checkUnions(Stream<TableFile> files, Schema scanned) {
+    Map<String, Map.Entry<String, String>> firstMembers = new ConcurrentHashMap<>();
+    return ConcurrentIo.map(
+        files,
+        file -> {
+          String location = file.file().location();
+          for (Map.Entry<String, String> member : getFooter(file).getUnionMembers().entrySet()) {
+            String path = member.getKey();
+            Map.Entry<String, String> first =
+                firstMembers.computeIfAbsent(path, _ -> Map.entry(member.getValue(), location));
+            if (!first.getKey().equals(member.getValue())
+                && scanned.indexOf(path.substring(0, path.indexOf('.'))) >= 0) {
+              throw new WillowException(
+                  ErrorCode.SCHEMA_MISMATCH,
+                  "%s is the record %s in %s, but %s in %s. Give the table a schema with option avroSchema"
+                      .formatted(
+                          path, first.getKey(), first.getValue(), member.getValue(), location));
+            }
+          }
+          return file;
+        });
   }
 
   private SampledFormat.Sampler getSampler(SampledFormat format) {

@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.format.Format;
 import io.willow.format.HivePartitions;
 import io.willow.format.TypeMerger;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Forms a table's schema from those of its files, matching columns by name. A column only ever
@@ -18,6 +21,29 @@ import java.util.Set;
  */
 public final class SchemaMerger {
   private final Map<String, Field> columns = new LinkedHashMap<>();
+
+  /** Merges the schemas of files in order, but those without column names last, by position. */
+  public static Schema mergeSchemas(List<Schema> schemas, Format format) {
+    SchemaMerger merger = new SchemaMerger();
+    schemas.stream().filter(schema -> !format.lacksNames(schema)).forEach(merger::addSchema);
+    Schema named = merger.getSchema();
+    schemas.stream()
+        .filter(format::lacksNames)
+        .forEach(schema -> merger.addSchema(applyNames(schema, named)));
+    return merger.getSchema();
+  }
+
+  /** Returns {@code schema} with the names that {@code named} has at the same positions. */
+  public static Schema applyNames(Schema schema, Schema named) {
+    return new Schema(
+        IntStream.range(0, schema.size())
+            .mapToObj(
+                index ->
+                    new Field(
+                        (index < named.size() ? named : schema).field(index).name(),
+                        schema.field(index).type()))
+            .toList());
+  }
 
   public void addSchema(Schema schema) {
     Set<String> keys = new HashSet<>();

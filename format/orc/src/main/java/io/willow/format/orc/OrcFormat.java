@@ -59,6 +59,11 @@ public final class OrcFormat implements SelfDescribingFormat {
   }
 
   @Override
+  public boolean lacksNames(Schema fileSchema) {
+    return ColumnSources.lacksNames(fileSchema.names());
+  }
+
+  @Override
   public void checkTable(FileOptions options, Schema dataColumns) {
     var _ = Timestamps.getZone(options);
   }
@@ -76,7 +81,12 @@ public final class OrcFormat implements SelfDescribingFormat {
         Map.of(
             Timestamps.ZONE_OPTION, Timestamps.getZone(options).getId(),
             ColumnSources.POSITIONAL_OPTION,
-                options.get(ColumnSources.POSITIONAL_OPTION).orElse("false")),
+                options.get(ColumnSources.POSITIONAL_OPTION).orElse("false"),
+            ColumnSources.MIXED_NAMES_OPTION,
+                Boolean.toString(
+                    dataColumns.indexOf("_col0") == 0
+                        && !lacksNames(dataColumns)
+                        && !options.has(FileOptions.DECLARED_COLUMNS))),
         scanned.names().stream()
             .map(path -> dataColumns.indexOf(path.split(FieldMapping.PATH_SEPARATOR, -1)[0]))
             .toList(),

@@ -8,7 +8,12 @@ import io.willow.columnar.TypeKind;
 import io.willow.format.FileOptions;
 import io.willow.format.MalformedDataException;
 import io.willow.format.SparkValues;
+import io.willow.plan.file.TableOptions;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -18,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +32,11 @@ import org.jspecify.annotations.Nullable;
  * missing or invalid value is NULL.
  */
 final class HiveTextReader implements RecordReader {
+  private static final String DAY_REGEX = "(\\d{4})-(0?[1-9]|1[0-2])-(0?[1-9]|[12]\\d|3[01])";
+  private static final Pattern DATE_TEXT = Pattern.compile(DAY_REGEX);
   private static final Pattern TIMESTAMP_TEXT =
-      Pattern.compile("\\s*\\d{4}-\\d\\d?-\\d\\d? \\d+:\\d+:\\d+(\\.\\d{1,9})?\\s*");
+      Pattern.compile(
+          "\\s*" + DAY_REGEX + " (\\d{1,6}):(\\d{1,6}):(\\d{1,6})(?:\\.(\\d{1,9}))?\\s*");
 
   private final LineReader lines;
   private final TextScan scan;
@@ -36,6 +45,7 @@ final class HiveTextReader implements RecordReader {
   private final HiveDialect dialect;
   private final boolean hasCharacterPerByte;
   private final RecordHeap heap;
+  private final ZoneId zone;
 
   HiveTextReader(TextInput input, TextScan scan, boolean isFileStart, RecordHeap heap) {
     this.heap = heap;
@@ -46,6 +56,7 @@ final class HiveTextReader implements RecordReader {
     FileOptions options = scan.options();
     // A byte order mark selects another charset.
     hasCharacterPerByte = HiveDialect.keepsBytes(options) && input.getCharset().equals(ISO_8859_1);
+    zone = options.get(TableOptions.HIVE_TEXT_ZONE).map(SparkValues::parseZone).orElse(scan.zone());
     HiveDialect declared = HiveDialect.ofOptions(options);
     dialect = hasCharacterPerByte ? declared.toByteDialect() : declared;
     skipHeader(lines, options, isFileStart);
@@ -165,13 +176,46 @@ final class HiveTextReader implements RecordReader {
       String decoded = new String(bytes, UTF_8);
       return decoded.contains("\uFFFD") ? bytes : decoded;
     }
-    if (type.isTimestamp() && !TIMESTAMP_TEXT.matcher(text).matches()) {
+    if (type.kind() == TypeKind.DATE) {
+      Matcher date = DATE_TEXT.matcher(text);
+      return date.matches() ? parseDay(date) : null;
+    }
+    if (type.isTimestamp()) {
+      Matcher time = TIMESTAMP_TEXT.matcher(text);
+      return time.matches()
+          ? parseTimestamp(time, type.kind() == TypeKind.TIMESTAMP ? zone : ZoneOffset.UTC)
+          : null;
+    }
+    if (type.isDecimal() && !text.equals(text.strip())) {
       return null;
     }
     // Hive truncates the fraction of an integer.
     String value =
-        type.isInteger() && text.contains(".") ? text.replaceFirst("\\.\\d*$", "") : text;
-    return SparkValues.tryParse(type, type.isDecimal() ? value.strip() : value, scan.zone());
+        type.isInteger() && text.contains(".")
+            ? text.replaceFirst("^([+-]?)\\.(?=\\d)", "$10.").replaceFirst("\\.\\d*$", "")
+            : text;
+    return SparkValues.tryParse(type, value, zone);
+  }
+
+  /** As in {@code java.sql.Date}, which Hive uses, days beyond the end of a month carry over. */
+  private static LocalDate parseDay(Matcher text) {
+    return LocalDate.of(Integer.parseInt(text.group(1)), Integer.parseInt(text.group(2)), 1)
+        .plusDays(Integer.parseInt(text.group(3)) - 1L);
+  }
+
+  /** Hours, minutes and seconds carry over too, and a repeated local time is the later instant. */
+  private static LocalDateTime parseTimestamp(Matcher text, ZoneId textZone) {
+    String micros = (text.group(7) == null ? "" : text.group(7)) + "000000";
+    return parseDay(text)
+        .atStartOfDay()
+        .plusHours(Long.parseLong(text.group(4)))
+        .plusMinutes(Long.parseLong(text.group(5)))
+        .plusSeconds(Long.parseLong(text.group(6)))
+        .plusNanos(1000L * Integer.parseInt(micros, 0, 6, 10))
+        .atZone(textZone)
+        .withLaterOffsetAtOverlap()
+        .withZoneSameInstant(ZoneOffset.UTC)
+        .toLocalDateTime();
   }
 
   private String removeEscapes(String text) {

@@ -7,9 +7,11 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
+import io.willow.format.SparkValues;
 import io.willow.plan.file.DataFile;
 import io.willow.plan.file.FileFormat;
 import io.willow.plan.file.ScanSplit;
+import io.willow.plan.file.TableOptions;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -49,6 +51,7 @@ public final class TextSplitter {
   /** Throws if a scan could not apply {@code options} to {@code dataColumns}. */
   public static void checkTable(FileOptions options, Schema dataColumns) {
     var _ = new DeclaredValues(options, ZoneOffset.UTC, /* usesLegacyPatterns= */ false);
+    var _ = options.get(TableOptions.HIVE_TEXT_ZONE).map(SparkValues::parseZone);
     String corruptColumn = BadRecords.getTextColumnName(options);
     for (Field column : dataColumns.fields()) {
       boolean mustBeText =

@@ -1,8 +1,10 @@
 package io.willow.format.orc.read;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
 import io.willow.format.ColumnStatistics;
 import io.willow.format.FieldIndex;
 import io.willow.format.FileOptions;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnSources {
   /** The option that matches columns by position, whatever their names in the file. */
   public static final String POSITIONAL_OPTION = "orc.force.positional.evolution";
+
+  /** Marks a table that was inferred from files without names, and has since gained named ones. */
+  public static final String MIXED_NAMES_OPTION = "orc.mixed-names";
 
   /**
    * A column of the file, or a constant: a partition value or NULL.
@@ -75,8 +80,15 @@ public final class ColumnSources {
     statistics = new StatisticsConverter(footer, TimeZone.getTimeZone(zone));
     OrcType root = footer.getRoot();
     boolean isForced = options.getFlag(POSITIONAL_OPTION, false);
-    // Hive before 2.0 stored no column names.
-    boolean lacksNames = root.getFieldNames().stream().allMatch(name -> name.startsWith("_col"));
+    boolean lacksNames = lacksNames(root.getFieldNames());
+    if (options.getFlag(MIXED_NAMES_OPTION, false)
+        && !root.getFieldNames().isEmpty()
+        && (lacksNames || findField(root, "_col0") < 0)) {
+      throw new WillowException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "The table of %s has the columns _col0 and so on, but newer files name them. Define the table again"
+              .formatted(file.location()));
+    }
     for (int column = 0; column < columns.size(); column++) {
       Field field = columns.field(column);
       if (partitionValues.get(HivePartitions.toKey(field.name())) instanceof String value) {
@@ -97,6 +109,11 @@ public final class ColumnSources {
               path,
               path.isEmpty() && field.equals(MetadataColumns.FILE_NAME) ? file.location() : null));
     }
+  }
+
+  /** Hive before 2.0 stored no column names. */
+  public static boolean lacksNames(List<String> names) {
+    return names.stream().allMatch(name -> name.startsWith("_col"));
   }
 
   private List<OrcType> findPath(OrcType root, int firstIndex, String[] names, Field column) {

@@ -2,6 +2,7 @@ package io.willow.format.orc.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.filesystem.BufferedInputFile;
@@ -66,7 +67,7 @@ public final class OrcMetadata implements FileMetadata {
   @Override
   public InferredSchema inferSchema(FileOptions options) {
     OrcType root = footer.getRoot();
-    List<Field> fields = root.type().children();
+    List<Field> fields = inferType(root, 0).children();
     Map<String, String> stringTypes = new HashMap<>();
     for (int index = 0; index < fields.size(); index++) {
       if (root.children().get(index).stringType() instanceof String type) {
@@ -75,6 +76,23 @@ public final class OrcMetadata implements FileMetadata {
     }
     return new InferredSchema(
         new Schema(fields), options.withStringTypes(stringTypes), footer.getRowCount(), List.of());
+  }
+
+  /** Only a column is padded and compared as a CHAR, so a nested one would have other values. */
+  private static DataType inferType(OrcType node, int depth) {
+    DataType type = node.type();
+    if (depth > 1 && node.kind() == OrcProto.Type.Kind.CHAR) {
+      return DataType.unreadable("CHAR inside a nested type, unless a table declares it as STRING");
+    }
+    if (!type.isNested()) {
+      return type;
+    }
+    List<Field> children = new ArrayList<>();
+    for (Field child : type.children()) {
+      children.add(
+          new Field(child.name(), inferType(node.children().get(children.size()), depth + 1)));
+    }
+    return new DataType(type.kind(), 0, 0, children);
   }
 
   private ColumnSources mapColumns(TableFile file, Schema columns) {

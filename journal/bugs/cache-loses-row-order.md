@@ -8,3 +8,4 @@ Found by a model that did not write the code.
 - **Rejected:** Marking the scan as sorted, which would sort each reader's output and refuse stateful functions. An earlier release does read the new columns that way.
 - **Test:** `CachedViewTest.cachedViewKeepsTheOrderOfItsRows`. `SparkCompatibilityTest.cachingAViewChangesNoResult` caches a seeded sample of the suite's queries and subqueries; `-Dwillow.split.count=3000` takes all. Of those 795, two differ: a cached unknown `IN` is false, so `NOT` of it is true. Spark 4.1.2 has the same counts with and without its cache.
 - **Cost:** A few columns. A cached generator or `UNPIVOT` over a table numbers its input rows, which takes a shuffle. Not timed.
+- **Remains:** `rand(seed)` hashes the columns of its input's tables, so its values differ above a cache. Equal values would need all those columns stored, or another hash, which would change every seeded sample. Neither was built.

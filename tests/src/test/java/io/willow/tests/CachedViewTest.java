@@ -512,6 +512,14 @@ class CachedViewTest {
   }
 
   @Test
+  @ExpectedToFail("A seeded value hashes the columns of its table, and a cache has other columns")
+  void seededValuesDoNotDependOnTheCache() {
+    String script = "%s c AS SELECT id + 1 AS n FROM cached_source; SELECT rand(1) FROM c";
+    assertThat(cluster.queryRows(script.formatted("CACHE TABLE")))
+        .isEqualTo(cluster.queryRows(script.formatted("CREATE TEMP VIEW")));
+  }
+
+  @Test
   void dropOfADatabaseDiscardsTheRowsOfItsTablesBehindAView() {
     assertThat(
             cluster.queryRows(

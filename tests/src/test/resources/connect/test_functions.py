@@ -1,8 +1,12 @@
 """Python functions through the unchanged PySpark client. See PythonFunctionTest.java."""
 
+import asyncio
 import contextlib
+import ctypes
 import datetime
 import decimal
+import fcntl
+import hashlib
 import io
 import json
 import os
@@ -10,6 +14,7 @@ import random
 import re
 import resource
 import signal
+import socket
 import sys
 import tempfile
 import threading
@@ -48,6 +53,10 @@ STRUCT = "named_struct('a', -id / 7, 'b', array(named_struct('c', CAST(-id AS DE
 
 def sum_results(function, row_count: int) -> int:
     return spark.range(row_count).select(F.sum(function("id"))).first()[0]
+
+
+def call_in_child(function) -> str:
+    return spark.range(1).select(F.udf(lambda _: str(function()))("id")).first()[0]
 
 
 class ValueTest(unittest.TestCase):
@@ -148,7 +157,7 @@ class FaultTest(unittest.TestCase):
     def test_killed_process_is_replaced(self) -> None:
         def kill_first_size(value: int) -> int:
             """Acts like the kernel's out-of-memory killer in a process of the first size."""
-            if resource.getrlimit(resource.RLIMIT_DATA)[0] < 100 << 20:
+            if resource.getrlimit(resource.RLIMIT_DATA)[0] < 200 << 20:
                 os.kill(os.getpid(), signal.SIGKILL)
             return value
 
@@ -173,6 +182,68 @@ class FaultTest(unittest.TestCase):
                 return -1
 
         self.assertEqual(sum_results(F.udf(allocate, "long"), 100), 120 << 20)
+
+    def test_caught_native_failure_gives_no_wrong_result(self) -> None:
+        def derive_key() -> int | None:
+            try:
+                return len(hashlib.scrypt(b"secret", salt=b"salt", n=1 << 16, r=8, p=1, maxmem=1 << 28))
+            except ValueError:
+                return None
+
+        def reserve_briefly() -> bool:
+            """No page is touched, and all are freed before the next sample."""
+            libc = ctypes.CDLL(None)
+            libc.malloc.restype = ctypes.c_void_p
+            addresses = [libc.malloc(40 << 20) for _ in range(20)]
+            for address in addresses:
+                libc.free(ctypes.c_void_p(address))
+            return all(addresses)
+
+        self.assertEqual(call_in_child(derive_key), "64")
+        with self.assertRaisesRegex(Exception, "raise --worker-memory"):
+            call_in_child(reserve_briefly)
+
+    def test_process_ends_with_its_main_thread(self) -> None:
+        """The kernel then reports no sizes."""
+
+        def end_main_thread() -> None:
+            threading.Thread(target=time.sleep, args=(10**6,)).start()
+            ctypes.CDLL(None).syscall(60, 0)
+
+        spark.conf.set("willow.function.timeout", "60s")
+        self.addCleanup(spark.conf.unset, "willow.function.timeout")
+        with self.assertRaisesRegex(Exception, "was killed in a process of"):
+            call_in_child(end_main_thread)
+
+    def test_other_system_calls_are_denied(self) -> None:
+        """Each call has the child itself, or its own directory, as its target."""
+
+        def call_libc(name: str, *arguments: int) -> None:
+            if getattr(ctypes.CDLL(None, use_errno=True), name)(*map(ctypes.c_long, arguments)) == -1:
+                raise OSError(ctypes.get_errno(), name)
+
+        def list_allowed_calls() -> list[str]:
+            calls = {
+                "datagram": lambda: socket.socketpair(type=socket.SOCK_DGRAM),
+                "inotify": lambda: call_libc("inotify_init"),
+                "dnotify": lambda: fcntl.fcntl(os.open(".", os.O_RDONLY), fcntl.F_NOTIFY, fcntl.DN_CREATE),
+                "scheduler": lambda: os.sched_setscheduler(os.getpid(), os.SCHED_BATCH, os.sched_param(0)),
+                "affinity": lambda: os.sched_setaffinity(os.getpid(), os.sched_getaffinity(0)),
+                "attributes": lambda: os.listxattr("."),
+                "fallocate": lambda: call_libc("fallocate", os.open("file", os.O_CREAT | os.O_RDWR), 1, 0, 4096),
+                "stack": lambda: call_libc("mmap", 0, 4096, 3, 0x122, -1, 0),
+                "dumpable": lambda: call_libc("prctl", 4, 0),
+                "execve": lambda: os.execv(sys.executable, [sys.executable, "-c", ""]),
+            }
+            allowed = []
+            for name, call in calls.items():
+                with contextlib.suppress(OSError):
+                    call()
+                    allowed.append(name)
+            return allowed
+
+        self.assertEqual(call_in_child(list_allowed_calls), "[]")
+        self.assertEqual(call_in_child(lambda: asyncio.run(asyncio.to_thread(abs, -1))), "1")
 
     def test_leak_only_replaces_the_process(self) -> None:
         leaked = []

@@ -89,6 +89,10 @@ final class ChildLauncher {
   private static final String PYTHON_PROBE =
       "import os, sys; print(sys.executable, sys.prefix, sys.base_prefix, *filter(os.path.isabs, sys.path), sep='\\n')";
 
+  /** What Python and its packages need of a prefix, which may be a project's whole directory. */
+  private static final List<String> PYTHON_PREFIX_ENTRIES =
+      List.of("pyvenv.cfg", "lib", "lib64", "share");
+
   /**
    * A child is killed when the thread that started it ends, so this one lives as long as the node.
    */
@@ -111,14 +115,12 @@ final class ChildLauncher {
     this.jars = jars;
   }
 
-  /** The process takes about {@code memoryBytes} at most, but nothing enforces that yet. */
   ChildProcess startChild(ProcessKey key, long memoryBytes) throws IOException {
     Program program = key.isJava() ? createJavaProgram(key, memoryBytes) : getPythonProgram();
-    List<Path> readable =
-        Stream.of(SYSTEM_PATHS, config.readablePaths(), program.readablePaths)
-            .flatMap(List::stream)
-            .toList();
-    checkHidesSecrets(readable);
+    List<Path> runtime = Stream.concat(SYSTEM_PATHS.stream(), program.readablePaths.stream()).toList();
+    List<Path> readable = Stream.concat(runtime.stream(), config.readablePaths().stream()).toList();
+    checkHidesPaths(readable, config.secretPaths());
+    checkHidesPaths(runtime, config.storagePaths());
     Path directory = Files.createTempDirectory(getTemporaryRoot(), "");
     List<String> command =
         new ArrayList<>(
@@ -133,7 +135,8 @@ final class ChildLauncher {
                 "-cp",
                 findOwnClassPath(),
                 SandboxMain.class.getName(),
-                Long.toString(ProcessHandle.current().pid())));
+                Long.toString(ProcessHandle.current().pid()),
+ Long.toString(memoryBytes)));
     readable.forEach(path -> command.add(path.toString()));
     command.addAll(
         List.of(SandboxMain.SEPARATOR, directory.toString(), "/dev/null", SandboxMain.SEPARATOR));
@@ -165,15 +168,15 @@ final class ChildLauncher {
         : zone.getId();
   }
 
-  private void checkHidesSecrets(List<Path> readable) throws IOException {
-    for (Path path : readable) {
-      for (Path secret : config.secretPaths()) {
-        if (Files.exists(path)
-            && Files.exists(secret)
-            && secret.toRealPath().startsWith(path.toRealPath())) {
+  private static void checkHidesPaths(List<Path> readable, List<Path> hidden) throws IOException {
+    for (Path secret : hidden) {
+      // Unlike toRealPath, this also resolves a path that is created later.
+      Path resolved = secret.toFile().getCanonicalFile().toPath();
+      for (Path path : readable) {
+        if (Files.exists(path) && resolved.startsWith(path.toRealPath())) {
           throw new WillowException(
               ErrorCode.PERMISSION_DENIED,
-              "User code cannot be isolated: it must read %s, which contains %s"
+              "User code cannot be isolated: it must read %s, which contains %s. Move one of them, or remove the first from PYTHONPATH or function.read-paths"
                   .formatted(path, secret));
         }
       }
@@ -218,6 +221,10 @@ final class ChildLauncher {
                 "-XX:TieredStopAtLevel=" + (isOptimized ? 4 : 1),
                 // A function that catches the error could return a wrong result.
                 "-XX:+ExitOnOutOfMemoryError",
+                // That covers only the heap and metaspace, and this also direct buffers.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:AbortVMOnException=java.lang.OutOfMemoryError",
+                "-XX:-CreateCoredumpOnCrash",
                 "-XX:+DisplayVMOutputToStderr",
                 "-XX:-OmitStackTraceInFastThrow",
                 "-XX:-UsePerfData",
@@ -266,11 +273,17 @@ final class ChildLauncher {
           Objects.requireNonNull(ChildLauncher.class.getResourceAsStream("python_runner.py"))) {
         Files.copy(source, script, StandardCopyOption.REPLACE_EXISTING);
       }
+      List<Path> modulePaths = paths.subList(3, paths.size());
+      List<Path> readable = new ArrayList<>(List.of(paths.getFirst(), script));
+      readable.addAll(modulePaths);
+      for (Path prefix : paths.subList(1, 3)) {
+        PYTHON_PREFIX_ENTRIES.forEach(name -> readable.add(prefix.resolve(name)));
+      }
       python =
           new Program(
               List.of(paths.getFirst().toString(), "-B", script.toString()),
-              Stream.concat(paths.stream(), Stream.of(script)).toList(),
-              joinPaths(paths.subList(3, paths.size())));
+              readable,
+              joinPaths(modulePaths));
     }
     return python;
   }

@@ -5,9 +5,7 @@ import io.willow.columnar.WillowException;
 import io.willow.function.sandbox.SandboxMain;
 import io.willow.function.sandbox.SystemCalls;
 import io.willow.memory.NativeMemory;
-import io.willow.memory.Page;
 import java.io.EOFException;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -29,9 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One child process, which answers one request at a time.
  *
- * <p>Two mechanisms keep it within its memory. The kernel refuses allocations beyond RLIMIT_DATA,
- * and because that counts neither mapped files nor pages that were reserved earlier, a sampler
- * kills it if its resident size comes close to the limit.
+ * <p>A sampler kills it once it has exceeded its {@link MemoryLimit}. No reply counts until that
+ * limit is checked, since the function may have caught a failed allocation.
  */
 final class ChildProcess {
   static final ExecutorService IO_THREADS =
@@ -46,12 +43,13 @@ final class ChildProcess {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("function-disk-sampler").daemon().factory());
 
-  private static final long SAMPLE_INTERVAL_MILLIS = 10;
+  private static final long SAMPLE_INTERVAL_MILLIS = 2;
+  private static final long IDLE_SAMPLE_INTERVAL_MILLIS = 10;
   private static final long DISK_SAMPLE_INTERVAL_MILLIS = 250;
   private static final int SIGKILL_STATUS = 128 + 9;
 
-  /** Covers the growth between two samples that RLIMIT_DATA does not count. */
-  private static final long MARGIN_BYTES = 2 << 20;
+  /** The sandbox ends a process in this way for one allocation that exceeds its memory. */
+  private static final int SIGSYS_STATUS = 128 + 31;
 
   /** The time in which a process that has timed out prints its stack. */
   private static final long TERMINATION_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -109,7 +107,7 @@ final class ChildProcess {
   private final StringBuffer recentOutput = new StringBuffer();
 
   private final CompletableFuture<?> outputReader;
-  private final ScheduledFuture<?> sampler;
+  private final MemoryLimit memoryLimit;
 
   /** Null while no request is running. */
   private volatile @Nullable Long deadlineNanos;
@@ -118,17 +116,13 @@ final class ChildProcess {
   private volatile boolean hasExceededMemory;
   private volatile boolean hasExceededDisk;
   private volatile boolean isKilled;
-  private boolean isIsolated;
+  private volatile boolean isIsolated;
 
   ChildProcess(Process process, Path temporaryDirectory, long memoryBytes) {
     this.process = process;
     this.memoryBytes = memoryBytes;
-    sampler =
-        SAMPLER.scheduleWithFixedDelay(
-            this::checkLimits,
-            SAMPLE_INTERVAL_MILLIS,
-            SAMPLE_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
+    memoryLimit = new MemoryLimit(process.pid(), memoryBytes);
+    scheduleSample();
     ScheduledFuture<?> diskSampler =
         DISK_SAMPLER.scheduleWithFixedDelay(
             () -> {
@@ -146,7 +140,6 @@ final class ChildProcess {
             .onExit()
             .thenRunAsync(
                 () -> {
-                  sampler.cancel(false);
                   diskSampler.cancel(false);
                   TemporaryFiles.deleteDirectory(temporaryDirectory);
                 },
@@ -171,13 +164,41 @@ final class ChildProcess {
     }
   }
 
-  private void checkLimits() {
+  private void scheduleSample() {
+    var _ =
+        SAMPLER.schedule(
+            () -> {
+              if (process.isAlive()) {
+                checkLimits();
+                scheduleSample();
+              }
+            },
+            deadlineNanos == null ? IDLE_SAMPLE_INTERVAL_MILLIS : SAMPLE_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns false, and kills the process, unless it has always been within its memory. */
+  private boolean enforceMemoryLimit() {
+    boolean wasIsolated = isIsolated;
     try {
-      if (readMemoryField(1) > memoryBytes - MARGIN_BYTES) {
-        hasExceededMemory = true;
-        kill();
+      if (!memoryLimit.wasExceeded()) {
+        return true;
       }
-    } catch (IOException hasExited) {
+      hasExceededMemory = true;
+      kill();
+    } catch (IOException hasNoMainThread) {
+      if (!wasIsolated) {
+        // The sandbox executes the runtime from a second thread, which ends the main one.
+        return true;
+      }
+      // Its other threads would run without a limit. A process that is exiting keeps its status.
+      process.toHandle().destroyForcibly();
+    }
+    return false;
+  }
+
+  private void checkLimits() {
+    if (!enforceMemoryLimit()) {
       return;
     }
     if (deadlineNanos instanceof Long deadline && System.nanoTime() - deadline > 0) {
@@ -187,14 +208,6 @@ final class ChildProcess {
       } else if (System.nanoTime() - deadline > TERMINATION_NANOS) {
         kill();
       }
-    }
-  }
-
-  /** Reads a field of statm: 1 is the resident size, and 5 what RLIMIT_DATA counts. */
-  private long readMemoryField(int index) throws IOException {
-    try (InputStream statm = new FileInputStream("/proc/" + process.pid() + "/statm")) {
-      String[] fields = new String(statm.readNBytes(100), StandardCharsets.US_ASCII).split(" ");
-      return index < fields.length ? Long.parseLong(fields[index]) * Page.MIN_BYTES : 0;
     }
   }
 
@@ -221,14 +234,13 @@ final class ChildProcess {
    */
   void prepare(boolean needsPandas, long timeoutSeconds) {
     try {
-      SystemCalls.setDataLimit(process.pid(), -1);
+      memoryLimit.liftDataLimit();
       var _ =
           call(
               new Request(Protocol.PREPARE, 0, needsPandas ? 1 : 0, 0, timeoutSeconds),
               new byte[0]);
       isIsolated = true;
-      SystemCalls.setDataLimit(
-          process.pid(), readMemoryField(5) + memoryBytes - MARGIN_BYTES - readMemoryField(1));
+      memoryLimit.applyDataLimit();
     } catch (IOException e) {
       throw describeEnd(timeoutSeconds);
     }
@@ -304,6 +316,9 @@ final class ChildProcess {
       appendOutput(process.getInputStream());
       throw describeEnd(request.timeoutSeconds);
     }
+    if (!enforceMemoryLimit()) {
+      throw describeEnd(request.timeoutSeconds);
+    }
     if (status == Protocol.SUCCESS) {
       return length;
     }
@@ -352,7 +367,7 @@ final class ChildProcess {
     if (hasExceededDisk) {
       return new ChildException(
           ChildException.Reason.CRASH,
-          "exceeded the limit of %d MB for its temporary files"
+          "exceeded the limit of %d MB for its temporary files, or has one whose path is too long or unreadable"
               .formatted(TemporaryFiles.MAX_BYTES >> 20));
     }
     if (!wasKilledByNode && status == SIGKILL_STATUS) {
@@ -362,7 +377,7 @@ final class ChildProcess {
           "was killed in a process of %d MB, as the kernel does for lack of memory.%n%s"
               .formatted(memoryBytes >> 20, output));
     }
-    return hasExceededMemory || OUT_OF_MEMORY.matcher(output).find()
+    return hasExceededMemory || status == SIGSYS_STATUS || OUT_OF_MEMORY.matcher(output).find()
         ? new ChildException(
             ChildException.Reason.OUT_OF_MEMORY,
             "ran out of memory in a process of %d MB.%n%s".formatted(memoryBytes >> 20, output))

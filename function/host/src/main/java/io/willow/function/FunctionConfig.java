@@ -1,5 +1,6 @@
 package io.willow.function;
 
+import io.willow.filesystem.FileStores;
 import io.willow.plan.function.UserFunction;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
  * @param python the command that starts Python
  * @param readablePaths what user code may read besides its runtime and its jars
  * @param secretPaths what it must never be able to read
+ * @param storagePaths the local allowed paths, which it may read only through {@code readablePaths}
  */
 public record FunctionConfig(
     boolean isAllowed,
@@ -21,7 +23,13 @@ public record FunctionConfig(
     Path libraryDirectory,
     String python,
     List<Path> readablePaths,
-    List<Path> secretPaths) {
+    List<Path> secretPaths,
+ List<Path> storagePaths) {
+  private static final List<String> SECRET_SETTINGS =
+      List.of(
+          "token.file", "data.dir", "worker.data-dirs", "tls.keystore", "https.keystore", "lineage.token-file",
+          "hdfs.kerberos.keytab", "hdfs.kerberos.ticket-cache");
+
   public static final FunctionConfig DISABLED = read(Map.of());
 
   /** {@code properties} are those of a node. */
@@ -35,18 +43,18 @@ public record FunctionConfig(
         properties.getOrDefault(
             "function.python",
             Objects.requireNonNullElse(System.getenv("PYSPARK_PYTHON"), "python3")),
-        listPaths(properties, "function.read-paths"),
+        listPaths(properties, Stream.of("function.read-paths")),
         listPaths(
             properties,
-            "token.file",
-            "data.dir",
-            "worker.data-dirs",
-            "hdfs.kerberos.keytab",
-            "hdfs.kerberos.ticket-cache"));
+            Stream.concat(
+                SECRET_SETTINGS.stream(),
+                FileStores.listFactories().stream()
+                    .flatMap(factory -> factory.getCredentialFileSettings().stream()))),
+        listPaths(properties, Stream.of("allowed.paths")).stream().filter(Path::isAbsolute).toList());
   }
 
-  private static List<Path> listPaths(Map<String, String> properties, String... keys) {
-    return Stream.of(keys)
+  private static List<Path> listPaths(Map<String, String> properties, Stream<String> keys) {
+    return keys
         .flatMap(key -> Stream.of(properties.getOrDefault(key, "").split(",")))
         .filter(path -> !path.isBlank())
         .map(path -> Path.of(path.strip()))

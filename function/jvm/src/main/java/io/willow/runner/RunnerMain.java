@@ -32,7 +32,6 @@ public final class RunnerMain {
 
   private static final int HEADER_BYTES = 8;
   private static final int PIPE_BYTES = 64 << 10;
-  private static final int OUT_OF_MEMORY_STATUS = 3;
 
   private final Map<Integer, DefinedFunction> functions = new HashMap<>();
   private final ResultColumn results = new ResultColumn();
@@ -119,11 +118,6 @@ public final class RunnerMain {
       text.write(String.valueOf(failure.getMessage()));
     } else {
       failure.printStackTrace(new PrintWriter(text));
-    }
-    if (failure instanceof OutOfMemoryError) {
-      // The JVM itself exits only if its heap or metaspace is exhausted.
-      System.err.println("Terminating due to " + text);
-      Runtime.getRuntime().halt(OUT_OF_MEMORY_STATUS);
     }
     OutputBuffer reply = new OutputBuffer();
     reply.writeString(

@@ -39,7 +39,7 @@ class FunctionFaultTest {
             "--allow-user-code",
             "--set=function.read-paths=" + signalDirectory);
     Path jar = ExampleJar.buildJar(cluster.getFilesDirectory().resolve("example.jar"), "1");
-    definitions = ExampleJar.defineFunctions(jar, "Allocate", "Leak", "Misbehave", "Draw", "Await");
+    definitions = ExampleJar.defineFunctions(jar, "Allocate", "AllocateNative", "Leak", "Misbehave", "Draw", "Await");
   }
 
   @AfterAll
@@ -68,6 +68,13 @@ class FunctionFaultTest {
                     "SET willow.function.timeout=10s; SELECT sum(misbehave(id, '%s')) FROM range(2000)"
                         .formatted(mode)))
         .hasMessageContainingAll("misbehave", cause, "Example$Misbehave.evaluate");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "future", "malloc"})
+  void caughtLackOfNativeMemoryGivesNoWrongResult(String mode) {
+    assertThat(queryValue("SELECT allocatenative('%s') FROM range(1)".formatted(mode)))
+        .isEqualTo("1");
   }
 
   @Test

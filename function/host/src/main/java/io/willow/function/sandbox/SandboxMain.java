@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.List;
  * Isolates its own process, and then replaces it by a command. The restrictions apply to one thread
  * and to what it executes, so a JVM cannot apply them to itself.
  *
- * <p>The arguments are the parent's process id, the readable paths, {@code --}, the writable paths,
+ * <p>The arguments are the parent's process id, the largest allocation in bytes, the readable paths, {@code --}, the writable paths,
  * {@code --} and the command.
  */
 public final class SandboxMain {
@@ -21,11 +22,11 @@ public final class SandboxMain {
   /** The exit status if the process cannot be isolated. */
   public static final int REFUSAL_STATUS = 77;
 
-  static final int PR_SET_PDEATHSIG = 1;
-
   private static final int GETPID = 39;
   private static final int GETPPID = 110;
   private static final int CAPSET = 126;
+  private static final int GETRANDOM = 318;
+  private static final int PR_SET_PDEATHSIG = 1;
   private static final int PR_SET_NO_NEW_PRIVS = 38;
   private static final int RLIMIT_CORE = 4;
   private static final int SIGKILL = 9;
@@ -63,18 +64,25 @@ public final class SandboxMain {
     long zeros = arena.allocate(JAVA_LONG, 3).address();
     SystemCalls.invoke("prlimit", SystemCalls.PRLIMIT, 0, RLIMIT_CORE, zeros);
     SystemCalls.invoke("prctl", SystemCalls.PRCTL, PR_SET_NO_NEW_PRIVS, 1);
-    SeccompFilter.install((int) SystemCalls.tryInvoke(GETPID), arena);
     Landlock.restrictFiles(
-        toPaths(arguments.subList(1, readableEnd)), toPaths(rest.subList(0, writableEnd)), arena);
+        toPaths(arguments.subList(2, readableEnd)), toPaths(rest.subList(0, writableEnd)), arena);
     // Without new privileges, not even root regains a capability by executing a program.
     SystemCalls.invoke(
         "capset", CAPSET, arena.allocateFrom(JAVA_LONG, CAPABILITY_VERSION_3).address(), zeros);
+    MemorySegment executionKey = arena.allocate(JAVA_LONG);
+    SystemCalls.invoke("getrandom", GETRANDOM, executionKey.address(), executionKey.byteSize());
+    SeccompFilter.install(
+        (int) SystemCalls.tryInvoke(GETPID),
+        Long.parseLong(arguments.get(1)),
+        executionKey.get(JAVA_LONG, 0),
+        arena);
     SystemCalls.invoke(
         "execve of " + command.getFirst(),
         SystemCalls.EXECVE,
         arena.allocateFrom(command.getFirst()).address(),
         argumentVector,
-        environmentVector);
+        environmentVector,
+        executionKey.get(JAVA_LONG, 0));
   }
 
   private static List<Path> toPaths(List<String> names) {

@@ -150,6 +150,10 @@ final class ChildProcess {
     return memoryBytes;
   }
 
+  void runAfterExit(Runnable action) {
+    var _ = process.onExit().thenRun(action);
+  }
+
   boolean isAlive() {
     return !isKilled && process.isAlive();
   }

@@ -1,5 +1,6 @@
 package io.willow.function;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Values;
@@ -20,6 +21,7 @@ import io.willow.plan.sizing.FunctionMinimums.ProcessKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.List;
@@ -39,8 +41,10 @@ import org.jspecify.annotations.Nullable;
 public final class ClassInspector {
   private static final int MAX_PROCESS_COUNT = 4;
   private static final int MAX_CACHED_COUNT = 10_000;
-  private static final long MEMORY_BYTES = 512 << 20;
-  private static final long MAX_MEMORY_BYTES = 4L << 30;
+  private static final long MEMORY_BYTES = 256 << 20;
+  private static final long MIN_BUDGET_BYTES = 512 << 20;
+  private static final long MAX_BUDGET_BYTES = 4L << 30;
+  private static final int HOST_SHARE_DIVISOR = 4;
   private static final long IDLE_SECONDS = 20;
   private static final int CONSTANT_SLACK_BYTES = 64 << 10;
 
@@ -57,6 +61,7 @@ public final class ClassInspector {
   private final JarCache jars;
   private final ChildLauncher launcher;
   private final Semaphore permits = new Semaphore(MAX_PROCESS_COUNT, true);
+  private final ChildBudget budget;
   private final Deque<IdleChild> idleChildren = new ConcurrentLinkedDeque<>();
   private final Map<Question, FunctionDescription> answers = new ConcurrentHashMap<>();
 
@@ -67,6 +72,14 @@ public final class ClassInspector {
     this.config = config;
     jars = new JarCache(storage, config.directory().resolve("jars"));
     launcher = new ChildLauncher(config, jars);
+    budget = new ChildBudget(config.isAllowed() ? computeBudgetBytes() : 0, this::killOldestIdleChild);
+  }
+
+  /** In a container, the total memory is its limit. */
+  private static long computeBudgetBytes() {
+    long hostBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp(hostBytes / HOST_SHARE_DIVISOR, MIN_BUDGET_BYTES, MAX_BUDGET_BYTES);
   }
 
   public FunctionConfig getConfig() {
@@ -130,9 +143,10 @@ public final class ClassInspector {
   private FunctionDescription askWithRetries(
       Question question, UserCode.JavaClass code, UserFunction.Settings settings)
       throws IOException {
-    long memoryBytes = Math.clamp(settings.memoryBytes(), MEMORY_BYTES, MAX_MEMORY_BYTES);
+    long maxBytes = budget.getTotalBytes();
+    long memoryBytes = Math.clamp(settings.memoryBytes(), MEMORY_BYTES, maxBytes);
     for (ChildProcess idle = takeIdleChild(question.process); ; idle = null) {
-      ChildProcess child = idle != null ? idle : launcher.startChild(question.process, memoryBytes);
+      ChildProcess child = idle != null ? idle : startChild(question.process, memoryBytes);
       try {
         if (idle == null) {
           child.prepare(false, FunctionProcess.START_TIMEOUT_SECONDS);
@@ -147,15 +161,33 @@ public final class ClassInspector {
                 && (e.reason == ChildException.Reason.CRASH
                     || e.reason == ChildException.Reason.OUT_OF_MEMORY);
         if (!mayBeEarlierFunction) {
-          memoryBytes *= 2;
-          if (e.reason != ChildException.Reason.OUT_OF_MEMORY || memoryBytes > MAX_MEMORY_BYTES) {
+          if (e.reason != ChildException.Reason.OUT_OF_MEMORY || memoryBytes == maxBytes) {
             throw e;
           }
+          memoryBytes = Math.min(2 * memoryBytes, maxBytes);
         }
       } catch (RuntimeException e) {
         child.kill();
         throw e;
       }
+    }
+  }
+
+  private ChildProcess startChild(ProcessKey key, long memoryBytes) throws IOException {
+    budget.acquireBytes(memoryBytes);
+    try {
+      ChildProcess child = launcher.startChild(key, memoryBytes);
+      child.runAfterExit(() -> budget.releaseBytes(memoryBytes));
+      return child;
+    } catch (IOException | RuntimeException e) {
+      budget.releaseBytes(memoryBytes);
+      throw e;
+    }
+  }
+
+  private void killOldestIdleChild() {
+    if (idleChildren.pollLast() instanceof IdleChild oldest) {
+      oldest.child.kill();
     }
   }
 
@@ -170,9 +202,8 @@ public final class ClassInspector {
 
   private void keepIdleChild(IdleChild idle) {
     idleChildren.addFirst(idle);
-    if (idleChildren.size() > MAX_PROCESS_COUNT
-        && idleChildren.pollLast() instanceof IdleChild old) {
-      old.child.kill();
+    if (idleChildren.size() > MAX_PROCESS_COUNT) {
+      killOldestIdleChild();
     }
     CompletableFuture.delayedExecutor(IDLE_SECONDS, TimeUnit.SECONDS, ChildProcess.IO_THREADS)
         .execute(

@@ -77,6 +77,22 @@ class FunctionFaultTest {
         .isEqualTo("1");
   }
 
+  /** Each child has the whole budget, of which it touches little. */
+  @Test
+  void childrenOfACoordinatorShareOneBudget() throws IOException {
+    for (String version : List.of("a", "b", "c")) {
+      Path jar = ExampleJar.buildJar(cluster.getFilesDirectory().resolve(version + ".jar"), version);
+      cluster.queryRows(
+          "SET willow.function.memory=4g; "
+              + ExampleJar.defineFunctions(jar, "Version")
+              + "DESCRIBE FUNCTION version");
+
+      for (ProcessHandle coordinator : cluster.listProcesses("coordinator")) {
+        assertThat(coordinator.children().count()).isLessThanOrEqualTo(1);
+      }
+    }
+  }
+
   @Test
   void hangingFunctionLeavesRoomForLaterJobs() {
     String runId =

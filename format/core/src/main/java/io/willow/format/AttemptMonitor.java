@@ -2,6 +2,7 @@ package io.willow.format;
 
 import io.willow.memory.TaskStatistics;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ public final class AttemptMonitor {
   private static final int MIN_MEASURED_STEP_COUNT = 3;
 
   private final Supplier<@Nullable TaskStatistics> statisticsSource;
+
+  private final AtomicLong setupNanos = new AtomicLong();
 
   private volatile boolean isUnconditional;
   private volatile long minRemainingNanos;
@@ -62,6 +65,15 @@ public final class AttemptMonitor {
       expiryNanos = System.nanoTime() + VALID_NANOS;
       minRemainingNanos = newMinRemainingNanos;
     }
+  }
+
+  /** Records time within a step that a continuation would repeat, such as a process's start. */
+  public void addSetupNanos(long nanos) {
+    setupNanos.addAndGet(nanos);
+  }
+
+  long getSetupNanos() {
+    return setupNanos.get();
   }
 
   boolean isUnconditional() {

@@ -89,6 +89,10 @@ public final class InputCursor {
   private long earlierNanos;
   private long earlierRowCount;
 
+  // The monitor's setup time at the end of the last step, and at the start of the current segment.
+  private long stepSetupNanos;
+  private long segmentSetupNanos;
+
   /** The least work that justifies a part of the continuation. */
   private long minPartNanos = MIN_PART_NANOS;
 
@@ -100,6 +104,7 @@ public final class InputCursor {
     this.range = range;
     this.policy = policy;
     this.monitor = monitor;
+    stepSetupNanos = monitor.getSetupNanos();
     basePosition = InputRange.ofPhase(range.getPhaseNumber()).start();
     segmentPosition = basePosition;
     end = range.end();
@@ -138,6 +143,8 @@ public final class InputCursor {
       timer.limitNextStep(MAX_FIRST_STEP_ROWS);
     }
     earlierNanos = timer.getTotalNanos();
+    segmentSetupNanos = monitor.getSetupNanos();
+    stepSetupNanos = segmentSetupNanos;
     earlierRowCount = timer.getTotalRowCount();
     return true;
   }
@@ -182,12 +189,19 @@ public final class InputCursor {
 
   /** Records that {@code rowCount} rows were processed since {@code stepStartNanos}. */
   public void finishStep(long rowCount, long stepStartNanos) {
-    timer.addStep(rowCount, System.nanoTime() - stepStartNanos);
+    long setupNanos = monitor.getSetupNanos() - stepSetupNanos;
+    stepSetupNanos += setupNanos;
+    timer.addStep(rowCount, Math.max(0, System.nanoTime() - stepStartNanos - setupNanos));
   }
 
   /** Counts all time since {@code segmentStartNanos} as work that no continuation repeats. */
   public void finishSegment(long segmentStartNanos) {
-    timer.addNanos(System.nanoTime() - segmentStartNanos - (timer.getTotalNanos() - earlierNanos));
+    long setupNanos = monitor.getSetupNanos() - segmentSetupNanos;
+    timer.addNanos(
+        System.nanoTime()
+            - segmentStartNanos
+            - setupNanos
+            - (timer.getTotalNanos() - earlierNanos));
   }
 
   /** Ends the run before {@code row}, unless it would then cover nothing. */

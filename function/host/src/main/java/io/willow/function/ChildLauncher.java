@@ -117,7 +117,8 @@ final class ChildLauncher {
 
   ChildProcess startChild(ProcessKey key, long memoryBytes) throws IOException {
     Program program = key.isJava() ? createJavaProgram(key, memoryBytes) : getPythonProgram();
-    List<Path> runtime = Stream.concat(SYSTEM_PATHS.stream(), program.readablePaths.stream()).toList();
+    List<Path> runtime =
+        Stream.concat(SYSTEM_PATHS.stream(), program.readablePaths.stream()).toList();
     List<Path> readable = Stream.concat(runtime.stream(), config.readablePaths().stream()).toList();
     checkHidesPaths(readable, config.secretPaths());
     checkHidesPaths(runtime, config.storagePaths());
@@ -136,7 +137,7 @@ final class ChildLauncher {
                 findOwnClassPath(),
                 SandboxMain.class.getName(),
                 Long.toString(ProcessHandle.current().pid()),
- Long.toString(memoryBytes)));
+                Long.toString(memoryBytes)));
     readable.forEach(path -> command.add(path.toString()));
     command.addAll(
         List.of(SandboxMain.SEPARATOR, directory.toString(), "/dev/null", SandboxMain.SEPARATOR));

@@ -72,7 +72,8 @@ public final class ClassInspector {
     this.config = config;
     jars = new JarCache(storage, config.directory().resolve("jars"));
     launcher = new ChildLauncher(config, jars);
-    budget = new ChildBudget(config.isAllowed() ? computeBudgetBytes() : 0, this::killOldestIdleChild);
+    budget =
+        new ChildBudget(config.isAllowed() ? computeBudgetBytes() : 0, this::killOldestIdleChild);
   }
 
   /** In a container, the total memory is its limit. */

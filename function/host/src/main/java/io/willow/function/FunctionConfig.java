@@ -24,11 +24,17 @@ public record FunctionConfig(
     String python,
     List<Path> readablePaths,
     List<Path> secretPaths,
- List<Path> storagePaths) {
+    List<Path> storagePaths) {
   private static final List<String> SECRET_SETTINGS =
       List.of(
-          "token.file", "data.dir", "worker.data-dirs", "tls.keystore", "https.keystore", "lineage.token-file",
-          "hdfs.kerberos.keytab", "hdfs.kerberos.ticket-cache");
+          "token.file",
+          "data.dir",
+          "worker.data-dirs",
+          "tls.keystore",
+          "https.keystore",
+          "lineage.token-file",
+          "hdfs.kerberos.keytab",
+          "hdfs.kerberos.ticket-cache");
 
   public static final FunctionConfig DISABLED = read(Map.of());
 
@@ -50,12 +56,13 @@ public record FunctionConfig(
                 SECRET_SETTINGS.stream(),
                 FileStores.listFactories().stream()
                     .flatMap(factory -> factory.getCredentialFileSettings().stream()))),
-        listPaths(properties, Stream.of("allowed.paths")).stream().filter(Path::isAbsolute).toList());
+        listPaths(properties, Stream.of("allowed.paths")).stream()
+            .filter(Path::isAbsolute)
+            .toList());
   }
 
   private static List<Path> listPaths(Map<String, String> properties, Stream<String> keys) {
-    return keys
-        .flatMap(key -> Stream.of(properties.getOrDefault(key, "").split(",")))
+    return keys.flatMap(key -> Stream.of(properties.getOrDefault(key, "").split(",")))
         .filter(path -> !path.isBlank())
         .map(path -> Path.of(path.strip()))
         .toList();

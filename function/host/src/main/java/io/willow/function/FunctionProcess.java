@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +39,13 @@ final class FunctionProcess {
   private final ProcessKey key;
   private final TaskContext task;
   private final Reservation reservation;
+  private final LongConsumer setupListener;
 
   /** The function ids that the child has. */
   private final BitSet definedIds = new BitSet();
+
+  /** The function ids that this run has called. */
+  private final BitSet startedIds = new BitSet();
 
   private @Nullable PooledChild child;
   private int functionCount;
@@ -52,10 +57,16 @@ final class FunctionProcess {
   /** Set while replacements must not come from the pool. */
   private boolean needsNewChild;
 
-  FunctionProcess(ChildPool pool, ProcessKey key, long minimumBytes, TaskContext task) {
+  FunctionProcess(
+      ChildPool pool,
+      ProcessKey key,
+      long minimumBytes,
+      TaskContext task,
+      LongConsumer setupListener) {
     this.pool = pool;
     this.key = key;
     this.task = task;
+    this.setupListener = setupListener;
     requiredBytes = minimumBytes;
     reservation = task.newReservation("function process", minimumBytes);
     reservation.setRevocable(
@@ -85,11 +96,17 @@ final class FunctionProcess {
    */
   <T> @Nullable T tryCall(
       Definition definition, Function<ChildProcess, T> action, Recovery recovery) {
+    long startNanos = System.nanoTime();
     PooledChild current = child != null ? child : acquireChild();
     boolean wasUsed = isUsed;
     boolean isDefined = definedIds.get(definition.id);
     try {
       T result = awaitChild(current, () -> callChild(current, definition, isDefined, action));
+      if (!startedIds.get(definition.id)) {
+        // Only the first start is repeated by a continuation; replacements grow with the rows.
+        startedIds.set(definition.id);
+        setupListener.accept(System.nanoTime() - startNanos);
+      }
       isUsed = true;
       needsNewChild = false;
       definedIds.set(definition.id, child != null);

@@ -8,18 +8,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 
 /** The child processes of one run of a task. Each starts with its first call. */
 public final class TaskFunctions implements AutoCloseable {
   private final ChildPool pool;
   private final Map<ProcessKey, FunctionProcess> processes = new HashMap<>();
 
-  /** Takes {@code sizes} from the minimum of {@code task}. */
-  public TaskFunctions(ChildPool pool, ProcessSizes sizes, TaskContext task) {
+  /**
+   * Takes {@code sizes} from the minimum of {@code task}.
+   *
+   * @param setupListener gets the nanoseconds of each call that starts a process or a function
+   */
+  public TaskFunctions(
+      ChildPool pool, ProcessSizes sizes, TaskContext task, LongConsumer setupListener) {
     this.pool = pool;
     sizes
         .bytesByKey()
-        .forEach((key, bytes) -> processes.put(key, new FunctionProcess(pool, key, bytes, task)));
+        .forEach(
+            (key, bytes) ->
+                processes.put(key, new FunctionProcess(pool, key, bytes, task, setupListener)));
   }
 
   public FunctionCaller createCaller(UserFunction function, List<DataType> argumentTypes) {

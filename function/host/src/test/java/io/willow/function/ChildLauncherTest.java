@@ -23,20 +23,27 @@ class ChildLauncherTest {
     // Prints what the probe does: the executable, two prefixes and the module path.
     Path python = root.resolve("python");
     Files.writeString(
-        python, "#!/bin/sh\nprintf '%%s\\n' \"$0\" %1$s/prefix %1$s/prefix %2$s".formatted(root, project));
+        python,
+        "#!/bin/sh\nprintf '%%s\\n' \"$0\" %1$s/prefix %1$s/prefix %2$s".formatted(root, project));
     Files.setPosixFilePermissions(python, PosixFilePermissions.fromString("rwx------"));
     Path secret = project.resolve("created/later");
     FunctionConfig config =
         FunctionConfig.read(
             Map.of(
-                "node.directory", root.resolve("node").toString(),
-                "function.python", python.toString(),
-                setting, secret.toString()));
+                "node.directory",
+                root.resolve("node").toString(),
+                "function.python",
+                python.toString(),
+                setting,
+                secret.toString()));
     ChildLauncher launcher =
         new ChildLauncher(config, new JarCache(ExternalStorage.ofDirectory(root), root));
 
     assertThatThrownBy(
-            () -> launcher.startChild(new ProcessKey(false, List.of(), "UTC", "user"), 64 << 20).kill())
+            () ->
+                launcher
+                    .startChild(new ProcessKey(false, List.of(), "UTC", "user"), 64 << 20)
+                    .kill())
         .hasMessageContaining("it must read %s, which contains %s", project, secret);
   }
 }

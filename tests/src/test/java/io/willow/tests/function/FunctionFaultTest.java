@@ -39,7 +39,9 @@ class FunctionFaultTest {
             "--allow-user-code",
             "--set=function.read-paths=" + signalDirectory);
     Path jar = ExampleJar.buildJar(cluster.getFilesDirectory().resolve("example.jar"), "1");
-    definitions = ExampleJar.defineFunctions(jar, "Allocate", "AllocateNative", "Leak", "Misbehave", "Draw", "Await");
+    definitions =
+        ExampleJar.defineFunctions(
+            jar, "Allocate", "AllocateNative", "Leak", "Misbehave", "Draw", "Await");
   }
 
   @AfterAll
@@ -81,7 +83,8 @@ class FunctionFaultTest {
   @Test
   void childrenOfACoordinatorShareOneBudget() throws IOException {
     for (String version : List.of("a", "b", "c")) {
-      Path jar = ExampleJar.buildJar(cluster.getFilesDirectory().resolve(version + ".jar"), version);
+      Path jar =
+          ExampleJar.buildJar(cluster.getFilesDirectory().resolve(version + ".jar"), version);
       cluster.queryRows(
           "SET willow.function.memory=4g; "
               + ExampleJar.defineFunctions(jar, "Version")

@@ -116,7 +116,8 @@ final class TaskRunner implements AutoCloseable {
   /** Runs {@code body} with the child processes that its operators may call. */
   TaskResult runWithFunctions(TaskContext task, ProcessSizes sizes, TaskBody<TaskResult> body)
       throws Exception {
-    try (TaskFunctions opened = new TaskFunctions(environment.children(), sizes, task)) {
+    try (TaskFunctions opened =
+        new TaskFunctions(environment.children(), sizes, task, monitor::addSetupNanos)) {
       functions = opened;
       return body.run(task);
     } finally {

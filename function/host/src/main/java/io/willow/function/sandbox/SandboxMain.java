@@ -13,8 +13,8 @@ import java.util.List;
  * Isolates its own process, and then replaces it by a command. The restrictions apply to one thread
  * and to what it executes, so a JVM cannot apply them to itself.
  *
- * <p>The arguments are the parent's process id, the largest allocation in bytes, the readable paths, {@code --}, the writable paths,
- * {@code --} and the command.
+ * <p>The arguments are the parent's process id, the largest allocation in bytes, the readable
+ * paths, {@code --}, the writable paths, {@code --} and the command.
  */
 public final class SandboxMain {
   public static final String SEPARATOR = "--";

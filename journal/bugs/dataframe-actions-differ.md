@@ -18,7 +18,7 @@ Each action binds the client's plan anew. Spark fixes several things when a Data
 
 - Regressions of the listings, found by reading: An overwrite of its own input would have deleted newer files unread, and a write would have missed the files of a queued job. A job now ignores the listing of what it writes, and none is recorded while a writer is unfinished.
 - Format: The records are settings of the session, and reach a job in the `source_info` of its relations. The previous release ignores both.
-- Cost: `dropDuplicates`, limits and windows with ties read all columns of their DataFrame. A reader's first use costs a description, a listing and a log entry, and each action lists the recorded files once more.
+- Cost: `dropDuplicates`, limits and windows with ties read all columns of their DataFrame. With a million rows of 31 columns on two cores of a shared host, `dropDuplicates(key).count()` took 0.6 s instead of 0.3 s, and four `lag` columns 0.7 s instead of 0.4 s. A reader's first use costs a description, a listing and a log entry, and each action lists the recorded files once more.
 - Rejected: Refusing a DataFrame whose path the session has written, which stops ordinary incremental loads and misses other writers. Selecting files by their time, which a rename keeps. Hashing a DataFrame's outputs everywhere, which changes most seeded samples.
 - No bug: On Spark 4.1.2's Connect server, a loop that reuses a view's name gave `west, west`, and one that changes a variable `2, 2`, as here.
 - Open, each with a test that is expected to fail:

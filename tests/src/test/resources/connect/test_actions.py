@@ -216,6 +216,12 @@ class KnownIssueTest(ActionTest):
         sample = self.spark.range(20_000).sample(0.1, 42).localCheckpoint()
         self.assertAlmostEqual(sample.sample(0.5, 42).count(), 1_000, delta=150)
 
+    def check_cache_after_skipped_write(self) -> None:
+        times = self.create_files().select(F.current_timestamp()).distinct().cache()
+        rows = times.collect()
+        self.spark.range(1).write.mode("ignore").parquet(self.path)
+        self.assertEqual(times.collect(), rows)
+
     def check_listing_of_many_files(self) -> None:
         directory = Path(self.path)
         directory.mkdir()

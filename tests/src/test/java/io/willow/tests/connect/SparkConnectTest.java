@@ -94,6 +94,12 @@ class SparkConnectTest {
     assertThat(client.runProcess(client.createProcess("-c", program, directory))).isEqualTo("2\n");
   }
 
+  @Test
+  @ExpectedToFail("A session does not learn that its write was skipped")
+  void cacheOutlastsASkippedWrite() throws IOException {
+    runActionTest("KnownIssueTest.check_cache_after_skipped_write");
+  }
+
   private static void runActionTest(String name) throws IOException {
     client.runProcess(client.createProcess(PySpark.getScript("test_actions.py"), name));
   }

@@ -2,6 +2,7 @@ package io.willow.tests.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Supplier;
 import io.willow.api.ApiException;
 import io.willow.tests.TestCluster;
 import io.willow.tests.hive.MetastoreServer;
@@ -68,6 +69,7 @@ class RandomTeamsTest {
   private final Set<String> committedTokens = ConcurrentHashMap.newKeySet();
   private final Set<String> releasedTokens = ConcurrentHashMap.newKeySet();
   private final Queue<Read> foreignReads = new ConcurrentLinkedQueue<>();
+  private final List<String> history = new CopyOnWriteArrayList<>();
   private final Random errorRandom = new Random(SEED);
   private volatile boolean isRunning = true;
 
@@ -211,7 +213,8 @@ class RandomTeamsTest {
       boolean isIceberg = database.startsWith("lake") || random.nextBoolean();
       boolean hasLocation = random.nextBoolean() || (isIceberg && database.equals("shared"));
       Target target = new Target(name, hasLocation ? chooseLocation() : getDefaultLocation(name));
-      if (isOwn(target)) {
+      // The data directory of a dropped Iceberg table is no valid location for plain files.
+      if (isOwn(target) || (!isIceberg && target.location.endsWith("/data"))) {
         return;
       }
       targets.add(target);
@@ -285,7 +288,7 @@ class RandomTeamsTest {
     /** These statements succeed only while {@code target} is free. */
     private void writeTarget(Target target) {
       String name = "shared.scratch_" + stepCount.incrementAndGet();
-      if (isOwn(target)) {
+      if (isOwn(target) || isOwn(new Target(target.name, getDefaultLocation(target.name)))) {
         return;
       }
       String script =
@@ -313,6 +316,9 @@ class RandomTeamsTest {
             .filter(value -> value != null && value.contains(":") && !value.startsWith(user.name()))
             .filter(token -> !releasedTokens.contains(token))
             .forEach(token -> foreignReads.add(new Read(token, statement)));
+        if (!statement.startsWith("TABLE")) {
+          history.add(user.name() + ": " + statement);
+        }
         return true;
       } catch (ApiException error) {
         assertThat(error.getMessage()).as(statement).doesNotContain("Internal error");
@@ -324,16 +330,20 @@ class RandomTeamsTest {
     }
 
     void assertHasRows(Table table) {
+      Supplier<String> description =
+          () ->
+              "table=%s, seed=%d, committed statements:%n%s"
+                  .formatted(table.name, SEED, String.join("\n", history));
       try {
         List<String> rows = new ArrayList<>(user.queryColumn("TABLE " + table.name, 0));
         // A DROP or an overwrite that has failed leaves its rows.
         rows.removeIf(token -> token.startsWith(user.name()) && releasedTokens.contains(token));
         assertThat(rows)
-            .as("table=%s, seed=%d", table.name, SEED)
+            .as(description)
             .containsExactlyInAnyOrderElementsOf(table.tokens);
       } catch (ApiException error) {
         assertThat(error)
-            .as("table=%s, seed=%d", table.name, SEED)
+            .as(description)
             .hasMessageContaining(INJECTED_ERROR);
       }
     }

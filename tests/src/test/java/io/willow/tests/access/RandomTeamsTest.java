@@ -2,7 +2,6 @@ package io.willow.tests.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Supplier;
 import io.willow.api.ApiException;
 import io.willow.tests.TestCluster;
 import io.willow.tests.hive.MetastoreServer;
@@ -24,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -338,13 +338,9 @@ class RandomTeamsTest {
         List<String> rows = new ArrayList<>(user.queryColumn("TABLE " + table.name, 0));
         // A DROP or an overwrite that has failed leaves its rows.
         rows.removeIf(token -> token.startsWith(user.name()) && releasedTokens.contains(token));
-        assertThat(rows)
-            .as(description)
-            .containsExactlyInAnyOrderElementsOf(table.tokens);
+        assertThat(rows).as(description).containsExactlyInAnyOrderElementsOf(table.tokens);
       } catch (ApiException error) {
-        assertThat(error)
-            .as(description)
-            .hasMessageContaining(INJECTED_ERROR);
+        assertThat(error).as(description).hasMessageContaining(INJECTED_ERROR);
       }
     }
   }

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,17 +88,45 @@ public final class ExternalTableLocations {
   @GuardedBy("this")
   private long nextListingNanos = System.nanoTime();
 
+  private final AtomicLong lookupCount = new AtomicLong();
+
+  @GuardedBy("this")
+  private long servedLookupCount;
+
+  /** A snapshot is restored into a new instance. */
+  @GuardedBy("this")
+  private @Nullable TableLocations followedChanges;
+
   ExternalTableLocations(CatalogManager catalogs) {
     this.catalogs = catalogs;
   }
 
   /** Throws if a catalog cannot be reached. {@code changes} knows what jobs have changed. */
-  public synchronized Overlaps findOverlaps(String location, TableLocations changes) {
+  public Overlaps findOverlaps(String location, TableLocations changes) {
     if (catalogs.listCatalogs().isEmpty()) {
       return new Overlaps(List.of(), Map.of());
     }
-    if (changes.takeExternalChanges() instanceof Set<String> names) {
-      staleNames.addAll(names);
+    long lookupNumber = lookupCount.incrementAndGet();
+    synchronized (this) {
+      // One refresh serves all lookups that were waiting when it began.
+      if (lookupNumber > servedLookupCount || !changes.equals(followedChanges)) {
+        long waitingCount = lookupCount.get();
+        refreshIndex(changes);
+        servedLookupCount = waitingCount;
+        followedChanges = changes;
+      }
+      return new Overlaps(index.listOverlappingTables(location), new LinkedHashMap<>(refusals));
+    }
+  }
+
+  @GuardedBy("this")
+  private void refreshIndex(TableLocations changes) {
+    if (changes.takeExternalChanges() instanceof Map<String, List<String>> changed) {
+      for (Map.Entry<String, List<String>> change : changed.entrySet()) {
+        if (!isIndexed(change.getKey(), change.getValue())) {
+          staleNames.add(change.getKey());
+        }
+      }
     } else {
       staleNames.addAll(index.listTables());
       expireListing();
@@ -121,7 +150,17 @@ public final class ExternalTableLocations {
                   MAX_LISTING_INTERVAL.toNanos());
     }
     loadStaleTables();
-    return new Overlaps(index.listOverlappingTables(location), new LinkedHashMap<>(refusals));
+  }
+
+  /** Saves listing all partitions of a directory table again after each of its inserts. */
+  @GuardedBy("this")
+  private boolean isIndexed(String table, List<String> writtenLocations) {
+    List<LocationOwner> owners = index.listEntries(table);
+    return !writtenLocations.isEmpty()
+        && writtenLocations.stream()
+            .allMatch(
+                location ->
+                    owners.contains(new LocationOwner(Securable.ofTable(table), location, "")));
   }
 
   /** Makes the next lookup find the tables that other engines have created until now. */

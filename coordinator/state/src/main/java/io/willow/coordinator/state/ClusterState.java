@@ -414,9 +414,7 @@ public final class ClusterState {
     } else if (spec.target() instanceof String target) {
       catalog.applyChange(command.jobId(), target, command.change(), command.blocks(), timeMillis);
     }
-    spec.listTargets().stream()
-        .filter(name -> catalog.findTable(name) == null)
-        .forEach(catalog.getLocations()::addExternalChange);
+    catalog.getLocations().addExternalChanges(jobs.getJob(command.jobId()), catalog);
     catalog.removePendingCommit(command.jobId());
     jobs.endJob(command.jobId(), command.outcome(), timeMillis);
   }

@@ -1,6 +1,9 @@
 package io.willow.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.dependency.LocationOwner;
 import io.willow.coordinator.dependency.TableLocationIndex;
 import io.willow.spi.TableRecord;
@@ -30,7 +33,7 @@ public final class TableLocations {
 
   /** Null while nobody follows the changes. */
   @GuardedBy("queueLock")
-  private @Nullable Set<String> externalChanges;
+  private @Nullable Map<String, List<String>> externalChanges;
 
   /** They stay here until they are indexed, so a lookup that fails is continued by the next. */
   @GuardedBy("this")
@@ -85,22 +88,43 @@ public final class TableLocations {
     }
   }
 
-  /** Records that a job may have changed {@code name} in an external catalog. */
-  void addExternalChange(String name) {
+  /** Records that the running {@code job}, which ends, may have changed an external catalog. */
+  void addExternalChanges(Job job, Catalog catalog) {
+    // The locations of a name that may get another owner are always loaded again.
+    List<LocationLock> locks =
+        requireNonNull(job.execution()).externalUse().accessChanges().isEmpty()
+            ? job.spec().locks().locations()
+            : List.of();
+    job.spec().listTargets().stream()
+        .filter(name -> catalog.findTable(name) == null)
+        .forEach(name -> addExternalChange(name, locks));
+  }
+
+  private void addExternalChange(String name, List<LocationLock> locks) {
+    List<String> written =
+        locks.stream()
+            .filter(lock -> lock.isWrite() && lock.name().equals(name))
+            .map(LocationLock::location)
+            .toList();
     synchronized (queueLock) {
-      if (externalChanges != null
-          && externalChanges.add(name)
-          && externalChanges.size() > MAX_EXTERNAL_CHANGES) {
-        externalChanges = null;
+      if (externalChanges != null) {
+        externalChanges.merge(
+            name, written, (earlier, later) -> earlier.equals(later) ? later : List.of());
+        if (externalChanges.size() > MAX_EXTERNAL_CHANGES) {
+          externalChanges = null;
+        }
       }
     }
   }
 
-  /** Returns the names since the previous call, or null if any name may have changed. */
-  public @Nullable Set<String> takeExternalChanges() {
+  /**
+   * Returns the names since the previous call, or null if any name may have changed. Each has the
+   * only locations in which it can have gained files, or none if those are unknown.
+   */
+  public @Nullable Map<String, List<String>> takeExternalChanges() {
     synchronized (queueLock) {
-      Set<String> names = externalChanges;
-      externalChanges = new HashSet<>();
+      Map<String, List<String>> names = externalChanges;
+      externalChanges = new HashMap<>();
       return names;
     }
   }

@@ -261,13 +261,14 @@ public final class CoordinatorNode implements AutoCloseable {
             sessionId,
             () -> config.nodeId().equals(controlPlane.findLeaderId()),
             preparer::writesOutsideCluster);
+    DefinitionLoader definitions = new DefinitionLoader(access, controlPlane.getState(), catalogs);
     RequestDeduplicator requests =
         new RequestDeduplicator(
             access,
             controlPlane.getState(),
             new SubmissionAuthorizer(access, controlPlane.getState(), catalogs),
+            definitions,
             unshardedJobCount);
-    DefinitionLoader definitions = new DefinitionLoader(access, controlPlane.getState(), catalogs);
     Map<String, String> sparkDefaults = PlannerSettings.readConfig(config).sparkDefaults();
     runSubmitter =
         new RunSubmitter(access, controlPlane.getState(), requests, definitions, sparkDefaults);

@@ -32,26 +32,23 @@ final class OrderingRules {
       }
       case Statement.Drop drop ->
           createNames(List.of(), List.of(formatGrantsOn(Securable.ofTable(drop.target()))));
-      case Statement.CreateDatabase create -> findDatabaseNames(create.name(), List.of());
-      case Statement.DropDatabase drop ->
-          findDatabaseNames(drop.name(), List.of(formatGrantsIn(drop.name())));
-      case Statement.CreateView _, Statement.CreateFunction _ ->
+      // Many files start with it, so it must not wait for the grants at the end of another.
+      case Statement.CreateDatabase create ->
+          createNames(List.of(formatObject(Securable.ofDatabase(create.name()))), List.of());
+      case Statement.DropDatabase drop -> {
+        Securable database = Securable.ofDatabase(drop.name());
+        yield createNames(
+            List.of(formatObject(database)),
+            List.of(formatGrantsOn(database), formatGrantsIn(drop.name())));
+      }
+      case Statement.CreateTable _,
+          Statement.CreateTableLike _,
+          Statement.CreateView _,
+          Statement.CreateFunction _ ->
           new OrderingNames(List.of(), List.of(), /* definesTarget= */ true);
       case Statement.WriteDirectory _ -> OrderingNames.NONE;
-      default ->
-          new OrderingNames(
-              List.of(),
-              List.of(),
-              !files.locations().isEmpty()
-                  || files.managedEffect() == TargetFiles.ManagedEffect.CREATE);
+      default -> new OrderingNames(List.of(), List.of(), !files.locations().isEmpty());
     };
-  }
-
-  private static OrderingNames findDatabaseNames(String name, List<String> furtherAwaited) {
-    Securable database = Securable.ofDatabase(name);
-    List<String> awaited = new ArrayList<>(furtherAwaited);
-    awaited.add(formatGrantsOn(database));
-    return createNames(List.of(formatObject(database)), awaited);
   }
 
   private static OrderingNames findAccessNames(Statement.ChangeAccess statement) {

@@ -104,13 +104,11 @@ public final class StatementAnalyzer {
               session.wrapQuery(change.operands()).listTableNames(), List.of(change.target()));
       case Statement.CreateFunction create ->
           session.getParser().parseView(create.text()).listTableNames();
-      // A GRANT follows the job that creates its table. A REVOKE only looks for the table.
+      // A GRANT follows the job that creates its table.
       case Statement.ChangeAccess(_, Securable table, List<AccessChange> changes)
-          when table.kind() == Securable.Kind.TABLE ->
-          List.of(
-              changes.getFirst() instanceof AccessChange.AddGrant
-                  ? table.name()
-                  : StatementSummary.CATALOG_LISTING);
+          when table.kind() == Securable.Kind.TABLE
+              && changes.getFirst() instanceof AccessChange.AddGrant ->
+          List.of(table.name());
       case Statement.DescribeFunction describe ->
           List.of(FunctionNames.resolveName(describe.name(), session.getTableScope()));
       case Statement.InspectCatalog _, Statement.ShowFunctions _, Statement.DropDatabase _ ->

@@ -163,7 +163,6 @@ public record GrantValidator(Privileges privileges, Predicate<String> hasEntry) 
       return;
     }
     for (Grant grant : revoked) {
-      checkGrantable(grant.securable());
       if (grant.securable().equals(new Securable(Securable.Kind.QUEUE, QueueStatus.DEFAULT_NAME))) {
         throw createInvalid("Every user may use the default queue");
       }

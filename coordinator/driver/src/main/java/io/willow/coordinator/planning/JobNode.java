@@ -70,7 +70,10 @@ final class JobNode extends DependencyGraph.Vertex<JobNode> {
   /** Sequences of writers of the job's input, which it follows as far as no cycle arises. */
   final List<NavigableMap<Integer, JobNode>> optionalWriters = new ArrayList<>();
 
-  /** Likewise, with a lower priority: these writers may only create the job's directory. */
+  /**
+   * Likewise, with a lower priority: these jobs may only create the job's directory, or change
+   * grants.
+   */
   final List<NavigableMap<Integer, JobNode>> unrelatedWriters = new ArrayList<>();
 
   /** The inputs whose first writer is in a later file and is no INSERT, so it may create them. */

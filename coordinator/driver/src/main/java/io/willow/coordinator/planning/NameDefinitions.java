@@ -128,6 +128,16 @@ public final class NameDefinitions {
     return new HashMap<>(viewInputs);
   }
 
+  /** {@code name} may stand for {@code target}, which is another name or a location. */
+  public record Reference(String name, String target) {}
+
+  public List<Reference> listReferences() {
+    return Stream.concat(viewInputs.entrySet().stream(), locations.entrySet().stream())
+        .flatMap(
+            entry -> entry.getValue().stream().map(target -> new Reference(entry.getKey(), target)))
+        .toList();
+  }
+
   boolean isStored(String name) {
     return storedTables.containsKey(name);
   }

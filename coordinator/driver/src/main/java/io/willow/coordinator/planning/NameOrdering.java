@@ -93,10 +93,19 @@ final class NameOrdering {
       for (String input : expanded.inputs()) {
         NavigableMap<Integer, JobNode> writers = writersByTable.get(input);
         if (refreshesByTable.get(input) instanceof NavigableMap<Integer, JobNode> refreshes) {
+          boolean precedesRemoval =
+              writers != null
+                  && isEarlierOrInSameFile(refreshes.firstEntry().getValue(), reader)
+                  && writers.tailMap(reader.index, false).values().stream()
+                      .anyMatch(NameOrdering::mayRemoveRows);
           reader.optionalWriters.add(
-              writers != null && keepsPosition(reader, writers)
+              precedesRemoval || (writers != null && keepsPosition(reader, writers))
                   ? refreshes.headMap(reader.index, false)
                   : refreshes);
+          // The refresh may have added the rows that this reader saves before they are removed.
+          if (precedesRemoval) {
+            reader.fixedInputs.add(input);
+          }
         }
         if (writers != null
             && !writers.containsKey(reader.index)
@@ -104,6 +113,7 @@ final class NameOrdering {
           addReader(reader, input, writers);
           TargetFiles firstWrite = writers.firstEntry().getValue().summary.targetFiles();
           if (!keepsPosition(reader, writers)
+              && !reader.fixedInputs.contains(input)
               && !firstWrite.equals(TargetFiles.OF_INSERT)
               && !input.contains("/")) {
             reader.redefinedInputs.add(input);
@@ -113,10 +123,14 @@ final class NameOrdering {
     }
   }
 
-  /**
-   * A refresh writes no row, so it neither keeps a reader before the writers nor closes a cycle. It
-   * keeps its position among them where it can.
-   */
+  /** A reader stays before a final DROP anyway. */
+  private static boolean mayRemoveRows(JobNode writer) {
+    return !writer.summary.isDrop()
+        && (writer.summary.overwrite() != null
+            || !writer.summary.targetFiles().equals(TargetFiles.OF_INSERT));
+  }
+
+  /** A refresh writes no row, so it keeps its position among the writers only where it can. */
   private static void addRefreshes(
       NavigableMap<Integer, JobNode> refreshes, NavigableMap<Integer, JobNode> writers) {
     for (JobNode refresh : refreshes.values()) {
@@ -128,13 +142,16 @@ final class NameOrdering {
         .forEach(writer -> writer.optionalWriters.add(refreshes.headMap(writer.index, false)));
   }
 
-  /** Keeps the listed order of the jobs that share an {@link OrderingNames ordering name}. */
+  /**
+   * Keeps the listed order of the jobs that share an {@link OrderingNames ordering name}, after all
+   * edges that decide rows.
+   */
   private static void addNameHolders(List<JobNode> nodes) {
     Map<String, NavigableMap<Integer, JobNode>> holdersByName = new HashMap<>();
     for (JobNode node : nodes) {
       for (String name : node.summary.ordering().awaited()) {
         if (holdersByName.get(name) instanceof NavigableMap<Integer, JobNode> holders) {
-          node.optionalWriters.add(holders.headMap(node.index, false));
+          node.unrelatedWriters.add(holders.headMap(node.index, false));
         }
       }
       for (String name : node.summary.ordering().held()) {

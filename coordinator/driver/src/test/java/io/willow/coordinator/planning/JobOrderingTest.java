@@ -356,6 +356,25 @@ class JobOrderingTest {
         .containsSubsequence("INSERT INTO t ", "CREATE TABLE r");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE TABLE t", "INSERT OVERWRITE t SELECT 1", "DELETE FROM t"})
+  void readerAfterARefreshStaysBeforeTheRemovalOfItsRows(String removal) {
+    assertThat(orderFiles("MSCK REPAIR TABLE t", "CREATE TABLE archive AS TABLE t", removal))
+        .extracting(JobSpec::name)
+        .containsExactly("t", "archive", "t");
+  }
+
+  @Test
+  void orderOfGrantsYieldsToThatOfRefreshes() {
+    assertThat(
+            orderFiles(
+                "CREATE TABLE report AS TABLE totals; GRANT SELECT ON DATABASE d TO r",
+                "CREATE ROLE r; MSCK REPAIR TABLE t",
+                "CREATE TABLE totals AS TABLE t"))
+        .extracting(JobSpec::name)
+        .containsSubsequence("t", "totals", "report");
+  }
+
   @Test
   void readerFollowsTheRefreshesOfOtherFiles() {
     assertThat(

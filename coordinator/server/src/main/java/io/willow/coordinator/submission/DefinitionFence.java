@@ -1,5 +1,6 @@
 package io.willow.coordinator.submission;
 
+import io.willow.coordinator.planning.NameDefinitions;
 import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
@@ -17,11 +18,14 @@ import java.util.function.BooleanSupplier;
 final class DefinitionFence {
   private final EventLoopClient access;
   private final ClusterState state;
+  private final DefinitionLoader loader;
   private final boolean isActive;
+  private final Set<NameDefinitions.Reference> loadedReferences = new HashSet<>();
   private final Set<String> usedNames = new HashSet<>();
   private long observedNextJobId;
 
-  DefinitionFence(EventLoopClient access, ClusterState state) {
+  DefinitionFence(EventLoopClient access, ClusterState state, DefinitionLoader loader) {
+    this.loader = loader;
     record Position(int featureLevel, long nextJobId) {}
     this.access = access;
     this.state = state;
@@ -35,6 +39,13 @@ final class DefinitionFence {
 
   long getObservedNextJobId() {
     return observedNextJobId;
+  }
+
+  /** A later definition that only repeats what this returns needs no new order. */
+  NameDefinitions loadDefinitions(List<String> names) {
+    NameDefinitions definitions = loader.loadDefinitions(names);
+    loadedReferences.addAll(definitions.listReferences());
+    return definitions;
   }
 
   /** Records the names that {@code jobs} use, and returns them as the active level can log them. */
@@ -69,16 +80,20 @@ final class DefinitionFence {
       if (hasTakenEffect.getAsBoolean()) {
         return true;
       }
-      record Check(boolean hasUsedName, boolean hasAnyName, long nextJobId) {}
+      record Check(Set<String> definedNames, boolean hasAnyName, long nextJobId) {}
       Check check =
           access.callOnLoop(
               () ->
                   new Check(
-                      history.hasDefinitionSince(observedNextJobId, usedNames::contains),
+                      history.selectDefinedSince(observedNextJobId, usedNames),
                       history.hasDefinitionSince(observedNextJobId, _ -> true),
                       state.getJobs().getNextJobId()));
-      if (check.hasUsedName() || !isSealed || !check.hasAnyName()) {
-        return !check.hasUsedName();
+      if (isSealed ? !check.hasAnyName() : check.definedNames().isEmpty()) {
+        return true;
+      }
+      if (!loadedReferences.containsAll(
+          loader.loadDefinitions(check.definedNames()).listReferences())) {
+        return false;
       }
       observedNextJobId = check.nextJobId();
     }

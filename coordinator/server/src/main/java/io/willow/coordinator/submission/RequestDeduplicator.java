@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -28,9 +29,10 @@ public final class RequestDeduplicator {
   private static final int MAX_IDLE_JOB_COUNT = 64;
 
   /** Jobs whose text {@code builder} may allocate only under a reservation of its length. */
-  record PendingJobs(long characterCount, Supplier<List<JobSpec>> builder, boolean isSealed) {
+  record PendingJobs(
+      long characterCount, Function<DefinitionFence, List<JobSpec>> builder, boolean isSealed) {
     PendingJobs(long characterCount, Supplier<List<JobSpec>> builder) {
-      this(characterCount, builder, /* isSealed= */ false);
+      this(characterCount, _ -> builder.get(), /* isSealed= */ false);
     }
   }
 
@@ -39,6 +41,7 @@ public final class RequestDeduplicator {
   private final SubmissionLimits limits;
   private final RunSealer sealer;
   private final SubmissionAuthorizer authorizer;
+  private final DefinitionLoader loader;
   private final int maxIdleJobCount;
 
   /** See {@link JobDispatcher} for {@code unshardedJobCount}. */
@@ -46,8 +49,10 @@ public final class RequestDeduplicator {
       EventLoopClient access,
       ClusterState state,
       SubmissionAuthorizer authorizer,
+      DefinitionLoader loader,
       int unshardedJobCount) {
     this.authorizer = authorizer;
+    this.loader = loader;
     this.access = access;
     this.state = state;
     limits = new SubmissionLimits(access, state.getJobs());
@@ -111,7 +116,9 @@ public final class RequestDeduplicator {
 
   private Optional<Run> commitWithReservation(
       RequestFence fence, RunSpec spec, PendingJobs jobs, Supplier<Optional<Run>> lookup) {
-    Supplier<List<JobSpec>> builder = () -> limits.checkTextFits(spec, jobs.builder().get());
+    Function<DefinitionFence, List<JobSpec>> builder =
+        definitions ->
+            definitions.addJobs(limits.checkTextFits(spec, jobs.builder().apply(definitions)));
     Supplier<Optional<Run>> submission =
         () ->
             jobs.isSealed()
@@ -125,7 +132,7 @@ public final class RequestDeduplicator {
   private Optional<Run> commitSeal(
       RequestFence fence,
       RunSpec spec,
-      Supplier<List<JobSpec>> jobs,
+      Function<DefinitionFence, List<JobSpec>> jobs,
       Supplier<Optional<Run>> lookup) {
     // The jobs are ordered against every job that was submitted before this request.
     return access
@@ -137,12 +144,12 @@ public final class RequestDeduplicator {
   private Optional<Run> commitInOrder(
       RequestFence fence,
       RunSpec spec,
-      Supplier<List<JobSpec>> jobs,
+      Function<DefinitionFence, List<JobSpec>> jobs,
       Supplier<Optional<Run>> lookup,
       boolean isSealed) {
     while (true) {
-      DefinitionFence definitions = new DefinitionFence(access, state);
-      List<JobSpec> ordered = definitions.addJobs(jobs.get());
+      DefinitionFence definitions = new DefinitionFence(access, state, loader);
+      List<JobSpec> ordered = jobs.apply(definitions);
       Command submission =
           isSealed ? sealer.createSeal(spec, 1, ordered) : new Command.SubmitRun(spec, ordered);
       if (definitions.tryCommit(
@@ -158,17 +165,16 @@ public final class RequestDeduplicator {
   private Optional<Run> commitSubmission(
       RequestFence fence,
       RunSpec spec,
-      Supplier<List<JobSpec>> jobs,
+      Function<DefinitionFence, List<JobSpec>> jobs,
       Supplier<Optional<Run>> lookup) {
+    DefinitionFence definitions = new DefinitionFence(access, state, loader);
     if (spec.hasResultSession()) {
-      // A query waits for no lock.
-      List<JobSpec> queries = jobs.get().stream().map(JobSpec::withoutOrdering).toList();
-      access.commit(fence.guardSubmission(spec, new Command.SubmitRun(spec, queries)));
+      access.commit(
+          fence.guardSubmission(spec, new Command.SubmitRun(spec, jobs.apply(definitions))));
       return access.callOnLoop(lookup);
     }
-    DefinitionFence definitions = new DefinitionFence(access, state);
     long nextJobId = definitions.getObservedNextJobId();
-    List<JobSpec> ordered = definitions.addJobs(jobs.get());
+    List<JobSpec> ordered = jobs.apply(definitions);
     Command submission =
         fence.guardSubmission(spec, new Command.TrySubmitRun(spec, ordered, nextJobId));
     access.commit(

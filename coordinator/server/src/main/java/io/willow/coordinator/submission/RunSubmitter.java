@@ -135,15 +135,16 @@ public final class RunSubmitter {
 
   private PendingJobs createPendingJobs(RunFiles files) {
     PendingRun run = splitRun(files);
-    return new PendingJobs(run.characterCount(), () -> orderJobs(run), run.isSealed());
+    return new PendingJobs(run.characterCount(), fence -> orderJobs(run, fence), run.isSealed());
   }
 
-  private List<JobSpec> orderJobs(PendingRun run) {
-    return orderJobs(run.parser().apply(sealer::storeStatements), _ -> new BitSet());
+  private List<JobSpec> orderJobs(PendingRun run, DefinitionFence fence) {
+    return orderJobs(run.parser().apply(sealer::storeStatements), fence, _ -> new BitSet());
   }
 
-  private List<JobSpec> orderJobs(ParsedRun run, Function<List<JobSpec>, BitSet> committedFinder) {
-    JobOrdering ordering = new JobOrdering(run, definitions::loadDefinitions, committedFinder);
+  private List<JobSpec> orderJobs(
+      ParsedRun run, DefinitionFence fence, Function<List<JobSpec>, BitSet> committedFinder) {
+    JobOrdering ordering = new JobOrdering(run, fence::loadDefinitions, committedFinder);
     Map<String, Long> sizes = new HashMap<>();
     access
         .mapOnLoop(
@@ -213,7 +214,7 @@ public final class RunSubmitter {
   /** Returns no attempt if the run is unfinished, or has committed all of {@code requested}. */
   private Optional<Attempt> createNextAttempt(RunSpec spec, PendingRun requested) {
     record FinishedRun(Run run, List<Job> jobs) {}
-    DefinitionFence fence = new DefinitionFence(access, state);
+    DefinitionFence fence = new DefinitionFence(access, state, definitions);
     JobTable table = state.getJobs();
     FinishedRun finished =
         access
@@ -226,7 +227,7 @@ public final class RunSubmitter {
     if (finished == null) {
       return access.callOnLoop(() -> requests.findRun(spec, requested.fileCount())).isPresent()
           ? Optional.empty()
-          : Optional.of(createAttempt(spec, 1, requested, fence, orderJobs(requested)));
+          : Optional.of(createAttempt(spec, 1, requested, fence, orderJobs(requested, fence)));
     }
     RunSpec earlier = finished.run().spec();
     if (!earlier.owner().equals(spec.owner())) {
@@ -253,6 +254,7 @@ public final class RunSubmitter {
                 requested
                     .parser()
                     .apply(needsText ? UnaryOperator.identity() : sealer::storeStatements),
+                fence,
                 listed -> RetrySelection.findCommittedIndexes(finishedJobs, listed, isSameRequest)),
             isSameRequest);
     return jobs.isEmpty() && hasCommitted

@@ -3,6 +3,7 @@ package io.willow.coordinator.service;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.willow.api.ApiException;
 import io.willow.api.JobState;
@@ -122,7 +123,7 @@ class SubmissionTest {
       DefinitionLoader definitions = new DefinitionLoader(access, state, catalogs);
       requests =
           new RequestDeduplicator(
-              access, state, new SubmissionAuthorizer(access, state, catalogs), 0);
+              access, state, new SubmissionAuthorizer(access, state, catalogs), definitions, 0);
       submitter = new RunSubmitter(access, state, requests, definitions, Map.of());
       querySubmitter =
           new QuerySubmitter(access, sessionId, state, proposer, requests, definitions, Map.of());
@@ -212,6 +213,43 @@ class SubmissionTest {
     JobTable jobs = state.getJobs();
     assertThat(loop.call(() -> jobs.getJob(jobs.findRun("night").firstJobId())).spec().inputs())
         .contains("first", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"CREATE TABLE IF NOT EXISTS v (a INT)", "CREATE OR REPLACE VIEW v AS TABLE t"})
+  void largeRunIsOrderedOnceWhileADefinitionOfItsInputIsRepeated(String sql) {
+    JobSpec definition =
+        QuerySubmitter.createJob(sql, SqlPlanner.summarizeStatement(sql, Map.of()));
+    applyCommands(
+        Duration.ZERO,
+        new Command.ActivateFeatureLevel(9),
+        new Command.SubmitRun(RunSpec.createDefault("first"), List.of(definition)));
+    entryInterceptor =
+        entry -> {
+          if (entry.commands().stream().anyMatch(Command.PutBlob.class::isInstance)) {
+            RunSpec run = RunSpec.createDefault("repetition-" + otherSequence);
+            applyOnLoop(new Command.SubmitRun(run, List.of(definition)));
+          }
+        };
+    Coordinator coordinator = new Coordinator(1, false);
+    String script = "SELECT * FROM v;".repeat(1_001);
+
+    assertTimeoutPreemptively(
+        Duration.ofMinutes(2),
+        () ->
+            runAs(
+                "admin",
+                () ->
+                    coordinator.submitter.submitRun(
+                        new RunRequest(
+                            "night",
+                            List.of(new RunRequest.JobSource("f", script)),
+                            0,
+                            0,
+                            Map.of()))));
+
+    assertThat(coordinator.requests.isSubmitted("night")).isTrue();
   }
 
   @Test

@@ -143,9 +143,8 @@ public final class AccessControl {
             removeGrants(grant.securable(), grant::equals);
         case AccessChange.Create(Securable securable) -> {
           // CREATE DATABASE does not wait for the earlier job, whose table implies the database.
-          if (featureLevel < 9
-              || securable.kind() != Securable.Kind.DATABASE
-              || !jobs.hasEarlierWriterOfOtherUser(job, securable.name())) {
+          if (securable.kind() != Securable.Kind.DATABASE
+              || !jobs.hasEarlierCreatorOfOtherUser(job, securable.name())) {
             createSecurable(securable, job.spec().owner(), catalog);
           }
         }

@@ -3,7 +3,9 @@ package io.willow.coordinator.state;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The latest jobs that may have changed which tables or locations a name stands for. A submission
@@ -37,6 +39,18 @@ public final class DefinitionHistory {
       }
     }
     return entries.size() == MAX_ENTRIES;
+  }
+
+  /** Returns those of {@code names} that a job from {@code firstJobId} on may have defined. */
+  public Set<String> selectDefinedSince(long firstJobId, Set<String> names) {
+    if (entries.size() == MAX_ENTRIES && entries.getFirst().jobId() >= firstJobId) {
+      return names;
+    }
+    return entries.reversed().stream()
+        .takeWhile(entry -> entry.jobId() >= firstJobId)
+        .map(Entry::name)
+        .filter(names::contains)
+        .collect(Collectors.toSet());
   }
 
   List<Entry> createSnapshot() {

@@ -196,12 +196,17 @@ public final class JobTable {
     return readyQueue.getLocks().getWriters(table).stream().map(this::getJob).toList();
   }
 
-  /** Returns whether an unfinished job of another user before {@code job} writes in a database. */
-  boolean hasEarlierWriterOfOtherUser(Job job, String database) {
+  /** Returns whether an unfinished, earlier job of another user may create a name in a database. */
+  boolean hasEarlierCreatorOfOtherUser(Job job, String database) {
     return readyQueue
         .getLocks()
         .streamDatabaseWriters(DatabaseTargets.formatDropTarget(database))
-        .anyMatch(id -> id < job.id() && !getJob(id).spec().owner().equals(job.spec().owner()));
+        .filter(id -> id < job.id())
+        .map(id -> getJob(id).spec())
+        .anyMatch(
+            spec ->
+                spec.locks().getOrdering().definesTarget()
+                    && !spec.owner().equals(job.spec().owner()));
   }
 
   public boolean hasUnfinishedCompaction(String table) {

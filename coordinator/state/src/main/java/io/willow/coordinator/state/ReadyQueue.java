@@ -1,10 +1,13 @@
 package io.willow.coordinator.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.willow.api.JobState;
 import io.willow.coordinator.dependency.AccessSet.Conflict;
 import io.willow.sql.DatabaseTargets;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a queued job is ready, and which jobs are skipped after another one's failure. */
@@ -62,6 +65,34 @@ final class ReadyQueue {
     if (job.spec().statement() instanceof JobSpec.Compact) {
       return List.of();
     }
+    // A DROP DATABASE of feature level 8 has no ordering names, and skips no user of its tables.
+    return DatabaseTargets.isDropTarget(job.spec().target())
+            && job.spec().locks().ordering() != null
+        ? listDatabaseDependents(job)
+        : listTableDependents(job);
+  }
+
+  /** DROP DATABASE is a DROP of each name in its database, until the next one. */
+  private List<Long> listDatabaseDependents(Job drop) {
+    String dropTarget = drop.spec().listTargets().getFirst();
+    long endId = requireNonNullElse(locks.getWriters(dropTarget).higher(drop.id()), Long.MAX_VALUE);
+    Stream<Long> tableDependents =
+        locks.listDatabaseNames(dropTarget).stream()
+            .map(
+                name ->
+                    drop.withSpec(new JobSpec(name, drop.spec().statement(), name, List.of(), 0)))
+            .flatMap(tableDrop -> listTableDependents(tableDrop).stream());
+    Stream<Long> creations =
+        locks.getDatabaseCreations(dropTarget).tailSet(drop.id(), false).stream()
+            .filter(id -> isDependent(id, drop));
+    return Stream.concat(
+            listTableDependents(drop).stream(),
+            Stream.concat(tableDependents, creations)
+                .filter(id -> id < endId || jobs.getJob(id).runId().equals(drop.runId())))
+        .toList();
+  }
+
+  private List<Long> listTableDependents(Job job) {
     // A dependent writer passes the failure on when it is skipped.
     LongPredicate endsDependency =
         writerId -> !jobs.getJob(writerId).spec().locks().keepsRows() || isDependent(writerId, job);
@@ -75,10 +106,6 @@ final class ReadyQueue {
     Job successor = jobs.getJob(successorId);
     return !isQuery(successor)
         && (successor.runId().equals(writer.runId())
-            || (TableLocks.writesWholeDatabase(writer.spec())
-                && successor.spec().inputs().stream()
-                    .map(DatabaseTargets::findDropTarget)
-                    .anyMatch(dropTarget -> dropTarget.equals(writer.spec().target())))
             || successor
                 .spec()
                 .getAccessSet()

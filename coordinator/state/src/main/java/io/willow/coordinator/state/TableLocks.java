@@ -159,9 +159,14 @@ final class TableLocks {
         .distinct();
   }
 
-  /** Below feature level 9, DROP DATABASE has no ordering names and skips only the next one. */
-  static boolean writesWholeDatabase(JobSpec spec) {
-    return DatabaseTargets.isDropTarget(spec.target()) && spec.locks().ordering() != null;
+  /** Returns the names in the database of {@code dropTarget} that unfinished jobs use. */
+  List<String> listDatabaseNames(String dropTarget) {
+    return streamDatabaseNames(dropTarget, Stream.of(readers, writers)).sorted().toList();
+  }
+
+  NavigableSet<Long> getDatabaseCreations(String dropTarget) {
+    return getQueue(databaseCreations, DatabaseTargets.findCreateTarget(dropTarget))
+        .navigableKeySet();
   }
 
   private @Nullable Long findDatabaseBlocker(Job job) {
@@ -212,16 +217,7 @@ final class TableLocks {
     RowScope scope = job.spec().locks().writeScope();
     List<Long> successors = new ArrayList<>();
     Stream.ofNullable(nextStatementIds.get(job.id())).forEach(successors::add);
-    List<String> targets = job.spec().listTargets();
-    if (writesWholeDatabase(job.spec())) {
-      String dropTarget = targets.getFirst();
-      successors.addAll(
-          getQueue(databaseCreations, DatabaseTargets.findCreateTarget(dropTarget))
-              .tailMap(job.id(), false)
-              .keySet());
-      targets = streamDatabaseNames(dropTarget, Stream.of(readers, writers)).sorted().toList();
-    }
-    for (String target : targets) {
+    for (String target : job.spec().listTargets()) {
       // As DROP TABLE is skipped, so that a retry still finds the failed job's tables.
       successors.addAll(
           getWriters(DatabaseTargets.findDropTarget(target)).tailSet(job.id(), false));

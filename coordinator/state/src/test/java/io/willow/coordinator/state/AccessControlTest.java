@@ -6,8 +6,10 @@ import io.willow.api.JobState;
 import io.willow.columnar.Schema;
 import io.willow.coordinator.dependency.LocationOwner;
 import io.willow.coordinator.runtime.StateCodec;
+import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
 import io.willow.sql.DatabaseTargets;
+import io.willow.sql.OrderingNames;
 import io.willow.sql.access.AccessChange;
 import io.willow.sql.access.Grant;
 import io.willow.sql.access.Privilege;
@@ -46,12 +48,17 @@ class AccessControlTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ann, 9, 0", "bob, 9, 1", "ann, 8, 1"})
+  @CsvSource({"ann, true, 0", "bob, true, 1", "ann, false, 1"})
   void creatorOwnsNoDatabaseThatAnEarlierJobOfAnotherUserImplies(
-      String writer, int featureLevel, int expectedGrantCount) {
-    applyCommand(new Command.ActivateFeatureLevel(featureLevel));
+      String writer, boolean createsTable, int expectedGrantCount) {
     Securable database = Securable.ofDatabase("staging");
-    startJob(writer, "staging.t");
+    OrderingNames ordering = new OrderingNames(List.of(), List.of(), createsTable);
+    JobSpec.Locks locks =
+        new JobSpec.Locks(Map.of(), RowScope.ALL, null, List.of(), false, ordering);
+    applyCommand(
+        new Command.SubmitRun(
+            RunSpec.createDefault("earlier").withOwner(new Identity(writer)),
+            List.of(new JobSpec("t", new JobSpec.Sql(""), "staging.t", List.of(), 0, locks))));
     commitJob(
         startJob(
             "bob",

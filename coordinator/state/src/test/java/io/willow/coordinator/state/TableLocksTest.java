@@ -6,6 +6,7 @@ import io.willow.api.JobState;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.runtime.StateCodec;
 import io.willow.spi.RowScope;
+import io.willow.sql.OrderingNames;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,6 +108,25 @@ class TableLocksTest {
             LongStream.rangeClosed(2, 4)
                 .mapToObj(jobId -> state.getJobs().getJob(jobId).getState()))
         .containsExactly(JobState.QUEUED, JobState.QUEUED, JobState.SKIPPED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d.other, SKIPPED", "d.a, QUEUED", "d.$drop_database, QUEUED"})
+  void failedDatabaseDropSkipsAnotherRunUnlessThatReplacesItsInput(
+      String target, JobState expected) {
+    OrderingNames ordering = new OrderingNames(List.of("DATABASE d"), List.of(), false);
+    JobSpec.Sql sql = new JobSpec.Sql("");
+    JobSpec.Locks locks =
+        new JobSpec.Locks(Map.of(), RowScope.ALL, null, List.of(), false, ordering);
+    submitRun(new JobSpec("drop", sql, "d.$drop_database", List.of(), 0, locks));
+    submitRun(
+        new JobSpec("first", sql, target, List.of(), 0),
+        new JobSpec("second", sql, "d.b", List.of("d.a"), 0));
+
+    runJob(1, JobState.FAILED);
+
+    assertThat(state.getJobs().getJob(2).getState()).isEqualTo(JobState.QUEUED);
+    assertThat(state.getJobs().getJob(3).getState()).isEqualTo(expected);
   }
 
   @Test

@@ -11,10 +11,15 @@ import java.util.Map;
  * @param settings the Spark settings under which the view was created
  * @param queryColumns the name in {@code query} of each column of {@code schema}; empty if they are
  *     matched by position
+ * @param stringTypes the CHAR and VARCHAR types of a new view, by column name
+ * @param bindsSchema whether a column of {@code query} may only be widened to its type in {@code
+ *     schema}
  */
 public record ExternalView(
     String query,
     String database,
     Map<String, String> settings,
     List<String> queryColumns,
-    Schema schema) {}
+    Schema schema,
+    Map<String, String> stringTypes,
+    boolean bindsSchema) {}

@@ -22,6 +22,9 @@ public final class TableOptions {
    */
   public static final String HIVE_TEXT_ZONE = "serialization.timezone";
 
+  /** Marks a Hive table of Parquet files, whose timestamps Hive before 3.1 reads only as INT96. */
+  public static final String HIVE_PARQUET = "parquet.hive-serde";
+
   private static final Map<String, String> ALIASES =
       Map.of(
           "codec", "compression",
@@ -42,13 +45,13 @@ public final class TableOptions {
     return ALIASES.getOrDefault(lowerName, lowerName);
   }
 
-  /** Returns whether {@link #HIVE_TEXT_ZONE} affects {@code columns} in {@code format}. */
-  public static boolean needsHiveTextZone(String format, List<Field> columns) {
-    return format.equals("textfile")
-        && columns.stream()
-            .anyMatch(
-                column ->
-                    column.type().equals(DataType.TIMESTAMP)
-                        || needsHiveTextZone(format, column.type().children()));
+  /**
+   * Returns whether {@code columns} have a TIMESTAMP, which Hive's serializers store their own way.
+   */
+  public static boolean hasTimestamp(List<Field> columns) {
+    return columns.stream()
+        .anyMatch(
+            column ->
+                column.type().equals(DataType.TIMESTAMP) || hasTimestamp(column.type().children()));
   }
 }

@@ -6,6 +6,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.Call;
+import io.willow.plan.file.TableOptions;
 import io.willow.plan.function.ScalarFunction;
 import io.willow.spi.TableSpec;
 import io.willow.sql.logical.Dialect;
@@ -35,7 +36,10 @@ public final class TextFields {
   public List<Expression> convertValues(List<Field> fields, List<Expression> values) {
     Dialect dialect = Dialect.getCurrent();
     return dialect
-        .withTimeZone(options.getOrDefault("timeZone", dialect.timeZone()))
+        .withTimeZone(
+            options.getOrDefault(
+                format.equals("textfile") ? TableOptions.HIVE_TEXT_ZONE : "timeZone",
+                dialect.timeZone()))
         .runInScope(
             () ->
                 switch (format) {

@@ -73,6 +73,9 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     }
     if (isDirectory) {
       schema.fields().forEach(column -> evaluateInitialDefault(column, properties));
+      if (declared.format().equals("textfile") && TableOptions.hasTimestamp(schema.fields())) {
+        properties.putIfAbsent(TableOptions.HIVE_TEXT_ZONE, context.getHostTimeZone().getId());
+      }
     }
     List<PartitionField> partitionFields =
         schema.size() == 0
@@ -271,7 +274,8 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
           ErrorCode.TABLE_NOT_FOUND, "View " + view.target() + " does not exist");
     }
     ParsedQuery definition = session.withoutDefinitions().withRoot(view.query());
-    BoundQuery query = new JobPlanner(context).bindQuery(definition);
+    JobPlanner planner = new JobPlanner(context);
+    BoundQuery query = planner.bindQuery(definition);
     TimestampParameters.recordFlow(flow -> flow.addInstantUses(JobPlanner.listValues(query)));
     List<String> queryNames = Lists.map(query.columns(), NamedColumn::name);
     Schema schema = requireDistinctNames(getStoredSchema(query.applyAlias("", view.columns())));
@@ -294,11 +298,20 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
               + String.join(", ", names)
               + ")";
     }
+    Map<String, String> stringTypes = new TreeMap<>();
+    for (int index = 0; index < schema.size(); index++) {
+      if (planner.findStringLength(query.columns().get(index))
+          instanceof ColumnRules.StringLength length) {
+        stringTypes.put(
+            schema.field(index).name(),
+            (length.isPadded() ? "char(" : "varchar(") + length.characterCount() + ")");
+      }
+    }
     return new PlannedStatement.CreateView(
         view.prefix() + text,
         schema,
         view.ifExists(),
-        ExternalViews.describeView(view.queryText(), definition, queryNames, schema));
+        ExternalViews.describeView(view.queryText(), definition, queryNames, schema, stringTypes));
   }
 
   private static Schema getStoredSchema(BoundQuery query) {

@@ -42,6 +42,7 @@ public final class ExternalViews {
                 .statement();
     // The line break ends a trailing comment.
     return created.prefix()
+        + (view.bindsSchema() ? "SET " + SessionSettings.BINDS_SCHEMA + "=true; " : "")
         + (view.queryColumns().isEmpty() ? "" : ViewOutputs.formatSetting(view.queryColumns()))
         + "SELECT * FROM ("
         + view.query().replaceFirst(";\\s*$", "")
@@ -60,11 +61,16 @@ public final class ExternalViews {
   }
 
   static ExternalView describeView(
-      String text, ParsedQuery query, List<String> queryColumns, Schema schema) {
+      String text,
+      ParsedQuery query,
+      List<String> queryColumns,
+      Schema schema,
+      Map<String, String> stringTypes) {
     Map<String, String> settings = new TreeMap<>(query.getSettings().values());
     settings.entrySet().removeIf(setting -> !VIEW_SETTING.matcher(setting.toString()).matches());
     settings.putIfAbsent("spark.sql.ansi.enabled", "true");
     settings.putIfAbsent("spark.sql.session.timeZone", query.getSettings().getCurrentTimeZone());
-    return new ExternalView(text, query.getScope().database(), settings, queryColumns, schema);
+    return new ExternalView(
+        text, query.getScope().database(), settings, queryColumns, schema, stringTypes, false);
   }
 }

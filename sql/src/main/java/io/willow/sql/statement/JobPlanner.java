@@ -94,6 +94,11 @@ final class JobPlanner {
     return CacheLayout.create(query, view, context, allocator);
   }
 
+  /** {@code column} belongs to the result of {@link #bindQuery}. */
+  ColumnRules.@Nullable StringLength findStringLength(NamedColumn column) {
+    return allocator.findStringLength(column.value());
+  }
+
   /** Binds the only query of this planner. */
   BoundQuery bindQuery(ParsedQuery query) {
     try {

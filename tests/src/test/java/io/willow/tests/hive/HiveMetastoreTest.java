@@ -54,6 +54,22 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
   }
 
   @Test
+  void hivesParquetReaderReadsTimestamps() {
+    execute(
+        "CREATE TABLE instants STORED AS PARQUET AS SELECT t, array(t, NULL) AS ts FROM (SELECT timestamp_micros((id - 20000) * 40000000001) AS t FROM range(50000))");
+    String query =
+        "SELECT min(unix_micros(t)), max(unix_micros(ts[0])), count_if(unix_micros(t) % 40000000001 = 0) FROM instants";
+    String expected = "-800000000020000|1199960000029999|50000";
+    assertBothRead(query, expected);
+    executeInSpark("SET spark.sql.hive.convertMetastoreParquet=false", "REFRESH TABLE instants");
+    try {
+      assertThat(querySpark(query)).containsExactly(expected);
+    } finally {
+      executeInSpark("RESET spark.sql.hive.convertMetastoreParquet");
+    }
+  }
+
+  @Test
   void keepsColumnRulesAndWideSchemas() {
     String padding =
         IntStream.range(0, 100)

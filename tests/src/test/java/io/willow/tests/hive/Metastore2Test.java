@@ -31,6 +31,102 @@ class Metastore2Test extends MetastoreReleaseFixture {
   }
 
   @Test
+  void storesBothSpellingsOfTheCollectionDelimiter() {
+    execute(
+        "CREATE TABLE items (a ARRAY<INT>) ROW FORMAT DELIMITED COLLECTION ITEMS TERMINATED BY '|'");
+    assertThat(getTable("items").getSd().getSerdeInfo().getParameters())
+        .containsEntry("colelction.delim", "|")
+        .containsEntry("collection.delim", "|");
+  }
+
+  @Test
+  void partitionInheritsOnlyThePropertiesThatItLacks() {
+    execute(
+        "CREATE TABLE inherited (a STRING, b INT) PARTITIONED BY (p INT) ROW FORMAT DELIMITED FIELDS TERMINATED BY ','",
+        "INSERT INTO inherited VALUES ('', 1, 1)");
+    alterEntry(
+        "inherited",
+        table -> {
+          table.getSd().getSerdeInfo().putToParameters("serialization.null.format", "");
+          table.putToParameters("field.delim", "|");
+        });
+    assertThat(queryRows("SELECT a IS NULL, b FROM inherited")).containsExactly("true|1");
+    assertFails("INSERT INTO inherited VALUES ('', 2, 2)", "overrides one of its SERDEPROPERTIES");
+  }
+
+  @Test
+  void followsTheColumnsOfALaterAvroSchema() {
+    execute("CREATE TABLE evolved STORED AS AVRO AS SELECT 1 AS a");
+    alterEntry(
+        "evolved",
+        table ->
+            table.putToParameters(
+                "avro.schema.literal",
+                """
+                {"type": "record", "name": "r", "fields": [{"name": "a", "type": ["null", "long"]}, {"name": "b", "type": "int", "default": 7}]}
+                """));
+    assertThat(queryRows("SELECT *, typeof(a) FROM evolved")).containsExactly("1|7|bigint");
+  }
+
+  @Test
+  void textTimestampsDoNotDependOnTheSessionsZone() {
+    execute(
+        "SET TIME ZONE '+05:17'; CREATE TABLE instants STORED AS TEXTFILE AS SELECT timestamp_seconds(0) AS t",
+        "SET TIME ZONE '-03:11'; INSERT INTO instants SELECT timestamp_seconds(0)");
+    assertThat(queryRows("SELECT unix_seconds(t) FROM instants")).containsExactly("0", "0");
+  }
+
+  @Test
+  void viewKeepsTheCharTypeOfAColumn() {
+    execute("CREATE TABLE codes (code CHAR(3)) USING parquet", "CREATE VIEW coded AS TABLE codes");
+    assertThat(getTable("coded").getParameters().get("spark.sql.sources.schema"))
+        .contains("\"__CHAR_VARCHAR_TYPE_STRING\":\"char(3)\"");
+  }
+
+  @Test
+  void viewWithSchemaBindingOnlyWidensAColumn() {
+    execute(
+        "CREATE TABLE amounts USING parquet AS SELECT 1 AS a, 1L AS b",
+        "CREATE VIEW narrowed AS SELECT a FROM amounts",
+        "CREATE VIEW widened AS SELECT b FROM amounts");
+    alterEntry("narrowed", view -> view.getParameters().remove("view.schemaMode"));
+    alterEntry("widened", view -> view.putToParameters("view.schemaMode", "BINDING"));
+    execute(
+        "DROP TABLE amounts", "CREATE TABLE amounts USING parquet AS SELECT 2.75D AS a, 2 AS b");
+    assertFails("TABLE narrowed", "has schema binding");
+    assertThat(queryRows("TABLE widened")).containsExactly("2");
+  }
+
+  @Test
+  void keepsTheDirectoryOfAnEmptiedPartition() {
+    execute(
+        "CREATE TABLE emptied (a INT) PARTITIONED BY (p INT) STORED AS TEXTFILE",
+        "INSERT INTO emptied VALUES (1, 1), (2, 2)",
+        "TRUNCATE TABLE emptied PARTITION (p=1)",
+        "INSERT OVERWRITE emptied PARTITION (p=2) SELECT 1 WHERE false");
+    assertThat(directory.resolve("warehouse/emptied/p=1")).isEmptyDirectory();
+    assertThat(directory.resolve("warehouse/emptied/p=2")).isEmptyDirectory();
+  }
+
+  @Test
+  void tableLikeAHiveTableIsAHiveTable() {
+    execute(
+        "CREATE TABLE text_source STORED AS TEXTFILE AS SELECT 1 AS a",
+        "CREATE TABLE similar_table LIKE text_source LOCATION '%s'"
+            .formatted(directory.resolve("warehouse/text_source")));
+    assertThat(queryRows("TABLE similar_table")).containsExactly("1");
+  }
+
+  @Test
+  void dropsATableWithAPropertyThatChangesRows() {
+    execute("CREATE TABLE proleptic STORED AS ORC AS SELECT 1 AS a");
+    alterEntry(
+        "proleptic", table -> table.putToParameters("orc.proleptic.gregorian.default", "true"));
+    assertFails("TABLE proleptic", "orc.proleptic.gregorian.default");
+    execute("DROP TABLE proleptic");
+  }
+
+  @Test
   void namesTheDirectoriesOfAHiveTextTableInLowerCase() {
     execute(
         "CREATE TABLE days STORED AS TEXTFILE PARTITIONED BY (Day) AS SELECT 1 AS a, 'a' AS Day",

@@ -82,7 +82,7 @@ abstract class MetastoreReleaseFixture extends MetastoreFixture {
         });
   }
 
-  private Table getTable(String name) {
+  Table getTable(String name) {
     return callMetastore(
         client -> client.getTableReq(new GetTableRequest("default", name)).getTable());
   }

@@ -47,6 +47,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Interrupts and interleaves commits at each storage call. A file's content is one letter. */
 class DirectoryWriteTest {
@@ -503,6 +504,16 @@ class DirectoryWriteTest {
     ExternalStorage.ofDirectory(root).deleteDirectory(deleted.toString());
     assertThat(kept).exists();
     assertThat(deleted).doesNotExist();
+  }
+
+  @Test
+  @ExpectedToFail("The log is never pruned, so it reaches HDFS's limit on a directory's entries")
+  void logStaysWithinADirectoryLimit() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    for (int index = 0; index < 15; index++) {
+      runJob(store, root, "job" + index, false, SECOND, new Driver());
+    }
+    assertThat(store.listDirectory(root + "/.willow/log")).hasSizeLessThanOrEqualTo(30);
   }
 
   private static JobContext createJob(String id) {

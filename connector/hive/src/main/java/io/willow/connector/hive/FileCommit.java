@@ -49,13 +49,15 @@ record FileCommit(
    * @param identity of an existing table; see {@link Metastore#getIdentity}
    * @param createdTable the table to create; see {@link TableEntries#encodeTable}
    * @param hasNewFiles whether each added partition has a file of the job
+   * @param emptiedLocations the directories of registered partitions that the commit may delete
    */
   record Plan(
       String table,
       @Nullable String identity,
       @Nullable String createdTable,
       PartitionChanges partitions,
-      boolean hasNewFiles) {}
+      boolean hasNewFiles,
+      @Nullable List<String> emptiedLocations) {}
 
   @Override
   public TableTarget getTarget() {
@@ -135,6 +137,15 @@ record FileCommit(
   }
 
   private static void applyPlan(Metastore metastore, Plan plan, IntentLog log, JobContext job) {
+    // Hive's input format fails at a partition without a directory.
+    if (plan.emptiedLocations != null) {
+      ConcurrentIo.callUnchecked(
+          () -> {
+            ConcurrentIo.forEach(
+                plan.emptiedLocations.stream(), metastore.store()::createDirectory);
+            return true;
+          });
+    }
     if (plan.createdTable == null && plan.partitions.equals(PartitionChanges.NONE)) {
       return;
     }

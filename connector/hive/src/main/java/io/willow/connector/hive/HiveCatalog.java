@@ -12,6 +12,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.connector.directory.RegisteredFiles;
 import io.willow.format.table.FileCatalog;
+import io.willow.plan.file.TableOptions;
 import io.willow.plan.file.WrittenFile;
 import io.willow.spi.Connector;
 import io.willow.spi.ExternalCatalog;
@@ -297,7 +298,12 @@ record HiveCatalog(
             ErrorCode.UNSUPPORTED,
             "CLUSTERED BY is not supported in a Hive Metastore, because Willow writes no buckets");
       }
-      if (spec.isHiveTable()) {
+      // LIKE passes on the format of a Hive table, but not the syntax that has declared it.
+      if (spec.isHiveTable()
+          || format.matches("textfile|opencsv")
+          || properties.containsKey(TableOptions.HIVE_PARQUET)
+          || properties.containsKey("avro.hive-serde")
+          || properties.containsKey("case.insensitive")) {
         String option =
             properties.keySet().stream()
                 .filter("fileformat"::equalsIgnoreCase)
@@ -448,7 +454,8 @@ record HiveCatalog(
               null,
               TableEntries.encodeTable(table),
               new PartitionChanges(added, List.of()),
-              !written.isEmpty());
+              !written.isEmpty(),
+              null);
         });
   }
 

@@ -108,6 +108,14 @@ final class HiveTable implements TableSnapshot {
 
   private StoredPartition convertPartition(Partition partition) {
     StorageFormat format = layout.readFormat(partition);
+    if (!layout.isDataSource()
+        && !format.name().matches("parquet|orc")
+        && partition.getSd().getLocation().matches(".*[*?{].*")) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "Hive takes the location %s of a partition of table %s for a pattern, which is not supported"
+              .formatted(partition.getSd().getLocation(), layout.getKey()));
+    }
     return new StoredPartition(
         partitions.formatName(partition.getValues()),
         metastore.toStoreLocation(partition.getSd().getLocation()),
@@ -137,7 +145,9 @@ final class HiveTable implements TableSnapshot {
       capabilities.add(TableCapability.OWNED_DIRECTORY);
     }
     return new Metadata(
-        spec.schema(),
+        layout.hasAvroSchema() && !layout.isDataSource()
+            ? layout.columns().followAvroSchema(sampled.schema())
+            : spec.schema(),
         spec.partitionFields(),
         rowCount,
         sizeBytes,

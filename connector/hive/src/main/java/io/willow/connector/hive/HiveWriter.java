@@ -438,7 +438,17 @@ record HiveWriter(
               Metastore.getIdentity(current),
               null,
               changes,
-              !written.isEmpty());
+              !written.isEmpty(),
+              write == null || !written.isEmpty() || layout.isDataSource()
+                  ? null
+                  : changed.stream()
+                      .filter(
+                          partition ->
+                              !changes
+                                  .dropped()
+                                  .contains(getPartitions().formatName(partition.getValues())))
+                      .map(partition -> metastore.toStoreLocation(partition.getSd().getLocation()))
+                      .toList());
         });
   }
 

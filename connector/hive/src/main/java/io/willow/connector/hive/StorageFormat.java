@@ -3,10 +3,16 @@ package io.willow.connector.hive;
 import static java.util.Objects.requireNonNullElse;
 
 import io.trino.hive.thrift.metastore.FieldSchema;
+import io.trino.hive.thrift.metastore.Partition;
 import io.trino.hive.thrift.metastore.SerDeInfo;
 import io.trino.hive.thrift.metastore.StorageDescriptor;
+import io.trino.hive.thrift.metastore.Table;
 import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.format.ClusterTimeZone;
+import io.willow.format.FileOptions;
+import io.willow.plan.file.TableOptions;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * @param name as in {@link TableSpec#format}
  */
 record StorageFormat(String name, Map<String, String> options) {
+  static final String COLLECTION_DELIMITER = "collection.delim";
+
+  /** Hive 2, and so Spark, reads only this spelling, and Hive 3 only the other. */
+  static final String OLD_COLLECTION_DELIMITER = "colelction.delim";
+
   private static final String IO = "org.apache.hadoop.hive.ql.io.";
   private static final String SERDE = "org.apache.hadoop.hive.serde2.";
   private static final String TEXT_INPUT = "org.apache.hadoop.mapred.TextInputFormat";
@@ -95,9 +106,42 @@ record StorageFormat(String name, Map<String, String> options) {
         && OPEN_CSV_SERDE.equals(storage.getSerdeInfo().getSerializationLib());
   }
 
-  /** As in Hive, {@code tableParameters} prevail over the serializer's. */
-  static StorageFormat readHiveFormat(
-      Object subject, StorageDescriptor storage, Map<String, String> tableParameters) {
+  /** As in Hive, a table's parameters prevail over its serializer's. */
+  static StorageFormat readHiveFormat(Object subject, Table table) {
+    return readHiveFormat(
+        subject, table.getSd(), mergeOptions(table.getSd(), table.getParameters()));
+  }
+
+  /** As in Spark, a partition's options prevail over its table's, except for the Avro schema. */
+  static StorageFormat readHiveFormat(Object subject, Table table, Partition partition) {
+    Map<String, String> own =
+        new TreeMap<>(requireNonNullElse(partition.getParameters(), Map.of()));
+    own.keySet().removeIf(key -> !FileOptions.isSparkOption(key));
+    Map<String, String> options = mergeOptions(table.getSd(), table.getParameters());
+    mergeOptions(partition.getSd(), own)
+        .forEach(
+            (key, value) ->
+                options.merge(
+                    key,
+                    value,
+                    (inherited, _) -> key.startsWith("avro.schema.") ? inherited : value));
+    return readHiveFormat(subject, partition.getSd(), options);
+  }
+
+  private static Map<String, String> mergeOptions(
+      StorageDescriptor storage, Map<String, String> parameters) {
+    Map<String, String> options =
+        new TreeMap<>(requireNonNullElse(storage.getSerdeInfo().getParameters(), Map.of()));
+    options.putAll(parameters);
+    options.keySet().removeIf(key -> !isSerializerOption(key));
+    if (options.remove(OLD_COLLECTION_DELIMITER) instanceof String delimiter) {
+      options.put(COLLECTION_DELIMITER, delimiter);
+    }
+    return options;
+  }
+
+  private static StorageFormat readHiveFormat(
+      Object subject, StorageDescriptor storage, Map<String, String> options) {
     String serde = storage.getSerdeInfo().getSerializationLib();
     String format =
         CLASSES.stream()
@@ -116,12 +160,10 @@ record StorageFormat(String name, Map<String, String> options) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED, subject + " is STORED AS DIRECTORIES, which is not supported");
     }
-    Map<String, String> options =
-        new TreeMap<>(requireNonNullElse(storage.getSerdeInfo().getParameters(), Map.of()));
-    options.putAll(tableParameters);
-    options.keySet().removeIf(key -> !isSerializerOption(key));
-    // Hive's default, which Spark sets to the field delimiter.
-    options.remove("serialization.format", options.getOrDefault("field.delim", "1"));
+    // It is only the default of the field delimiter, and its own default is 1.
+    options.computeIfPresent(
+        "serialization.format",
+        (_, value) -> options.containsKey("field.delim") || value.equals("1") ? null : value);
     if (format.equals("json")) {
       options.put("case.insensitive", "true");
     } else if (format.equals("avro")) {
@@ -132,12 +174,13 @@ record StorageFormat(String name, Map<String, String> options) {
     return new StorageFormat(format, options);
   }
 
-  /** Hive ignores Spark's options, such as {@code header}, which have no dot. */
+  /** Hive ignores Spark's options, such as {@code header}, which have no dot, and another case. */
   static boolean isSerializerOption(String key) {
     return (key.contains(".")
             && !key.matches("(spark|willow)\\..*")
+            && (key.equals(key.toLowerCase(Locale.ROOT)) || !FileOptions.isSparkOption(key))
             && !key.equals(FileOwnership.PURGE))
-        || key.matches("(?i)(separator|quote|escape)char");
+        || key.matches("(separator|quote|escape)Char");
   }
 
   static StorageFormat readDataSourceFormat(
@@ -157,5 +200,19 @@ record StorageFormat(String name, Map<String, String> options) {
         new TreeMap<>(requireNonNullElse(storage.getSerdeInfo().getParameters(), Map.of()));
     options.keySet().removeIf(key -> key.matches("(?i)path|serialization\\.format"));
     return new StorageFormat(format, options);
+  }
+
+  /** Adds the options with which Hive's serializer stores the timestamps among {@code columns}. */
+  StorageFormat withTimestampOptions(Schema columns) {
+    if (!TableOptions.hasTimestamp(columns.fields())) {
+      return this;
+    }
+    Map<String, String> extended = new TreeMap<>(options);
+    if (name.equals("textfile")) {
+      extended.putIfAbsent(TableOptions.HIVE_TEXT_ZONE, ClusterTimeZone.getZone().getId());
+    } else if (name.equals("parquet")) {
+      extended.putIfAbsent(TableOptions.HIVE_PARQUET, "true");
+    }
+    return new StorageFormat(name, extended);
   }
 }

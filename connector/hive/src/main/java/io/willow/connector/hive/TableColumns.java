@@ -10,9 +10,11 @@ import com.google.gson.JsonParser;
 import com.google.gson.JsonPrimitive;
 import io.trino.hive.thrift.metastore.FieldSchema;
 import io.trino.hive.thrift.metastore.Table;
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
 import io.willow.spi.TableSpec;
 import java.util.ArrayList;
@@ -196,6 +198,39 @@ record TableColumns(Schema schema, List<String> partitionColumns, Map<String, St
     for (int index = 0; index < items.size(); index++) {
       table.putToParameters(itemPrefix + index, items.get(index));
     }
+  }
+
+  /**
+   * Returns the columns of a table whose Avro schema gives {@code stated}. Hive asks the serializer
+   * for them, so the stored ones may be outdated.
+   */
+  Schema followAvroSchema(Schema stated) {
+    return new Schema(followFields(schema.fields(), stated.fields()));
+  }
+
+  private static List<Field> followFields(List<Field> storedFields, List<Field> stated) {
+    Schema stored = new Schema(storedFields);
+    List<Field> fields = new ArrayList<>();
+    for (Field field : stated) {
+      int index = stored.indexOf(field.name());
+      fields.add(
+          index < 0
+              ? new Field(field.name().toLowerCase(Locale.ROOT), field.type())
+              : new Field(
+                  stored.field(index).name(),
+                  followType(stored.field(index).type(), field.type())));
+    }
+    return fields;
+  }
+
+  /** Hive lacks the struct of a union, and takes microseconds for plain integers. */
+  private static DataType followType(DataType stored, DataType stated) {
+    if (stored.kind() == TypeKind.UNREADABLE || (stored.isInteger() && stated.isTimestamp())) {
+      return stored;
+    }
+    return stated.isNested() && stated.kind() == stored.kind()
+        ? new DataType(stated.kind(), 0, 0, followFields(stored.children(), stated.children()))
+        : stated;
   }
 
   List<Field> getDataColumns() {

@@ -7,7 +7,9 @@ import io.trino.hive.thrift.metastore.Table;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
+import io.willow.format.ClusterTimeZone;
 import io.willow.format.FileOptions;
+import io.willow.plan.file.TableOptions;
 import io.willow.spi.ExternalCatalog;
 import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.thrift.TDeserializer;
 import org.apache.thrift.TException;
 import org.apache.thrift.TSerializer;
@@ -66,6 +69,7 @@ final class TableEntries {
   }
 
   static Table createTable(TableKey key, TableSpec spec, String owner, JobContext job) {
+    FileOptions.checkFormatSettings(spec.properties());
     Map<String, String> properties = new TreeMap<>(spec.properties());
     boolean isHiveTable = properties.remove(HIVE_TABLE) != null;
     Table table =
@@ -118,6 +122,16 @@ final class TableEntries {
           .keySet()
           .removeIf(
               name -> name.equals(TableLayout.OVERWRITE_MODE) || name.equals("case.insensitive"));
+      options.remove(TableOptions.HIVE_TEXT_ZONE, ClusterTimeZone.getZone().getId());
+      Stream.of(StorageFormat.OLD_COLLECTION_DELIMITER, StorageFormat.COLLECTION_DELIMITER)
+          .filter(options::containsKey)
+          .findFirst()
+          .map(options::get)
+          .ifPresent(
+              delimiter -> {
+                options.put(StorageFormat.OLD_COLLECTION_DELIMITER, delimiter);
+                options.put(StorageFormat.COLLECTION_DELIMITER, delimiter);
+              });
       if (classes.isEmpty()) {
         throw new WillowException(
             ErrorCode.UNSUPPORTED,

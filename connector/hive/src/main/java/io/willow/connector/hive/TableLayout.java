@@ -57,7 +57,7 @@ record TableLayout(
     StorageFormat format =
         isDataSource
             ? StorageFormat.readDataSourceFormat(subject, provider, table.getSd())
-            : StorageFormat.readHiveFormat(subject, table.getSd(), parameters);
+            : StorageFormat.readHiveFormat(subject, table);
     TableColumns columns = TableColumns.readColumns(table, isDataSource);
     if (columns.getDataColumns().isEmpty()
         || (isDataSource && !TableColumns.hasSparkSchema(table))
@@ -66,7 +66,12 @@ record TableLayout(
           ErrorCode.UNSUPPORTED,
           subject + " has no columns or no location in the metastore. Create it again with both");
     }
-    return new TableLayout(table, columns, format, uri, isDataSource);
+    return new TableLayout(
+        table,
+        columns,
+        isDataSource ? format : format.withTimestampOptions(columns.schema()),
+        uri,
+        isDataSource);
   }
 
   static boolean isTransactional(Table table) {
@@ -118,7 +123,8 @@ record TableLayout(
           ErrorCode.UNSUPPORTED,
           subject + " has OpenCSVSerde, which reads only strings, but the table has other types");
     }
-    return StorageFormat.readHiveFormat(subject, partition.getSd(), table.getParameters());
+    return StorageFormat.readHiveFormat(subject, table, partition)
+        .withTimestampOptions(columns.schema());
   }
 
   TableSpec createSpec(String location, StorageFormat filesFormat) {
@@ -183,14 +189,27 @@ record TableLayout(
     return properties;
   }
 
+  boolean hasAvroSchema() {
+    return format.options().keySet().stream().anyMatch(key -> key.startsWith("avro.schema."));
+  }
+
+  private Partition createPartition() {
+    Partition partition = new Partition();
+    partition.setSd(table.getSd());
+    return partition;
+  }
+
   /** Throws if other engines would misread the files that Willow writes. */
   void checkWritable() {
     String problem = null;
     if (table.getSd().getNumBuckets() > 0
         || table.getParameters().containsKey("spark.sql.sources.schema.numBuckets")) {
       problem = "it is bucketed, and Willow writes no buckets";
-    } else if (format.options().keySet().stream().anyMatch(key -> key.startsWith("avro.schema."))) {
+    } else if (hasAvroSchema()) {
       problem = "it has an Avro schema of its own";
+    } else if (hasRegisteredPartitions() && !readFormat(createPartition()).equals(format)) {
+      problem =
+          "a property overrides one of its SERDEPROPERTIES, which a new partition would be read with";
     } else if (columns.schema().types().stream()
         .anyMatch(type -> type.kind() == TypeKind.UNREADABLE)) {
       problem = "the type of a column is not supported";

@@ -5,6 +5,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.spi.ExternalCatalog;
 import io.willow.spi.ExternalView;
+import io.willow.spi.TableSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -72,7 +73,9 @@ final class ViewEntries {
         database.toLowerCase(Locale.ROOT),
         settings,
         TableColumns.readList(parameters, COLUMN_COUNT, COLUMN_PREFIX),
-        TableColumns.readColumns(table, /* isDataSource= */ true).schema());
+        TableColumns.readColumns(table, /* isDataSource= */ true).schema(),
+        Map.of(),
+        parameters.getOrDefault(SCHEMA_MODE, "BINDING").equals("BINDING"));
   }
 
   /** Replaces the definition in {@code table}. */
@@ -80,7 +83,10 @@ final class ViewEntries {
     table.getParameters().keySet().removeIf(key -> key.startsWith("view."));
     table.setViewOriginalText(view.query());
     table.setViewExpandedText(view.query());
-    TableColumns columns = new TableColumns(view.schema(), List.of(), Map.of());
+    Map<String, String> rules = new TreeMap<>();
+    view.stringTypes()
+        .forEach((column, type) -> rules.put(TableSpec.formatColumnProperty(column, "type"), type));
+    TableColumns columns = new TableColumns(view.schema(), List.of(), rules);
     columns.writeSparkSchema(table);
     if (!view.schema().fields().stream().allMatch(column -> column.name().matches("\\w+"))) {
       throw new WillowException(

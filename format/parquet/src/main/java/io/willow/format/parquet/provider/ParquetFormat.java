@@ -21,11 +21,13 @@ import io.willow.format.parquet.write.ParquetWriter;
 import io.willow.plan.file.DataFile;
 import io.willow.plan.file.FileFormat;
 import io.willow.plan.file.ScanSplit;
+import io.willow.plan.file.TableOptions;
 import io.willow.plan.file.TableTarget;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Apache Parquet, the format of managed and Iceberg tables too. */
@@ -43,6 +45,11 @@ public final class ParquetFormat implements SelfDescribingFormat {
   @Override
   public @Nullable String detectName(String location) {
     return location.endsWith(".parquet") ? "parquet" : null;
+  }
+
+  @Override
+  public Map<String, String> getOptionPatterns() {
+    return Map.of(TableOptions.HIVE_PARQUET, "(?i)true|false");
   }
 
   @Override
@@ -101,7 +108,10 @@ public final class ParquetFormat implements SelfDescribingFormat {
 
   @Override
   public TableTarget.Encoding createEncoding(FileOptions options, Schema dataColumns) {
-    return TableTarget.Encoding.PARQUET;
+    return options.getFlag(TableOptions.HIVE_PARQUET, false)
+        ? new TableTarget.Encoding(
+            Map.of(FileOptions.FORMAT, "parquet", TableOptions.HIVE_PARQUET, "true"), 0)
+        : TableTarget.Encoding.PARQUET;
   }
 
   @Override
@@ -120,6 +130,7 @@ public final class ParquetFormat implements SelfDescribingFormat {
         context.task(),
         context.columns(),
         context.fields(),
+        context.options().getFlag(TableOptions.HIVE_PARQUET, false),
         context.files(),
         context.metricsListener());
   }

@@ -37,8 +37,10 @@ final class FileSchema {
   private final List<List<String>> leafPaths = new ArrayList<>();
   private final List<String> path = new ArrayList<>();
   private final List<KeyValue> metadata;
+  private final boolean usesInt96;
 
-  FileSchema(Schema schema) {
+  FileSchema(Schema schema, boolean usesInt96) {
+    this.usesInt96 = usesInt96;
     metadata = SparkMetadata.createEntries(schema);
     elements.add(new SchemaElement("schema").setNum_children(schema.size()));
     schema.fields().forEach(field -> addField(field, OPTIONAL));
@@ -46,6 +48,11 @@ final class FileSchema {
 
   List<SchemaElement> getElements() {
     return elements;
+  }
+
+  /** Hive takes INT96 for a local time unless the writer's name starts with that of its library. */
+  String getWriterName() {
+    return (usesInt96 ? "parquet-mr-compatible-" : "") + "willow version 0.1.0";
   }
 
   List<KeyValue> getMetadata() {
@@ -60,7 +67,10 @@ final class FileSchema {
   private void addField(Field field, FieldRepetitionType repetition) {
     DataType type = field.type();
     SchemaElement element = openElement(field.name(), repetition);
-    annotateElement(element, type);
+    boolean isInt96 = usesInt96 && type.equals(DataType.TIMESTAMP);
+    if (!isInt96) {
+      annotateElement(element, type);
+    }
     switch (type.kind()) {
       case STRUCT -> {
         element.setNum_children(type.children().size());
@@ -78,6 +88,9 @@ final class FileSchema {
       }
       default -> {
         setStoredType(element, type);
+        if (isInt96) {
+          element.setType(Type.INT96);
+        }
         leafPaths.add(List.copyOf(path));
       }
     }

@@ -14,6 +14,10 @@ import org.apache.parquet.format.Statistics;
 
 /** Encodes integers as deltas, which leaves the codec little to do, and other numbers as PLAIN. */
 final class FixedWidthEncoder implements ValueEncoder {
+  private static final int INT96_BYTES = 12;
+  private static final long MICROS_PER_DAY = 86_400_000_000L;
+  private static final int JULIAN_DAY_OF_EPOCH = 2_440_588;
+
   private final PhysicalType type;
   private final int storedWidth;
   private final Buffer buffer;
@@ -26,7 +30,10 @@ final class FixedWidthEncoder implements ValueEncoder {
   // Floating-point bounds are held as integers of the same order.
   private final LongBounds bounds = new LongBounds();
 
-  /** {@code storedWidth} is less than the width of {@code type} only for a decimal. */
+  /**
+   * {@code storedWidth} is less than the width of {@code type} only for a decimal, and more for
+   * INT96.
+   */
   FixedWidthEncoder(PhysicalType type, int storedWidth, Buffer buffer) {
     this.storedWidth = storedWidth;
     this.type = type;
@@ -38,7 +45,8 @@ final class FixedWidthEncoder implements ValueEncoder {
   public int append(long values, long indexes, int count) {
     long usedBytes = valueCount * bufferedWidth;
     long requiredBytes = usedBytes + count * bufferedWidth;
-    if (requiredBytes > CompressedPageBuffer.MAX_VALUE_BYTES
+    if ((valueCount + count) * Math.max(bufferedWidth, storedWidth)
+            > CompressedPageBuffer.MAX_VALUE_BYTES
         || !buffer.tryEnsureCapacity(requiredBytes, usedBytes)) {
       return 0;
     }
@@ -61,7 +69,9 @@ final class FixedWidthEncoder implements ValueEncoder {
   @Override
   public Encoding getEncoding() {
     boolean isInteger = type == PhysicalType.INT32 || type == PhysicalType.INT64;
-    return isInteger && valueCount > 0 ? Encoding.DELTA_BINARY_PACKED : Encoding.PLAIN;
+    return isInteger && !isInt96() && valueCount > 0
+        ? Encoding.DELTA_BINARY_PACKED
+        : Encoding.PLAIN;
   }
 
   @Override
@@ -71,6 +81,9 @@ final class FixedWidthEncoder implements ValueEncoder {
     valueCount = 0;
     if (count == 0) {
       return target;
+    }
+    if (isInt96()) {
+      return encodeInt96(values, count, target);
     }
     return switch (type) {
       case BOOLEAN -> BitPacker.encodeBooleans(values, count, target);
@@ -86,6 +99,22 @@ final class FixedWidthEncoder implements ValueEncoder {
       case INT128 -> encodeBigEndian(values, count, target);
       case VIEW -> throw new IllegalStateException("VIEW has no fixed width");
     };
+  }
+
+  private boolean isInt96() {
+    return type == PhysicalType.INT64 && storedWidth == INT96_BYTES;
+  }
+
+  /** The format defines no order for these values, so they have no bounds. */
+  private static long encodeInt96(long values, int count, long target) {
+    for (int index = 0; index < count; index++) {
+      long micros = NativeMemory.getLong(values + 8L * index);
+      long field = target + (long) INT96_BYTES * index;
+      NativeMemory.putLong(field, 1000 * Math.floorMod(micros, MICROS_PER_DAY));
+      NativeMemory.putInt(
+          field + Long.BYTES, JULIAN_DAY_OF_EPOCH + (int) Math.floorDiv(micros, MICROS_PER_DAY));
+    }
+    return target + (long) INT96_BYTES * count;
   }
 
   private long encodeBigEndian(long values, int count, long target) {

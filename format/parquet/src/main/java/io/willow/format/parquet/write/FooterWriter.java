@@ -38,7 +38,7 @@ final class FooterWriter {
                 rowCount,
                 Collections.nCopies(rowGroupCount, insertionPoint))
             .setKey_value_metadata(schema.getMetadata())
-            .setCreated_by("willow version 0.1.0")
+            .setCreated_by(schema.getWriterName())
             .setColumn_orders(Collections.nCopies(schema.getLeafPaths().size(), order));
     Thrift.encode(metadata::write, tail);
   }

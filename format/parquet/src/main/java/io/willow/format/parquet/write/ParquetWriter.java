@@ -73,7 +73,7 @@ public final class ParquetWriter implements RowWriter {
 
   /** Takes {@link FileMinimums#getWriteBytes} of the task's minimum until it is closed. */
   public ParquetWriter(TaskContext task, Schema tableSchema, OutputFileFactory files) {
-    this(task, tableSchema, List.of(), files, _ -> {});
+    this(task, tableSchema, List.of(), false, files, _ -> {});
   }
 
   /** Gives {@code metricsListener} the metrics of each file just before that file is finished. */
@@ -81,12 +81,14 @@ public final class ParquetWriter implements RowWriter {
       TaskContext task,
       Schema tableSchema,
       List<FieldMapping> fields,
+      boolean usesInt96,
       OutputFileFactory files,
       Consumer<List<ColumnMetrics>> metricsListener) {
     this.metricsListener = metricsListener;
     this.task = task;
     this.files = files;
-    schema = new FileSchema(new Schema(FieldIds.renameFields(tableSchema.fields(), fields)));
+    schema =
+        new FileSchema(new Schema(FieldIds.renameFields(tableSchema.fields(), fields)), usesInt96);
     FieldIds.assignIds(schema.getElements(), fields);
     List<ColumnNode> nodes = SchemaReader.readColumns(schema.getElements());
     metrics = new MetricsCollector(nodes, fields);
@@ -125,7 +127,7 @@ public final class ParquetWriter implements RowWriter {
   public static byte[] encodeEmptyFile(Schema tableSchema) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     bytes.writeBytes(FooterWriter.encodeMagic());
-    bytes.writeBytes(new FooterWriter(new FileSchema(tableSchema), 0, 0).encodeTail(0));
+    bytes.writeBytes(new FooterWriter(new FileSchema(tableSchema, false), 0, 0).encodeTail(0));
     return bytes.toByteArray();
   }
 

@@ -1,0 +1,10 @@
+# A commit never ends once a directory's log is full
+
+- **Status:** open
+
+Found by a model that did not write the code (t-clients-5).
+
+- **Symptom:** When `.willow/log` reaches HDFS's `max-directory-items`, by default after about 350,000 commits, the job repeats its fence without end, and later writers queue behind it.
+- **Cause:** Each commit adds three files, and nothing removes them.
+- **Considered, not built:** A record's existence is what stops a frozen writer from committing that version, and the `applied` files are what makes a repeated job commit once, so neither can be deleted by age. Deleting the `published` files postpones the limit by half. A fix needs subdirectories of versions, which earlier releases would not see.
+- **Test:** `DirectoryWriteTest.logStaysWithinADirectoryLimit` is expected to fail.

@@ -5,6 +5,7 @@ Found by a model that did not write the code.
 - **Symptom:** A file cached old rows to archive them, its `INSERT` failed, and a later file overwrote the source. The retry archived the new rows. A retry whose committed reader had been removed from the file also computed its batch again.
 - **Cause:** A job that stores a cache counted as committed only if the next statement of the new file did. But its commit had already released the later writers of its source.
 - **Fix:** `CacheJobMatcher` also matches a committed job with the same hidden table and statement, if it committed after each earlier statement of the file that writes one of its inputs. A job that would store the view again is refused once a later job has read the rows or written their source.
+- **First attempt:** It kept every matched job. A tester showed that a retry then never saw a repaired source, and relied on rows that had been freed. A job is now kept only if a later job has read its rows or written its source.
 - **Rejected:** Matching by occurrence alone. A refresh that only the first attempt needed would pass for a later one.
 - **Test:** `CachedViewTest.retryKeepsTheRowsOfACacheWhoseSourceALaterFileHasReplaced` and `editedRetryStoresTheRowsAgainOnlyIfNoJobHasUsedThem`.
-- **Cost:** Such a retry is refused after an edit of a session statement up to `CACHE TABLE`, which renames the hidden table. It knows only the writers of its own run.
+- **Cost:** Such a retry is refused after an edit of a session statement up to `CACHE TABLE`, which renames the hidden table. It knows only the writers of its own run, and not a path that is written under a table's name.

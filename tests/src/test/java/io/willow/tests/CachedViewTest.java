@@ -419,6 +419,22 @@ class CachedViewTest {
     assertThat(cluster.queryRows("TABLE cached_archive")).containsExactly(List.of("1"));
   }
 
+  @Test
+  void retrySeesARepairedSourceIfNoJobHasUsedTheCachedRows() throws IOException {
+    Path file =
+        Files.writeString(
+            cluster.getFilesDirectory().resolve("cached_repair.sql"),
+            """
+            CACHE TABLE c AS TABLE cached_source;
+            CREATE TABLE cached_repaired AS SELECT 1 / count_if(id = 77) AS n FROM c""");
+    Object[] command = {"run", file, "--id", "cached-repair", "--retry-failed"};
+    assertThat(cluster.tryCommand(command).exitCode()).isNotZero();
+
+    cluster.queryRows("INSERT INTO cached_source VALUES (77)");
+    cluster.runCommand(command);
+    assertThat(cluster.queryRows("TABLE cached_repaired")).containsExactly(List.of("1.0"));
+  }
+
   /** In the scripts, @ caches the batch, and the first attempt fails at its end. */
   @ParameterizedTest
   @CsvSource(

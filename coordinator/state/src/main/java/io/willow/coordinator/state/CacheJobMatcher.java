@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  * Decides which of a retry's jobs that store cached views have committed. Which of these jobs a
  * file has depends on the catalog, so their occurrence numbers differ between attempts. One has
  * committed if the next statement of its file has, or if an equal job committed after every earlier
- * statement of the file that writes one of its inputs.
+ * statement of the file that writes one of its inputs, and a later job has read its rows or written
+ * its source. Any other runs again, and so sees a source that was repaired for the retry.
  */
 final class CacheJobMatcher {
   private final List<FinishedJob> committedJobs;
@@ -110,6 +111,7 @@ final class CacheJobMatcher {
                     && getHash(stored.spec()) == getHash(job))
         .filter(
             stored -> earlierStatements.stream().allMatch(index -> includesWrite(stored, index)))
+        .filter(this::hasCommittedDependent)
         .findFirst()
         .map(candidates::remove)
         .orElse(false);
@@ -149,13 +151,19 @@ final class CacheJobMatcher {
             .anyMatch(
                 input ->
                     targets.contains(input)
-                        || targets.contains(DatabaseTargets.findDropTarget(input)))
+                        || targets.contains(DatabaseTargets.findDropTarget(input))
+                        || targets.stream().anyMatch(target -> mayPathsOverlap(target, input)))
         || writer.locks().locations().stream()
             .filter(LocationLock::isWrite)
             .anyMatch(
                 write ->
                     reader.locks().locations().stream()
                         .anyMatch(read -> read.findOverlap(write) != null));
+  }
+
+  /** A finished job has no location locks, but the name of a path is its location. */
+  private static boolean mayPathsOverlap(String first, String second) {
+    return first.contains("/") && second.contains("/") && LocationLock.mayOverlap(first, second);
   }
 
   private static Stream<String> streamSources(JobSpec job) {

@@ -34,7 +34,13 @@ public final class BackupLocations {
       throws IOException {
     try {
       if (store.findEntry(location + "/" + MARKER) == null) {
-        return List.of();
+        if (FileStores.isRemote(location)) {
+          return List.of();
+        }
+        throw new WillowException(
+            ErrorCode.INVALID_QUERY,
+            "Cannot tell which files the backups at %s need, since this host lacks the file %s there. Mount that file system or, if the backups are deleted, create that file empty"
+                .formatted(location, MARKER));
       }
     } catch (WillowException e) {
       // A backup to such a location has failed, or the location is no longer in use.

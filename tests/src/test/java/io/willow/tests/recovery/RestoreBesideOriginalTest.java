@@ -17,6 +17,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored cluster, or a restored host, starts while the original cluster still runs. */
 class RestoreBesideOriginalTest {
@@ -46,6 +47,17 @@ class RestoreBesideOriginalTest {
       }
       original.queryRows(
           "INSERT OVERWRITE ice VALUES (2);".repeat(3) + EXPIRY + ";" + ORPHAN_REMOVAL);
+
+      Path unmounted = Files.move(Path.of(location), directory.resolve("unmounted"));
+      assertRefused(original.tryCommand("sql", ORPHAN_REMOVAL), "Mount that file system");
+      Files.move(unmounted, Path.of(location));
+
+      // A pipe without a writer stands for a store that does not answer.
+      Path pipe = Files.createDirectory(Path.of(location, "catalogs/0")).resolve("metadata-files");
+      assertThat(original.runProcess(new ProcessBuilder("mkfifo", pipe.toString())).exitCode())
+          .isZero();
+      original.queryRows("INSERT OVERWRITE ice VALUES (2)");
+      ClusterDirectory.deleteTree(pipe.getParent());
 
       restored.runCommand("cluster", "restore", location);
       assertThat(restored.queryRows("TABLE ice")).containsExactly(List.of("1"));
@@ -89,10 +101,40 @@ class RestoreBesideOriginalTest {
       restored.runCommand("cluster", "confirm-restore");
       restored.queryRows(EXPIRY + ";" + ORPHAN_REMOVAL);
       assertThat(files)
+          .as("the data file of the restored backup")
+          .filteredOn(file -> file.toString().endsWith(".parquet") && Files.exists(file))
+          .hasSize(1);
+
+      ClusterDirectory.deleteTree(Path.of(location, "catalogs"));
+      restored.queryRows(ORPHAN_REMOVAL);
+      assertThat(files)
           .filteredOn(file -> file.toString().endsWith(".parquet"))
           .isNotEmpty()
           .noneMatch(Files::exists);
       assertThat(restored.queryRows("SELECT sum(id) FROM ice")).containsExactly(List.of("7"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Only the backups' metadata files in the table's directories are read")
+  void orphanRemovalSparesTheBackupOfAnEarlierTableWithItsMetadataElsewhere() throws IOException {
+    Path lake = directory.resolve("lake");
+    try (TestCluster cluster = startCluster("--workers=1", "--allow-path=" + directory)) {
+      cluster.queryRows(
+          "CREATE TABLE ice USING iceberg LOCATION '%s' TBLPROPERTIES ('write.metadata.path' = '%s') AS SELECT 1 AS id"
+              .formatted(lake, directory.resolve("metadata")));
+      runOperation(
+          cluster, BackupRequest.ofBackup(directory.resolve("backups").toString(), 0, false));
+      List<Path> files = BackupTest.listBackupFiles(lake);
+      for (Path file : files) {
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+      }
+
+      cluster.queryRows(
+          "DROP TABLE ice; CREATE TABLE ice (id INT) USING iceberg LOCATION '%s'; %s"
+              .formatted(lake, ORPHAN_REMOVAL));
+
+      assertThat(files).allMatch(Files::exists);
     }
   }
 

@@ -19,6 +19,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -47,6 +49,7 @@ import org.slf4j.LoggerFactory;
 record FileCleanup(StoreFileIo io, CommitLog log) {
   private static final Logger LOG = LoggerFactory.getLogger(FileCleanup.class);
   private static final int CONCURRENT_MANIFESTS = 4;
+  private static final int BACKUP_TIMEOUT_SECONDS = 5;
 
   /**
    * Deletes those of {@code paths} that are unreferenced. The library's expiry proposes the file of
@@ -115,12 +118,31 @@ record FileCleanup(StoreFileIo io, CommitLog log) {
           .flatMap(records -> records)
           .forEach(record -> record.properties().values().forEach(paths::remove));
       if (!paths.isEmpty()) {
-        paths.removeAll(BackupReferences.listMetadataFiles(io, log));
+        paths.removeAll(listBackupFilesWithTimeout());
       }
       paths.forEach(io::deleteFile);
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       // After an exception the library would delete the manifests of the successful commit.
       LOG.warn("Cannot delete the old metadata files in {}", committed.location(), e);
+    }
+  }
+
+  /** A write must not wait for the store of the backups, so its old files then become orphans. */
+  private Set<String> listBackupFilesWithTimeout() {
+    CompletableFuture<Set<String>> files = new CompletableFuture<>();
+    Thread reader =
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                files.complete(BackupReferences.listMetadataFiles(io, log));
+              } catch (IOException | RuntimeException e) {
+                files.completeExceptionally(e);
+              }
+            });
+    try {
+      return files.orTimeout(BACKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    } finally {
+      reader.interrupt();
     }
   }
 

@@ -157,7 +157,7 @@ public final class DriverLog {
         () ->
             new CommitLog.Backups(
                 state.getBackups().listOperations().stream()
-                    .filter(operation -> operation.request().kind() == BackupRequest.Kind.BACKUP)
+                    .filter(operation -> operation.request().kind() != BackupRequest.Kind.EXPIRY)
                     // A mistyped location, which may never answer, has given no backup an id.
                     .filter(operation -> operation.progress().backupId() != 0)
                     .map(operation -> operation.request().location())

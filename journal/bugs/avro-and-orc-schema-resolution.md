@@ -13,4 +13,5 @@ Found by a model that did not write the code (formats-4 to 8, 10).
 | A time in 1883 was 7 minutes early | The earlier instant of an overlap | The later one, as in Spark | `OrcAvroTableTest.keepsAnOrcTimestampBesideATransitionBefore1900` |
 
 - **Cost:** A scan of a union's struct reads each file's header on the coordinator.
+- **Open:** A nested CHAR that a Hive table declares is read without padding (`OrcAvroTableTest.padsANestedCharOfAHiveTablesAvroSchema`). Padding alone would break its comparisons, which know only the lengths of columns.
 - **Rejected:** Storing the members' names with the table would not cover declared tables, existing tables or unsampled files.

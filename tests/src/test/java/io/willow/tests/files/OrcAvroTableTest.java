@@ -18,6 +18,7 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrcAvroTableTest {
   private final TestCluster cluster = TestCluster.getShared();
@@ -237,6 +238,20 @@ class OrcAvroTableTest {
         .hasMessageContaining("4");
     assertThatThrownBy(() -> cluster.queryRows("INSERT INTO formats_chars VALUES (array('abcde'))"))
         .hasMessageContaining("inside a nested type");
+  }
+
+  @Test
+  @ExpectedToFail("Only a column has a length")
+  void padsANestedCharOfAHiveTablesAvroSchema() {
+    cluster.queryRows(
+        "CREATE TABLE formats_nested_char STORED AS AVRO LOCATION '%s' TBLPROPERTIES ('avro.schema.literal' = '%s')"
+            .formatted(
+                writeFiles("nested_char", "avro", "SELECT array('ab') AS c"),
+                formatRecord(
+                    "{'name': 'c', 'type': {'type': 'array', 'items': {'type': 'string', 'logicalType': 'char', 'maxLength': 4}}}")));
+
+    assertThat(cluster.queryRows("SELECT length(c[0]) FROM formats_nested_char"))
+        .containsExactly(List.of("4"));
   }
 
   @Test

@@ -55,8 +55,8 @@ def sum_results(function, row_count: int) -> int:
     return spark.range(row_count).select(F.sum(function("id"))).first()[0]
 
 
-def call_in_child(function) -> str:
-    return spark.range(1).select(F.udf(lambda _: str(function()))("id")).first()[0]
+def call_in_child(function, session: SparkSession = spark) -> str:
+    return session.range(1).select(F.udf(lambda _: str(function()))("id")).first()[0]
 
 
 class ValueTest(unittest.TestCase):
@@ -244,6 +244,12 @@ class FaultTest(unittest.TestCase):
 
         self.assertEqual(call_in_child(list_allowed_calls), "[]")
         self.assertEqual(call_in_child(lambda: asyncio.run(asyncio.to_thread(abs, -1))), "1")
+
+    def test_session_does_not_see_the_state_of_another(self) -> None:
+        other = SparkSession.builder.remote(os.environ["SPARK_REMOTE"]).create()
+        self.addCleanup(other.stop)
+        call_in_child(lambda: setattr(decimal, "marker", 1))
+        self.assertEqual(call_in_child(lambda: hasattr(decimal, "marker"), other), "False")
 
     def test_leak_only_replaces_the_process(self) -> None:
         leaked = []

@@ -6,6 +6,7 @@ import io.willow.columnar.Hashing;
 import io.willow.columnar.WillowException;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.StatementParser;
+import io.willow.sql.session.FunctionSettings;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.TableScope;
@@ -64,6 +65,7 @@ public final class SessionReplay {
     if (entry instanceof KeyValue setting) {
       if (setting.getKey().equals(SessionLog.RANDOM_SEED_KEY)) {
         randomSeed = Hashing.hashLong(Long.parseLong(setting.getValue()));
+        session.setVariable(FunctionSettings.SESSION_ID, setting.getValue());
       } else if (setting.hasValue()) {
         session.setVariable(setting.getKey(), setting.getValue());
       } else if (!setting.getKey().isEmpty()) {

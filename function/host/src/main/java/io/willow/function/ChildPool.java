@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * refuses anything else. Thread-safe.
  */
 public final class ChildPool {
-  private static final long IDLE_SECONDS = 60;
+  private static final long SESSION_IDLE_SECONDS = 60;
+
+  /** Most idle children of a job are never used again. */
+  private static final long JOB_IDLE_SECONDS = 10;
 
   /** The JVM optimizes from about this size on, and fewer functions need a second start. */
   private static final long PREFERRED_BYTES = 256 << 20;
@@ -31,14 +34,21 @@ public final class ChildPool {
   /** A process and the pages that account for it. */
   static final class PooledChild {
     final ProcessKey key;
+    final long jobId;
     final List<Page> pages = new ArrayList<>();
     volatile @Nullable ChildProcess process;
     boolean isPrepared;
     boolean hasPandas;
     volatile long idleSinceNanos;
 
-    PooledChild(ProcessKey key) {
+    PooledChild(ProcessKey key, long jobId) {
       this.key = key;
+      this.jobId = jobId;
+    }
+
+    /** User code keeps state in its process, which must not reach the rows of another program. */
+    boolean canServe(ProcessKey otherKey, long otherJobId) {
+      return key.equals(otherKey) && (key.hasSession() || jobId == otherJobId);
     }
 
     long getMemoryBytes() {
@@ -86,10 +96,10 @@ public final class ChildPool {
   }
 
   /** Returns an idle child of at least {@code minBytes}, pinned by {@code reservation}, or null. */
-  @Nullable PooledChild takeChild(ProcessKey key, long minBytes, Reservation reservation) {
+  @Nullable PooledChild takeChild(ProcessKey key, long jobId, long minBytes, Reservation reservation) {
     List<PooledChild> candidates =
         idleChildren.stream()
-            .filter(child -> child.key.equals(key) && child.getMemoryBytes() >= minBytes)
+            .filter(child -> child.canServe(key, jobId) && child.getMemoryBytes() >= minBytes)
             .sorted(Comparator.comparingLong(PooledChild::getMemoryBytes))
             .toList();
     for (PooledChild child : candidates) {
@@ -113,7 +123,8 @@ public final class ChildPool {
     child.idleSinceNanos = nowNanos;
     child.pages.forEach(reservation::unpinDiscardable);
     idleChildren.addFirst(child);
-    CompletableFuture.delayedExecutor(IDLE_SECONDS, TimeUnit.SECONDS, ChildProcess.IO_THREADS)
+    long idleSeconds = child.key.hasSession() ? SESSION_IDLE_SECONDS : JOB_IDLE_SECONDS;
+    CompletableFuture.delayedExecutor(idleSeconds, TimeUnit.SECONDS, ChildProcess.IO_THREADS)
         .execute(
             () -> {
               if (child.idleSinceNanos == nowNanos && idleChildren.remove(child)) {

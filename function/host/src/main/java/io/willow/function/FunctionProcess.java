@@ -37,6 +37,7 @@ final class FunctionProcess {
 
   private final ChildPool pool;
   private final ProcessKey key;
+  private final long jobId;
   private final TaskContext task;
   private final Reservation reservation;
   private final LongConsumer setupListener;
@@ -60,11 +61,12 @@ final class FunctionProcess {
   FunctionProcess(
       ChildPool pool,
       ProcessKey key,
-      long minimumBytes,
+      long jobId, long minimumBytes,
       TaskContext task,
       LongConsumer setupListener) {
     this.pool = pool;
     this.key = key;
+    this.jobId = jobId;
     this.task = task;
     this.setupListener = setupListener;
     requiredBytes = minimumBytes;
@@ -217,7 +219,7 @@ final class FunctionProcess {
   }
 
   private PooledChild acquireChild() {
-    child = needsNewChild ? null : pool.takeChild(key, requiredBytes, reservation);
+    child = needsNewChild ? null : pool.takeChild(key, jobId, requiredBytes, reservation);
     isUsed = child != null;
     if (child != null) {
       return child;
@@ -225,7 +227,7 @@ final class FunctionProcess {
     if (!reservation.tryEnsureAvailable(requiredBytes)) {
       requiredBytes = reservation.minimumBytes();
     }
-    PooledChild created = new PooledChild(key);
+    PooledChild created = new PooledChild(key, jobId);
     try {
       for (long bytes = requiredBytes; bytes > 0; bytes -= PAGE_BYTES) {
         created.pages.add(reservation.allocateExternal(Math.min(bytes, PAGE_BYTES), created::kill));

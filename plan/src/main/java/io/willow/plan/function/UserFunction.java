@@ -27,9 +27,17 @@ public record UserFunction(
   /**
    * @param memoryBytes the initial memory of the child process, or 0 for the default
    * @param timeoutSeconds the longest time for which a call may return no row
-   * @param userName the job's user. A child process keeps state, so it serves only one user
+   * @param userName the job's user, followed by {@link #SESSION_SEPARATOR} and an id if the job
+   *     belongs to a client's session. Workers of feature level 8 only compare it
    */
-  public record Settings(String timeZone, long memoryBytes, long timeoutSeconds, String userName) {}
+  public record Settings(String timeZone, long memoryBytes, long timeoutSeconds, String userName) {
+    public static final String SESSION_SEPARATOR = "\n";
+
+    /** Lets the jobs of one session share child processes, which otherwise serve one job. */
+    public Settings withSession(String sessionId) {
+      return new Settings(timeZone, memoryBytes, timeoutSeconds, userName + SESSION_SEPARATOR + sessionId);
+    }
+  }
 
   public static WillowException createNotAllowedError(String name) {
     return new WillowException(

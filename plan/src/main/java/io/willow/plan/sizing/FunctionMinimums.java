@@ -31,6 +31,10 @@ public final class FunctionMinimums {
           function.settings().timeZone(),
           function.settings().userName());
     }
+
+    public boolean hasSession() {
+      return userName.contains(UserFunction.Settings.SESSION_SEPARATOR);
+    }
   }
 
   /** Returns the initial memory of each child process that a task of {@code stage} needs. */

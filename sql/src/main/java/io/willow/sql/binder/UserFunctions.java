@@ -153,6 +153,7 @@ public final class UserFunctions {
     FunctionDescription description =
         describeFunction(call.name(), call.code(), arguments, environment);
     environment.allocator().markUserCall(description.isDeterministic());
+    UserFunction.Settings settings = readSettings(call.code(), environment);
     return UserCalls.createCall(
         new UserFunction(
             call.name(),
@@ -162,7 +163,7 @@ public final class UserFunctions {
             description.isDeterministic() ? 0 : RandomFunctions.deriveSeed(call, environment),
             binder.hasRequestedInputOrder()
                 && !FunctionSettings.areFunctionsStateless(environment.getSettings()),
-            readSettings(call.code(), environment)),
+            environment.getSettings().findValue(FunctionSettings.SESSION_ID).map(settings::withSession).orElse(settings)),
         arguments);
   }
 

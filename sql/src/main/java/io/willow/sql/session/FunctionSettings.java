@@ -12,6 +12,9 @@ public final class FunctionSettings {
   /** The locations of ADD JAR, separated by commas. */
   public static final String JARS = "willow.function.jars";
 
+  /** Identifies a Spark Connect session, whose jobs share child processes as they do in Spark. */
+  public static final String SESSION_ID = "willow.function.sessionId";
+
   static final String MEMORY = "willow.function.memory";
   static final String TIMEOUT = "willow.function.timeout";
 

@@ -91,6 +91,7 @@ public record SessionSettings(
           TIME_PARSER_POLICY,
           FunctionSettings.JARS,
           FunctionSettings.MEMORY,
+          FunctionSettings.SESSION_ID,
           FunctionSettings.STATELESS,
           FunctionSettings.TIMEOUT);
 

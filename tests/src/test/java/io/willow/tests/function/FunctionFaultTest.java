@@ -41,7 +41,7 @@ class FunctionFaultTest {
     Path jar = ExampleJar.buildJar(cluster.getFilesDirectory().resolve("example.jar"), "1");
     definitions =
         ExampleJar.defineFunctions(
-            jar, "Allocate", "AllocateNative", "Leak", "Misbehave", "Draw", "Await");
+            jar, "Allocate", "AllocateNative", "Remember", "Leak", "Misbehave", "Draw", "Await");
   }
 
   @AfterAll
@@ -93,6 +93,14 @@ class FunctionFaultTest {
       for (ProcessHandle coordinator : cluster.listProcesses("coordinator")) {
         assertThat(coordinator.children().count()).isLessThanOrEqualTo(1);
       }
+    }
+  }
+
+  /** There are more jobs than workers. */
+  @Test
+  void jobDoesNotSeeTheStateOfAnEarlierOne() {
+    for (String value : List.of("a", "b", "c")) {
+      assertThat(queryValue("SELECT remember('%s') FROM range(1)".formatted(value))).isEqualTo(value);
     }
   }
 

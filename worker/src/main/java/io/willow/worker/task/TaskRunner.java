@@ -116,8 +116,9 @@ final class TaskRunner implements AutoCloseable {
   /** Runs {@code body} with the child processes that its operators may call. */
   TaskResult runWithFunctions(TaskContext task, ProcessSizes sizes, TaskBody<TaskResult> body)
       throws Exception {
+    long jobId = storedAssignment.loadValue(task).attemptId().jobId();
     try (TaskFunctions opened =
-        new TaskFunctions(environment.children(), sizes, task, monitor::addSetupNanos)) {
+        new TaskFunctions(environment.children(), jobId, sizes, task, monitor::addSetupNanos)) {
       functions = opened;
       return body.run(task);
     } finally {

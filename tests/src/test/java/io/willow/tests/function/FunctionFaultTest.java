@@ -82,18 +82,25 @@ class FunctionFaultTest {
   /** Each child has the whole budget, of which it touches little. */
   @Test
   void childrenOfACoordinatorShareOneBudget() throws IOException {
-    for (String version : List.of("a", "b", "c")) {
-      Path jar =
-          ExampleJar.buildJar(cluster.getFilesDirectory().resolve(version + ".jar"), version);
+    List<ProcessHandle> coordinators = cluster.listProcesses("coordinator");
+    for (int version = 0; version <= coordinators.size(); version++) {
+      Path jar = cluster.getFilesDirectory().resolve(version + ".jar");
       cluster.queryRows(
           "SET willow.function.memory=4g; "
-              + ExampleJar.defineFunctions(jar, "Version")
-              + "DESCRIBE FUNCTION version");
+              + ExampleJar.defineFunctions(ExampleJar.buildJar(jar, "v" + version), "Length")
+              + "DESCRIBE QUERY SELECT length('text')");
 
-      for (ProcessHandle coordinator : cluster.listProcesses("coordinator")) {
-        assertThat(coordinator.children().count()).isLessThanOrEqualTo(1);
-      }
+      assertThat(coordinators)
+          .allSatisfy(
+              node ->
+                  assertThat(node.children().filter(FunctionFaultTest::hasLargeHeap))
+                      .hasSizeLessThanOrEqualTo(1));
     }
+  }
+
+  /** Other tests leave children of the default size. */
+  private static boolean hasLargeHeap(ProcessHandle child) {
+    return child.info().commandLine().orElse("").matches(".* -Xmx([3-9]\\d\\d|\\d{4})m .*");
   }
 
   /** There are more jobs than workers. */

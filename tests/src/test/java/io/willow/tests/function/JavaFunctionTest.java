@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Java functions on a cluster: their values, their positions in a query, and their isolation. */
 class JavaFunctionTest {
@@ -328,5 +329,23 @@ class JavaFunctionTest {
         .contains("TMPDIR")
         .doesNotContain("example-secret");
     assertThat(queryValue("SELECT attempt('temporary', 'text')")).isEqualTo("text");
+  }
+
+  @Test
+  @ExpectedToFail("Landlock does not cover stat")
+  void functionCannotLearnTheSizeOfAnUnreadableFile() {
+    Path token = cluster.getDirectory().resolve(ClusterAddress.TOKEN_FILE);
+
+    assertThat(queryValue("SELECT attempt('size', '%s')".formatted(token))).isEqualTo("denied");
+  }
+
+  /** A sample may hit one attempt, but not all. */
+  @Test
+  @ExpectedToFail("The size of temporary files is only sampled")
+  void temporaryFilesNeverExceedTheirLimit() {
+    for (int attempt = 0; attempt < 5; attempt++) {
+      assertThatThrownBy(() -> queryValue("SELECT attempt('extend', '%d')".formatted(2L << 30)))
+          .hasMessageContaining("temporary files");
+    }
   }
 }

@@ -27,6 +27,8 @@ from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
 
 spark = SparkSession.builder.getOrCreate()
+# PySpark deadlocks if one of its own threads collects a session as garbage, so none may become garbage.
+other_session = SparkSession.builder.remote(os.environ["SPARK_REMOTE"]).create()
 
 VALUES = [
     "id % 2 = 0",
@@ -246,10 +248,8 @@ class FaultTest(unittest.TestCase):
         self.assertEqual(call_in_child(lambda: asyncio.run(asyncio.to_thread(abs, -1))), "1")
 
     def test_session_does_not_see_the_state_of_another(self) -> None:
-        other = SparkSession.builder.remote(os.environ["SPARK_REMOTE"]).create()
-        self.addCleanup(other.stop)
         call_in_child(lambda: setattr(decimal, "marker", 1))
-        self.assertEqual(call_in_child(lambda: hasattr(decimal, "marker"), other), "False")
+        self.assertEqual(call_in_child(lambda: hasattr(decimal, "marker"), other_session), "False")
 
     def test_leak_only_replaces_the_process(self) -> None:
         leaked = []

@@ -247,6 +247,9 @@ class FaultTest(unittest.TestCase):
         self.assertEqual(call_in_child(list_allowed_calls), "[]")
         self.assertEqual(call_in_child(lambda: asyncio.run(asyncio.to_thread(abs, -1))), "1")
 
+    def test_jobs_of_a_session_reuse_processes(self) -> None:
+        self.assertLess(len({call_in_child(os.getpid) for _ in range(10)}), 5)
+
     def test_session_does_not_see_the_state_of_another(self) -> None:
         call_in_child(lambda: setattr(decimal, "marker", 1))
         self.assertEqual(call_in_child(lambda: hasattr(decimal, "marker"), other_session), "False")

@@ -270,9 +270,8 @@ class JavaFunctionTest {
   }
 
   @Test
-  void laterJobsReuseProcesses() {
-    assertThat(IntStream.range(0, 10).mapToObj(_ -> queryValue("SELECT pid()")).distinct())
-        .hasSizeLessThan(5);
+  void eachJobHasItsOwnProcess() {
+    assertThat(IntStream.range(0, 3).mapToObj(_ -> queryValue("SELECT pid()"))).doesNotHaveDuplicates();
   }
 
   @Test

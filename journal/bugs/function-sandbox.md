@@ -23,3 +23,13 @@ Killing every process that maps a deleted file was rejected, since JNI libraries
 ## Cost
 
 `posix_fallocate` writes each block. A Python package that reads its prefix outside `lib` and `share` needs `function.read-paths`.
+
+`bench/speed/user_functions.py` with seed 77, on 4 cores of a machine with a load of 70 to 120. The builds ran alternately, and all checksums were equal.
+
+| Build | First night, s | Second night, s |
+|---|---|---|
+| 353a5cc7 | 41.4, 28.5, 25.6, 38.7 | 24.4, 14.8, 14.8, 23.3 |
+| With these fixes and the [memory checks](function-catches-failed-allocation.md) | 44.6, 58.5 | 28.3, 24.2 |
+| Also with [processes for each session](function-state-between-jobs.md) | 60.6, 29.2, 38.6 | 30.5, 21.2, 22.4 |
+
+The new builds were slower in most runs. The load varied too much to say by how much, and they also contain unrelated changes. The two samplers took about 8 s of CPU time instead of 4.6 s, of about 170 s in all.

@@ -96,7 +96,8 @@ public final class ChildPool {
   }
 
   /** Returns an idle child of at least {@code minBytes}, pinned by {@code reservation}, or null. */
-  @Nullable PooledChild takeChild(ProcessKey key, long jobId, long minBytes, Reservation reservation) {
+  @Nullable PooledChild takeChild(
+      ProcessKey key, long jobId, long minBytes, Reservation reservation) {
     List<PooledChild> candidates =
         idleChildren.stream()
             .filter(child -> child.canServe(key, jobId) && child.getMemoryBytes() >= minBytes)

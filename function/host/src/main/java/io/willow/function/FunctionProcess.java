@@ -61,7 +61,8 @@ final class FunctionProcess {
   FunctionProcess(
       ChildPool pool,
       ProcessKey key,
-      long jobId, long minimumBytes,
+      long jobId,
+      long minimumBytes,
       TaskContext task,
       LongConsumer setupListener) {
     this.pool = pool;

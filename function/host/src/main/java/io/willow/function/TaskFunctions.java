@@ -21,13 +21,18 @@ public final class TaskFunctions implements AutoCloseable {
    * @param setupListener gets the nanoseconds of each call that starts a process or a function
    */
   public TaskFunctions(
-      ChildPool pool, long jobId, ProcessSizes sizes, TaskContext task, LongConsumer setupListener) {
+      ChildPool pool,
+      long jobId,
+      ProcessSizes sizes,
+      TaskContext task,
+      LongConsumer setupListener) {
     this.pool = pool;
     sizes
         .bytesByKey()
         .forEach(
             (key, bytes) ->
-                processes.put(key, new FunctionProcess(pool, key, jobId, bytes, task, setupListener)));
+                processes.put(
+                    key, new FunctionProcess(pool, key, jobId, bytes, task, setupListener)));
   }
 
   public FunctionCaller createCaller(UserFunction function, List<DataType> argumentTypes) {

@@ -35,7 +35,8 @@ public record UserFunction(
 
     /** Lets the jobs of one session share child processes, which otherwise serve one job. */
     public Settings withSession(String sessionId) {
-      return new Settings(timeZone, memoryBytes, timeoutSeconds, userName + SESSION_SEPARATOR + sessionId);
+      return new Settings(
+          timeZone, memoryBytes, timeoutSeconds, userName + SESSION_SEPARATOR + sessionId);
     }
   }
 

@@ -163,7 +163,11 @@ public final class UserFunctions {
             description.isDeterministic() ? 0 : RandomFunctions.deriveSeed(call, environment),
             binder.hasRequestedInputOrder()
                 && !FunctionSettings.areFunctionsStateless(environment.getSettings()),
-            environment.getSettings().findValue(FunctionSettings.SESSION_ID).map(settings::withSession).orElse(settings)),
+            environment
+                .getSettings()
+                .findValue(FunctionSettings.SESSION_ID)
+                .map(settings::withSession)
+                .orElse(settings)),
         arguments);
   }
 

@@ -107,7 +107,8 @@ class FunctionFaultTest {
   @Test
   void jobDoesNotSeeTheStateOfAnEarlierOne() {
     for (String value : List.of("a", "b", "c")) {
-      assertThat(queryValue("SELECT remember('%s') FROM range(1)".formatted(value))).isEqualTo(value);
+      assertThat(queryValue("SELECT remember('%s') FROM range(1)".formatted(value)))
+          .isEqualTo(value);
     }
   }
 

@@ -271,7 +271,8 @@ class JavaFunctionTest {
 
   @Test
   void eachJobHasItsOwnProcess() {
-    assertThat(IntStream.range(0, 3).mapToObj(_ -> queryValue("SELECT pid()"))).doesNotHaveDuplicates();
+    assertThat(IntStream.range(0, 3).mapToObj(_ -> queryValue("SELECT pid()")))
+        .doesNotHaveDuplicates();
   }
 
   @Test

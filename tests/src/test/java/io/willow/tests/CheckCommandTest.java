@@ -73,6 +73,24 @@ class CheckCommandTest {
   }
 
   @Test
+  void grantsNeedTheirTableAndPrincipal() throws IOException {
+    writeJob("a", "CREATE TABLE t AS SELECT 1 AS n; SELECT 1; CREATE ROLE ${database}_r");
+    writeJob("b", "GRANT SELECT ON t TO ${database}_r; REVOKE SELECT ON t FROM ${database}_r");
+    writeJob("c", "GRANT SELECT ON missing TO public");
+    writeJob("d", "GRANT SELECT ON DATABASE ${database} TO missing_user");
+    writeJob("e", "REVOKE SELECT ON other FROM missing_user");
+    writeJob(
+        "f",
+        "CREATE ROLE ${database}_f; DROP ROLE ${database}_f; GRANT SELECT ON t TO ${database}_f");
+    writeJob("g", "CREATE ROLE ${database}_g; DROP ROLE ${database}_g; CREATE ROLE ${database}_g");
+
+    assertThat(checkJobs(1).files())
+        .map(file -> file.name() + " " + Json.formatEnum(file.state()))
+        .containsExactly(
+            "a ready", "b ready", "c blocked", "d blocked", "e blocked", "f blocked", "g ready");
+  }
+
+  @Test
   void reportCountsCausesAndDependents() throws IOException {
     writeJob("a", "CREATE TABLE a AS SELECT my_udf(1) AS n");
     writeJob("b", "SELECT 1;\nSELECT 2, my_udf(2)");

@@ -24,12 +24,24 @@ import java.util.stream.Stream;
  * they say.
  *
  * @param hasEntry tells whether a table or view exists
+ * @param hasRole tells whether a role exists
  */
-public record GrantValidator(Privileges privileges, Predicate<String> hasEntry) {
+public record GrantValidator(
+    Privileges privileges, Predicate<String> hasEntry, Predicate<String> hasRole) {
   /** Returns {@code changes} with their locations resolved. */
   public List<AccessChange> resolveChanges(List<AccessChange> changes) {
+    List<AccessChange> resolved = resolveNames(changes);
+    checkRevokeHasEffect(
+        resolved.stream()
+            .filter(AccessChange.RemoveGrant.class::isInstance)
+            .map(change -> ((AccessChange.RemoveGrant) change).grant())
+            .toList());
+    return resolved;
+  }
+
+  /** Like {@link #resolveChanges}, but accepts a REVOKE whatever the current grants are. */
+  public List<AccessChange> resolveNames(List<AccessChange> changes) {
     List<AccessChange> resolved = new ArrayList<>();
-    List<Grant> revoked = new ArrayList<>();
     for (AccessChange change : changes) {
       switch (change) {
         case AccessChange.AddGrant(Grant grant) -> {
@@ -39,10 +51,8 @@ public record GrantValidator(Privileges privileges, Predicate<String> hasEntry) 
           }
           resolved.add(new AccessChange.AddGrant(resolveGrant(grant)));
         }
-        case AccessChange.RemoveGrant(Grant grant) -> {
-          revoked.add(resolveGrant(grant));
-          resolved.add(new AccessChange.RemoveGrant(revoked.getLast()));
-        }
+        case AccessChange.RemoveGrant(Grant grant) ->
+            resolved.add(new AccessChange.RemoveGrant(resolveGrant(grant)));
         case AccessChange.Create(Securable role) -> {
           checkNewRole(role.name());
           resolved.add(change);
@@ -54,7 +64,6 @@ public record GrantValidator(Privileges privileges, Predicate<String> hasEntry) 
         case AccessChange.RenameTable _ -> throw new IllegalArgumentException(change.toString());
       }
     }
-    checkRevokeHasEffect(revoked);
     return resolved;
   }
 
@@ -108,7 +117,9 @@ public record GrantValidator(Privileges privileges, Predicate<String> hasEntry) 
   }
 
   private void checkPrincipalExists(String principal) {
-    if (!getControl().hasPrincipal(principal)) {
+    if (!(principal.equals(Grant.PUBLIC)
+        || getControl().getUsers().hasUser(principal)
+        || hasRole.test(principal))) {
       throw createInvalid(
           principal.equals(UserInfo.ADMINISTRATOR)
               ? "The administrator has every privilege, and no grants"
@@ -143,7 +154,7 @@ public record GrantValidator(Privileges privileges, Predicate<String> hasEntry) 
 
   private void checkNewRole(String name) {
     convertError(() -> UserInfo.checkName(name));
-    if (getControl().isNameUsed(name)) {
+    if (getControl().getUsers().isNameUsed(name) || hasRole.test(name)) {
       throw new WillowException(
           ErrorCode.TABLE_ALREADY_EXISTS,
           "The name " + name + " is built in, or is that of a role, a user or a dropped user");
@@ -151,7 +162,7 @@ public record GrantValidator(Privileges privileges, Predicate<String> hasEntry) 
   }
 
   private void checkRoleExists(String name) {
-    if (!getControl().hasRole(name)) {
+    if (!hasRole.test(name)) {
       throw createInvalid("Role " + name + " does not exist");
     }
   }

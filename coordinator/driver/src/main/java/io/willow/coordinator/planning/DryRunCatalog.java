@@ -40,6 +40,9 @@ final class DryRunCatalog {
   private final Set<String> createdDatabases = ConcurrentHashMap.newKeySet();
   private final Map<String, LoadedMetadata> loadedMetadata = new ConcurrentHashMap<>();
 
+  /** Whether each role that the checked jobs have created or dropped exists now. */
+  private final Map<String, Boolean> changedRoles = new ConcurrentHashMap<>();
+
   /** {@code metadata} is null for a view. */
   record Entry(TableDefinition definition, @Nullable Metadata metadata) {
     static Entry ofTable(Metadata metadata) {
@@ -90,6 +93,14 @@ final class DryRunCatalog {
   /** Records that the check's user would own the database. */
   void claimDatabase(String name) {
     createdDatabases.add(name);
+  }
+
+  void setRoleExists(String name, boolean exists) {
+    changedRoles.put(name, exists);
+  }
+
+  boolean hasRole(String name, boolean isStored) {
+    return changedRoles.getOrDefault(name, isStored);
   }
 
   /** Only an owner can define a name, so the check's user would own what the check has defined. */

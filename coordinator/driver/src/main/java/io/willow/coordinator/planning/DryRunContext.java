@@ -92,6 +92,11 @@ final class DryRunContext extends SnapshotContext {
   }
 
   @Override
+  boolean hasRole(String name) {
+    return catalog.hasRole(name, super.hasRole(name));
+  }
+
+  @Override
   boolean hasEntry(String name) {
     return catalog.isChanged(name) ? catalog.findChangedEntry(name) != null : super.hasEntry(name);
   }

@@ -118,6 +118,8 @@ public final class RunChecker {
       List<String> readNames = new ArrayList<>(job.inputs());
       List<String> writtenNames = new ArrayList<>(job.listTargets());
       writtenNames.add(getFileKey(job));
+      readNames.addAll(job.locks().getOrdering().awaited());
+      writtenNames.addAll(job.locks().getOrdering().held());
       job.locks()
           .locations()
           .forEach(lock -> (lock.isWrite() ? writtenNames : readNames).add(lock.location()));

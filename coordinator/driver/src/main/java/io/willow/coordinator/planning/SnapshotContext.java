@@ -343,7 +343,11 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   }
 
   GrantValidator createGrantValidator() {
-    return new GrantValidator(getPrivileges(), this::hasEntry);
+    return new GrantValidator(getPrivileges(), this::hasEntry, this::hasRole);
+  }
+
+  boolean hasRole(String name) {
+    return request.access().control().hasRole(name);
   }
 
   @Override

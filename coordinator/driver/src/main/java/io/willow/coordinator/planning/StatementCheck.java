@@ -18,6 +18,8 @@ import io.willow.spi.TableSnapshot.Metadata;
 import io.willow.spi.TableSpec;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlannedStatement;
+import io.willow.sql.access.AccessChange;
+import io.willow.sql.access.Securable;
 import io.willow.sql.session.TableScope;
 import io.willow.sql.statement.SqlPlanner;
 import io.willow.sql.syntax.IfExists;
@@ -65,6 +67,7 @@ record StatementCheck(JobSpec job, DryRunContext context, DryRunCatalog catalog)
       case PlannedStatement.WriteDirectory write ->
           catalog.setEntry(getTarget(), Entry.ofTable(loadFiles(write.spec())));
       case PlannedStatement.ChangeTable change -> changeTable(change.change());
+      case PlannedStatement.ChangeAccess access -> changeAccess(access.changes());
       case PlannedStatement.Insert _ -> {
         if (context.getMetadata(getTarget()).isAttached()) {
           throw new WillowException(
@@ -86,6 +89,18 @@ record StatementCheck(JobSpec job, DryRunContext context, DryRunCatalog catalog)
           PlannedStatement.CompactTable _ ->
           rejectDirectoryTable();
       default -> {}
+    }
+  }
+
+  /** Later jobs see the changed roles, but not the changed grants. */
+  private void changeAccess(List<AccessChange> changes) {
+    var _ = context.createGrantValidator().resolveNames(changes);
+    for (AccessChange change : changes) {
+      switch (change) {
+        case AccessChange.Create(Securable role) -> catalog.setRoleExists(role.name(), true);
+        case AccessChange.Drop(Securable role) -> catalog.setRoleExists(role.name(), false);
+        default -> {}
+      }
     }
   }
 

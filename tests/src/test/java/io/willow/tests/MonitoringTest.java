@@ -122,6 +122,21 @@ class MonitoringTest {
   }
 
   @Test
+  void jobThatNeverStartedHasEvents() {
+    cluster.runJobs(
+        "CREATE TABLE failing AS SELECT raise_error('no rows') || '' AS id",
+        "CREATE TABLE skipped AS TABLE failing",
+        "CREATE TABLE invalid AS SELEC 1");
+
+    assertThat(listDatasets(awaitEvent("skipped ABORT"), "inputs"))
+        .containsExactly("willow failing");
+    assertThat(awaitEvent("skipped START").get("eventTime"))
+        .isEqualTo(awaitEvent("skipped ABORT").get("eventTime"));
+    assertThat(listDatasets(awaitEvent("invalid FAIL"), "outputs"))
+        .containsExactly("willow invalid");
+  }
+
+  @Test
   void eventsNameTheInputsOfACacheInsteadOfItsTable() {
     cluster.queryRows(
         """

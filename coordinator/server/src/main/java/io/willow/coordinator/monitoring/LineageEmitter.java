@@ -66,9 +66,9 @@ final class LineageEmitter implements AutoCloseable {
     return emitter;
   }
 
-  /** Ignores a job that has not started or has no output. Never blocks. */
+  /** Ignores a job that has no output. Never blocks. */
   void addJob(EndedJob job, List<String> inputs) {
-    if (job.hasStarted() && !JobDatasets.listOutputs(job.job().spec()).isEmpty()) {
+    if (!JobDatasets.listOutputs(job.job().spec()).isEmpty()) {
       QueuedJob queued =
           new QueuedJob(
               events.formatEvents(job, inputs), System.nanoTime() + STANDBY_TIME.toNanos());

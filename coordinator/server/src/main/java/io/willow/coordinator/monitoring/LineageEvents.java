@@ -43,14 +43,19 @@ final class LineageEvents {
     }
     Job job = ended.job();
     return List.of(
-        formatEvent(job, "START", job.startedAtMillis(), inputs, Map.of()),
+        formatEvent(job, "START", getStartMillis(job), inputs, Map.of()),
         formatEvent(job, endType, job.endedAtMillis(), inputs, endFacets));
+  }
+
+  /** OpenLineage requires a START event, so a job that was never admitted starts when it ends. */
+  private static long getStartMillis(Job job) {
+    return job.startedAtMillis() > 0 ? job.startedAtMillis() : job.endedAtMillis();
   }
 
   private String formatEvent(
       Job job, String type, long timeMillis, List<String> inputs, Map<String, Object> runFacets) {
     // A restored cluster repeats job ids, but not their start times.
-    String runKey = namespace + "/" + job.id() + "/" + job.startedAtMillis();
+    String runKey = namespace + "/" + job.id() + "/" + getStartMillis(job);
     Map<String, Object> ownership =
         createFacet(
             "1-0-1",

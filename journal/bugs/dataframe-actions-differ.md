@@ -17,6 +17,7 @@ Each action binds the client's plan anew. Spark fixes several things when a Data
 | A DataFrame that had become the view of its input's name was applied twice | Its plan read that view | `ShadowingViews` replaces the plan by a read of the view |
 
 - Regressions of the listings, found by reading: An overwrite of its own input would have deleted newer files unread, and a write would have missed the files of a queued job. A job now ignores the listing of what it writes, and none is recorded while a writer is unfinished.
+- Regression of `ClockColumns`, found by a model that did not write the code: Rows that differed only in columns such as `concat(id, current_date())` tied, and were numbered by the columns that each statement read. A split by `rand(1)` lost a quarter of them. The omitted columns now break these ties in every job, so the values stay the same as long as the time does not change the rows' order. Hashing such columns again would redraw all values with each `now()`, and making them order keys would change `collect_list` above. Rows with no other column are numbered as one partition. A DataFrame already shared its outputs, so the test is in SQL, in `RepeatedEvaluationTest`.
 - Format: The records are settings of the session, and reach a job in the `source_info` of its relations. The previous release ignores both.
 - Cost: `dropDuplicates`, limits and windows with ties read all columns of their DataFrame. With a million rows of 31 columns on two cores of a shared host, `dropDuplicates(key).count()` took 0.6 s instead of 0.3 s, and four `lag` columns 0.7 s instead of 0.4 s. A reader's first use costs a description, a listing and a log entry, and each action lists the recorded files once more.
 - Rejected: Refusing a DataFrame whose path the session has written, which stops ordinary incremental loads and misses other writers. Selecting files by their time, which a rename keeps. Hashing a DataFrame's outputs everywhere, which changes most seeded samples.

@@ -590,6 +590,9 @@ class CachedViewTest {
       SELECT * FROM VALUES (3), (1), (2) t(x) | SELECT max(x) FROM (TABLE c LIMIT 1) | 3
       SELECT * FROM VALUES (3), (1), (2) t(x) | SELECT collect_list(x) FROM (SELECT 9 AS x UNION ALL TABLE c) | [9,3,1,2]
       SELECT * FROM VALUES (3), (1), (2) t(x) | CACHE TABLE d AS TABLE c; SELECT max(x) FROM (TABLE d LIMIT 1) | 3
+      SELECT * FROM VALUES (3), (1), (2) t(x) ORDER BY x | SELECT collect_list(x) FROM c LEFT JOIN cached_source ON x = id | [1,2,3]
+      SELECT x FROM VALUES (3), (1), (2) t(x) ORDER BY -x | SELECT collect_list(x) FROM c, cached_source | [3,2,1]
+      SELECT * FROM range(3) ORDER BY id DESC | SELECT collect_list(x) FROM c LEFT JOIN VALUES (0, 2), (1, 1), (2, 3) t(id, x) USING (id) | [3,1,2]
       SELECT 9 AS x | SELECT collect_list(x) FROM (TABLE c UNION ALL SELECT 1) | [9,1]
       SELECT * FROM range(3, 0, -1) | SELECT collect_list(id) FROM c | [3,2,1]
       SELECT explode(array(3, id, 2)) AS x FROM cached_source | SELECT collect_list(x) FROM c | [3,1,2]
@@ -607,6 +610,23 @@ class CachedViewTest {
             cluster.queryRows(
                 "CACHE TABLE c AS " + query.replace("@", directory.toString()) + ";" + reader))
         .containsExactly(List.of(expected));
+  }
+
+  /** In a query, @ is a value that fails. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM (SELECT *, row_number() OVER (PARTITION BY @ ORDER BY id) FROM cached_source)",
+        "SELECT n FROM (SELECT rank() OVER (ORDER BY @), rank() OVER (ORDER BY id) AS n FROM cached_source)",
+        "SELECT id FROM (TABLE cached_source ORDER BY @) JOIN cached_source USING (id)",
+        "SELECT id FROM (TABLE cached_source ORDER BY @) ORDER BY id",
+        "SELECT x FROM (SELECT id, @ AS unread FROM cached_source) UNPIVOT (x FOR name IN (id))"
+      })
+  void cacheEvaluatesNoKeyOfAnUnusedOrder(String query) {
+    assertThat(
+            cluster.queryRows(
+                "CACHE TABLE c AS " + query.replace("@", "1 DIV (id - 1)") + "; TABLE c"))
+        .containsExactly(List.of("1"));
   }
 
   private String findCacheTable(String runId) {

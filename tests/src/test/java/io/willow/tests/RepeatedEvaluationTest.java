@@ -22,6 +22,23 @@ class RepeatedEvaluationTest {
         "CREATE TABLE tied_values AS SELECT id % 10 AS k, id % 3 AS g, xxhash64(id, 2) AS v, id FROM range(1000)");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE TEMPORARY VIEW", "CACHE TABLE"})
+  void statementsAgreeOnTheRandomValuesOfRowsThatDifferOnlyInColumnsWithTheTime(String command) {
+    assertThat(
+            CLUSTER.queryRows(
+                command
+                    + """
+                     source AS SELECT DISTINCT unix_micros(now()) + id % 7 AS age, concat(id, '_', current_date()) AS name FROM range(1000);
+                    CREATE TEMPORARY VIEW scored AS SELECT *, rand(1) AS score FROM source;
+                    CREATE OR REPLACE TABLE timed_low AS SELECT name FROM scored WHERE score < 0.5;
+                    CREATE OR REPLACE TABLE timed_high AS SELECT age, name FROM scored WHERE score >= 0.5;
+                    SELECT count(*), count(DISTINCT substring_index(name, '_', 1))
+                    FROM (TABLE timed_low UNION ALL SELECT name FROM timed_high)
+                    """))
+        .containsExactly(List.of("1000", "1000"));
+  }
+
   @Test
   void jobsOfOneRunGenerateDifferentUuids() {
     List<String> tables = IntStream.range(0, 4).mapToObj(index -> "uuids_" + index).toList();

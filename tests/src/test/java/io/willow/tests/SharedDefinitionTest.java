@@ -117,6 +117,45 @@ class SharedDefinitionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM c6 JOIN c6 b USING (id) ORDER BY 1 DESC LIMIT 1",
+        "SELECT max(id) FROM c6 JOIN c6 b USING (id) WHERE rand(1) < 2"
+      })
+  void tiesAboveAChainOfALargeSourceRun(String query) {
+    assertThat(CLUSTER.queryRows(formatLargeChain() + query)).containsExactly(List.of("2999"));
+  }
+
+  @Test
+  @ExpectedToFail("Each query of a multi-insert copies the definitions below a limit")
+  void multiInsertWithALimitAboveAChainOfALargeSourceRuns() {
+    assertThat(
+            CLUSTER.queryRows(
+                "CREATE TABLE shared_d (id BIGINT);"
+                    + formatLargeChain()
+                    + """
+                    FROM (SELECT id FROM c6 JOIN c6 b USING (id) ORDER BY 1 LIMIT 2)
+                    INSERT INTO shared_d SELECT id WHERE id = 0 INSERT INTO shared_d SELECT id WHERE id > 0;
+                    SELECT count(*) FROM shared_d
+                    """))
+        .containsExactly(List.of("2"));
+  }
+
+  /** Defines c6. Its copies of a source with 31 branches would exceed the limit of operators. */
+  private static String formatLargeChain() {
+    String source =
+        IntStream.range(0, 31)
+            .mapToObj("SELECT id, score + 1 AS n FROM shared_scores WHERE id %% 31 = %d"::formatted)
+            .collect(joining(" UNION ALL "));
+    return IntStream.range(0, 6)
+        .mapToObj(
+            index ->
+                "c%d AS (SELECT a.id, a.n + b.n AS n FROM c%d a JOIN c%<d b ON a.id = b.id)"
+                    .formatted(index + 1, index))
+        .collect(joining(", ", "WITH c0 AS (" + source + "), ", " "));
+  }
+
   @Test
   void longChainWithTiesAtEachLevelRuns() {
     String chain =

@@ -117,6 +117,10 @@ class SparkCompatibilityTest {
   void cachingAViewChangesNoResult(SplitQuery query) {
     // Spark's cache also stores an unknown IN as false, so NOT of that column is then true.
     assumeFalse(query.view.matches(".*IN \\(SELECT.*") && query.reader.contains("WHERE NOT "));
+    // Spark removes the sort of a view below a join, but not that of a cache. See CachedViewTest.
+    assumeFalse(
+        query.view.matches(".* ORDER BY [^()]*")
+            && query.reader.matches(".*collect_list.* FROM tested_view( a,|.* JOIN ).*"));
     String suffix =
         " tested_view AS %s; SELECT string(struct(*)) FROM (%s)"
             .formatted(query.view, query.reader);

@@ -14,6 +14,7 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.RowOrigin;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.logical.UnusedOrders;
 import io.willow.sql.session.ParsedQuery;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,11 +66,9 @@ public record CacheLayout(
       prefixes.add(CachedOrder.POSITION_PREFIX);
       values.add(position.column());
     }
-    // A join removes the sort of literal rows, and then sees the order below it.
+    // A reader's join removes the sort that restoreQuery marks, so the keys include that order.
     Relation rows =
-        query.order().isEmpty()
-            ? binder.getRelation()
-            : RowOrders.removeSorts(binder.getRelation());
+        UnusedOrders.removeOrders(binder.getRelation(), Expressions.findColumns(values.stream()));
     RowOrders.Ordered ordered =
         new RowOrders(allocator, List.of())
             .deriveOrder(

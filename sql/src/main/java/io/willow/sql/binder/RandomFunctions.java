@@ -11,6 +11,7 @@ import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.plan.expression.Expression.Literal;
 import io.willow.plan.file.MetadataColumns;
 import io.willow.plan.function.ScalarFunction;
+import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.RandomSeeds;
@@ -106,10 +107,17 @@ final class RandomFunctions {
           ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, binder),
           ScanMetadata.bindColumn(MetadataColumns.ROW_ID, binder));
     }
-    List<ColumnReference> columns =
-        RowContent.listColumns(binder.getRelation(), binder.environment.allocator());
-    return createCall(
-        function, Lists.concat(List.of(seed, addRowNumber(columns, List.of(), binder)), columns));
+    ColumnAllocator allocator = binder.environment.allocator();
+    List<ColumnReference> columns = RowContent.listHashedColumns(binder.getRelation(), allocator);
+    List<ColumnReference> clockColumns =
+        Lists.filter(
+            RowContent.listColumns(binder.getRelation()), column -> !columns.contains(column));
+    ColumnReference number = addRowNumber(columns, List.of(), binder);
+    if (!clockColumns.isEmpty()) {
+      // Rows may differ only in these columns, so they break ties even in a job that reads none.
+      allocator.markShared(number.index(), clockColumns);
+    }
+    return createCall(function, Lists.concat(List.of(seed, number), columns));
   }
 
   /** As in Spark, a sample of a sample is independent of the first, although both have one seed. */

@@ -11,7 +11,6 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SourceColumns;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,16 +29,15 @@ final class RowContent {
 
   private RowContent() {}
 
-  static List<ColumnReference> listColumns(Relation relation, ColumnAllocator allocator) {
-    return removeClockColumns(
-        SourceColumns.listColumns(replaceMarkers(relation)), relation, allocator);
+  /** Lists the columns that tell rows apart, including those that the hash omits. */
+  static List<ColumnReference> listColumns(Relation relation) {
+    return SourceColumns.listColumns(replaceMarkers(relation));
   }
 
-  /** Each job has its own time. */
-  private static List<ColumnReference> removeClockColumns(
-      Collection<ColumnReference> columns, Relation relation, ColumnAllocator allocator) {
+  /** Omits the columns that use the time, since each job has its own. */
+  static List<ColumnReference> listHashedColumns(Relation relation, ColumnAllocator allocator) {
     Set<ColumnReference> clockColumns = ClockColumns.listColumns(relation, allocator);
-    return Lists.filter(columns, column -> !clockColumns.contains(column));
+    return Lists.filter(listColumns(relation), column -> !clockColumns.contains(column));
   }
 
   /**
@@ -48,12 +46,10 @@ final class RowContent {
    */
   static Relation inheritContent(BoundQuery copy, BoundQuery original, ColumnAllocator allocator) {
     List<Expression> values = Lists.map(original.columns(), NamedColumn::value);
-    List<ColumnReference> content = listColumns(original.relation(), allocator);
-    if (!values.containsAll(content)) {
-      content =
-          removeClockColumns(
-              Expressions.findColumns(values.stream()), original.relation(), allocator);
-    }
+    List<ColumnReference> content =
+        values.containsAll(listHashedColumns(original.relation(), allocator))
+            ? Lists.filter(listColumns(original.relation()), values::contains)
+            : List.copyOf(Expressions.findColumns(values.stream()));
     for (ColumnReference column : ClockColumns.listColumns(original.relation(), allocator)) {
       if (values.contains(column)) {
         allocator.markClockColumn(
@@ -64,7 +60,7 @@ final class RowContent {
         Lists.map(
             content,
             column -> (ColumnReference) copy.columns().get(values.indexOf(column)).value());
-    if (copied.equals(listColumns(copy.relation(), allocator))) {
+    if (copied.equals(listColumns(copy.relation()))) {
       return copy.relation();
     }
     List<ColumnReference> columns = copy.relation().columns();

@@ -142,7 +142,7 @@ public final class RowOrders {
     return ordered.mapInputs(input -> applyOrders(input, allocator));
   }
 
-  private static boolean followsInputOrder(Window window) {
+  static boolean followsInputOrder(Window window) {
     WindowCall call = window.call();
     boolean dependsOnOrder =
         !(call.aggregate() instanceof AggregateCall aggregate)
@@ -383,7 +383,12 @@ public final class RowOrders {
       return new Ordered(expand, List.of(), false);
     }
     Ordered partial = deriveOrder(expand.input(), findColumns(expand.streamExpressions()));
-    Ordered input = partial.isTotal ? partial : numberTies(partial, inputColumns.getLast());
+    // A computed column that no reader uses may fail.
+    List<ColumnReference> sources = SourceColumns.listColumns(expand.input());
+    Ordered input =
+        partial.isTotal
+            ? partial
+            : numberTies(partial, (sources.isEmpty() ? inputColumns : sources).getLast());
     List<ColumnReference> addedKeys =
         Lists.filter(
             Lists.map(SortKey.removeRedundantKeys(input.keys), SortKey::column),

@@ -48,6 +48,8 @@ public final class SharedDefinitions {
     DETECT,
     /** Only small ones, and those whose readers depend on more than their rows. */
     SHARE,
+    /** As {@link #SHARE}, but not those below ties. Only for a statement of one job. */
+    SHARE_BELOW_TIES,
     COPY
   }
 
@@ -83,7 +85,7 @@ public final class SharedDefinitions {
   }
 
   public boolean isSharing() {
-    return mode == Mode.SHARE;
+    return mode == Mode.SHARE || mode == Mode.SHARE_BELOW_TIES;
   }
 
   /** Counts the expansion of the reference at {@code offset}. */
@@ -197,7 +199,9 @@ public final class SharedDefinitions {
    * stored result changes. So the next binding copies the definitions below such operators.
    */
   public void copyInputsOfTies(Relation root) {
-    copyInputsOfTies(root, /* isBelowTies= */ false, new HashSet<>());
+    if (mode == Mode.SHARE) {
+      copyInputsOfTies(root, /* isBelowTies= */ false, new HashSet<>());
+    }
   }
 
   private void copyInputsOfTies(Relation relation, boolean isBelowTies, Set<String> visitedNames) {

@@ -32,7 +32,7 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
   /** Inlining nested projections can grow a predicate exponentially. */
   private static final int MAX_PREDICATE_GROWTH = 200;
 
-  private static final int MAX_NODE_COUNT = 10_000;
+  static final int MAX_NODE_COUNT = 10_000;
 
   /**
    * {@code outputs} are the columns of {@code relation} that the statement returns in {@code

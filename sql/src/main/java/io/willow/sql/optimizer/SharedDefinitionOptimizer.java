@@ -50,15 +50,8 @@ public final class SharedDefinitionOptimizer {
   /** Takes the arguments of {@link Optimizer#optimize}. */
   public UserCallOptimizer.Result optimize(
       Relation root, Set<ColumnReference> outputs, List<SortKey> order) {
-    List<StoredResult> definitions = allocator.getSharedDefinitions().listResults();
-    countReaders(root);
-    for (StoredResult definition : definitions.reversed()) {
-      if (readerCounts.containsKey(definition.name())) {
-        countReaders(definition.relation());
-      }
-    }
-    Lists.filter(definitions, definition -> readerCounts.containsKey(definition.name()))
-        .forEach(this::prepareDefinition);
+    List<StoredResult> definitions = findReadDefinitions(root);
+    definitions.forEach(this::prepareDefinition);
     Relation optimized = optimizePart(rewriteScans(root), outputs, order);
     addDemands(optimized, Set.copyOf(Lists.concat(outputs, Lists.map(order, SortKey::column))));
     List<StoredResult> results = new ArrayList<>();
@@ -68,6 +61,27 @@ public final class SharedDefinitionOptimizer {
       }
     }
     return new UserCallOptimizer.Result(optimized, results);
+  }
+
+  /** Returns whether {@code root} and its definitions together exceed the limit of one part. */
+  public boolean exceedsNodeLimit(Relation root) {
+    int nodeCount = Optimizer.countNodes(root, 0);
+    for (StoredResult definition : findReadDefinitions(root)) {
+      nodeCount = Optimizer.countNodes(definition.relation(), nodeCount);
+    }
+    return nodeCount > Optimizer.MAX_NODE_COUNT;
+  }
+
+  /** Also fills {@link #readerCounts}. */
+  private List<StoredResult> findReadDefinitions(Relation root) {
+    List<StoredResult> definitions = allocator.getSharedDefinitions().listResults();
+    countReaders(root);
+    for (StoredResult definition : definitions.reversed()) {
+      if (readerCounts.containsKey(definition.name())) {
+        countReaders(definition.relation());
+      }
+    }
+    return Lists.filter(definitions, definition -> readerCounts.containsKey(definition.name()));
   }
 
   /** No part has a nondeterministic call, so none gets further stored results. */

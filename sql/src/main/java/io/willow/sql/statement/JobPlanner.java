@@ -111,8 +111,19 @@ final class JobPlanner {
   }
 
   private @Nullable BoundQuery tryBindShared(ParsedQuery query) {
+    BoundQuery bound = tryBindShared(query, SharedDefinitions.Mode.SHARE);
+    // The jobs of one statement must break ties alike, so only a single job may avoid the copies.
+    return query.isMultiJob()
+            || (bound != null
+                && !new SharedDefinitionOptimizer(allocator, new Estimator(context))
+                    .exceedsNodeLimit(bound.relation()))
+        ? bound
+        : tryBindShared(query, SharedDefinitions.Mode.SHARE_BELOW_TIES);
+  }
+
+  private @Nullable BoundQuery tryBindShared(ParsedQuery query, SharedDefinitions.Mode mode) {
     try {
-      BoundQuery bound = bindQuery(query, SharedDefinitions.Mode.SHARE);
+      BoundQuery bound = bindQuery(query, mode);
       // The copies of a nondeterministic call are found only within one tree.
       return allocator.hasNondeterministicCalls() ? null : bound;
     } catch (WillowException error) {

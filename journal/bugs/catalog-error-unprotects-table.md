@@ -11,3 +11,17 @@ Found by a model that did not write the code (followup-4, followup-7).
 - **Cost:** A catalog that lists a table or database but never shows it to the cluster denies users all paths, until they are granted the privilege on its database or catalog. Default locations are exempt, so creating tables goes on.
   Listings take up to 5% of the time of a coordinator's lookups.
 - **What remains:** A table that another engine has created since the last listing, and files that only a manifest names. No catalog announces changes, and reading every manifest for a path is too slow.
+
+## One catalog's failure stopped every creation
+
+Found by a model that did not write the code.
+
+- **Symptom:** Once default locations were checked, a user's `CREATE TABLE` or rename in the metastore failed while a REST catalog was down, and `remove_orphan_files` did not end.
+  Status 500 for one table, or 403 for the list of namespaces, did so for good.
+- **Cause:** Any I/O error ended the whole refresh of the index, and so every lookup.
+- **Fix:** The index records a failure for the table or catalog and keeps its former locations. Each use decides. A path needs a complete index, as before. A default location needs it only if it has entries and
+  the failed object was never loaded. Orphan removal spares all subdirectories but `data` and `metadata`, and refuses if a metastore was never loaded, since nothing marks a directory table's files. A refused list of namespaces is a refusal of the catalog.
+- **Rejected:** Ignoring failures for default locations gives a user another team's files after a restart during an outage.
+- **Tests:** `CatalogPrivilegeTest.catalogFailureStopsNeitherCreationNorOrphanRemoval` and `defaultLocationWithFilesWaitsForATableThatFailsToLoad`.
+- **What remains:** During a failure, an empty default location may lie inside a table that was never loaded. A catalog that hangs delays creations by its timeouts, because all catalogs share one refresh
+  (`hangingListingDoesNotDelayCreation`). Bounding the wait would also skip the check when a healthy catalog is merely large.

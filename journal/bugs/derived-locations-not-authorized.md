@@ -16,10 +16,21 @@ Found by a model that did not write the code (access-1, access-2, followup-6; N3
 - **Tests:** `MetastorePrivilegeTest.defaultLocationDoesNotReachTheTablesOfAnotherOwner` and `orphanRemovalSparesTheTablesOfTheMetastore`; `CatalogPrivilegeTest.defaultLocationOfARenamedTableIsNotGivenToAnotherUser`
   and `filesOfATableAreProtectedDuringItsCreation`; `PrivilegeTest.directoriesThatOnlyIcebergMetadataNamesAreProtected`; `RandomTeamsTest`.
 - **Cost:** In a cluster with users, one more log entry for a job that gives a table a directory, and for a user's job that names a path. A user's first `CREATE TABLE` in an external catalog now loads all locations,
-  as a path did, and it waits while any catalog is unreachable. A user can no longer reuse the default location of another user's renamed Iceberg table. Claims are keys of `ExternalUse.tableVersions`, so no format changed;
+  as a path did. A user can no longer reuse the default location of another user's renamed Iceberg table. Claims are keys of `ExternalUse.tableVersions`, so no format changed;
   a coordinator of an earlier release neither logs nor reads them.
 - **Measured:** One user's run of 400 one-row `CREATE TABLE AS` in a REST catalog, on a machine with a load of 70 to 100 on 32 cores, took 6.8, 6.2 and 5.6 s, against 4.7, 2.8 and 4.0 s in the previous release.
   Through a slow proxy it took 46 to 55 s against 12 to 14 s. The likely cause is that each job waits twice for the index to load the tables of the jobs before it. Letting one refresh serve all waiting lookups
   bounds that wait, but showed no gain there (26 to 40 s before, under another load). The median query of a path took 27 to 38 ms against 25 to 27 ms. An insert into a directory table causes no new listing of its partitions.
 - **What remains:** The files of a failed job have no owner between its end and their deletion. An error of the planning, which precedes the repeated check, can name the columns of a table that is being created.
   The administrator's own locations are not checked.
+
+## A rename took its table out of the index
+
+Found by a model that did not write the code.
+
+- **Symptom:** Within 20 renames of a table in a REST catalog, another user read its files by path and overwrote them.
+- **Cause:** The claims were read before the index was refreshed. A rename that started in between was in neither: its former name was gone, and its new one is loaded when the job ends.
+- **Fix:** With an external catalog, a job reads the claims again after the refresh, and adds those of the renames that have ended meanwhile.
+- **Rejected:** Refreshing once more loses the table to the next rename. Keeping a name in the index while a job targets it depends on a claim that this coordinator may not have applied yet.
+- **Test:** `CatalogPrivilegeTest.filesOfATableAreProtectedDuringItsRenames`.
+- **Cost:** One more log barrier for a user's job that names a path or gives a table a directory.

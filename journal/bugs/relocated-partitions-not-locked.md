@@ -6,6 +6,7 @@ Found by a model that did not write the code (metastore-9, metastore-15).
 |---|---|---|---|
 | `DROP TABLE` deleted a partition outside `--allow-path` | It checked only the table's directory | It checks each relocated partition first | `dropDeletesNoPartitionOutsideTheAllowedPaths` |
 | An earlier reader of that directory committed NULL | Only inserts locked relocated partitions | A statement that deletes managed files locks them too | `dropOfAManagedTableFollowsTheReadersOfItsPartitions` |
+| A drop deleted a partition that its own run had added, before an earlier reader | It locked only the partitions that the metastore had at submission | It also locks the locations that earlier jobs give the table, across renames | `dropFollowsTheReadersOfAPartitionThatItsRunAdds` |
 | A run's final drop preceded a reader of a partition in its directory | The reader followed every writer of a location other than its table's first | It stays before final drops | The same |
 | A reader missed an earlier write of its directory through another partition | Locks under one name conflict only by their rows | Such a partition is also locked under a name of its own | `ordersJobsOfPartitionsThatShareADirectory` |
 

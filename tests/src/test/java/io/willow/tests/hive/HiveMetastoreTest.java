@@ -314,6 +314,25 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
   }
 
   @Test
+  void dropFollowsTheReadersOfAPartitionThatItsRunAdds() {
+    String location = " LOCATION '" + directory + "/delivery'";
+    execute(
+        "CREATE TABLE delivery USING parquet" + location + " AS SELECT 7 AS a",
+        "CREATE TABLE adopting (a INT, p INT) USING parquet PARTITIONED BY (p)");
+
+    String runId =
+        cluster.submitJobs(
+            List.of(
+                "ALTER TABLE adopting ADD PARTITION (p=1)" + location,
+                "CREATE TABLE late AS SELECT max(sha2(string(id), 256)) AS hash FROM range(2000000)",
+                "CREATE TABLE delivered AS SELECT a FROM delivery, late",
+                "DROP TABLE adopting"));
+
+    assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.error() == null);
+    assertThat(queryRows("TABLE delivered")).containsExactly("7");
+  }
+
+  @Test
   void dropDeletesNoPartitionOutsideTheAllowedPaths(@TempDir Path outside) throws IOException {
     Path file = Files.writeString(outside.resolve("rows"), "1");
     execute(

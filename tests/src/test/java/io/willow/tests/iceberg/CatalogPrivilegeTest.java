@@ -6,11 +6,20 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.willow.tests.TestCluster;
 import io.willow.tests.access.TestUser;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -230,6 +239,40 @@ class CatalogPrivilegeTest extends IcebergFixture {
     assertRows("TABLE lake.db.creating", "1");
   }
 
+  @Test
+  void filesOfATableAreProtectedDuringItsRenames() {
+    String location = cluster.getFilesDirectory() + "/renaming";
+    TestUser stranger = createUser("SELECT ON LOCATION '" + location + "'");
+    execute("CREATE TABLE lake.db.renaming_0 LOCATION '" + location + "' AS SELECT 1 AS n");
+    Random random = new Random(1);
+    server.setLoadListener(() -> LockSupport.parkNanos(random.nextInt(3) / 2 * 20_000_000L));
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      CompletableFuture<Void> renames =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int version = 0; version < 40; version++) {
+                  execute(
+                      "ALTER TABLE lake.db.renaming_%d RENAME TO lake.db.renaming_%d"
+                          .formatted(version, version + 1));
+                }
+              },
+              executor);
+      Runnable read =
+          () -> {
+            while (!renames.isDone()) {
+              stranger.assertDenied("TABLE parquet.`" + location + "/data/*`", "lake.db.renaming_");
+            }
+          };
+      Stream.generate(() -> CompletableFuture.runAsync(read, executor))
+          .limit(3)
+          .toList()
+          .forEach(CompletableFuture::join);
+      renames.join();
+    } finally {
+      server.setLoadListener(() -> {});
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {400, 401, 403})
   void catalogErrorDoesNotUnprotectATable(int status) {
@@ -249,6 +292,90 @@ class CatalogPrivilegeTest extends IcebergFixture {
       server.interceptReads("db." + table, Supplier::get);
     }
     stranger.assertDenied(read, "overlaps the files of table lake.db." + table);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"broken_table.t", "broken_listing"})
+  void catalogFailureStopsNeitherCreationNorOrphanRemoval(String broken) throws IOException {
+    String database = broken.replace(".t", "");
+    String table = "lake.%s_user.t".formatted(database);
+    String location = cluster.getFilesDirectory() + "/warehouse/" + database + "_user/t";
+    execute("CREATE DATABASE lake." + database + "_user");
+    TestUser user = createUser("CREATE ON DATABASE lake." + database + "_user");
+    server.interceptReads(
+        broken,
+        _ -> {
+          throw new IllegalStateException("The metadata file is missing");
+        });
+    try {
+      server.getBackend().createNamespace(Namespace.of(database));
+      server
+          .getBackend()
+          .createTable(TableIdentifier.of(database, "t"), new org.apache.iceberg.Schema());
+      execute("CREATE TABLE lake.db.%s AS SELECT 1 AS n".formatted(database));
+      // This lists the catalog at once, so the creation below meets the failure.
+      execute("CALL lake.system.remove_orphan_files(table => 'db.%s')".formatted(database));
+      user.queryRows("CREATE TABLE " + table + " AS SELECT 1 AS n");
+
+      Path orphan = Path.of(location, "data", "orphan.parquet");
+      Path foreign = Files.createDirectory(Path.of(location, "foreign")).resolve("f.parquet");
+      for (Path file : List.of(orphan, foreign)) {
+        Files.setLastModifiedTime(Files.createFile(file), FileTime.fromMillis(0));
+      }
+      execute("CALL lake.system.remove_orphan_files(table => '%s_user.t')".formatted(database));
+      assertThat(orphan).doesNotExist();
+      assertThat(foreign).exists();
+    } finally {
+      server.interceptReads(broken, Supplier::get);
+    }
+  }
+
+  @Test
+  void defaultLocationWithFilesWaitsForATableThatFailsToLoad() {
+    TestUser user = createUser("CREATE ON DATABASE lake.db");
+    execute("CREATE TABLE lake.db.vacated AS SELECT 1 AS n", "CREATE TABLE lake.db.swept (n INT)");
+    AtomicInteger failureCount = new AtomicInteger(Integer.MAX_VALUE);
+    server.interceptReads(
+        "db.unloadable",
+        read -> {
+          if (failureCount.getAndDecrement() > 0) {
+            throw new IllegalStateException("The metadata file is missing");
+          }
+          return read.get();
+        });
+    renameInOtherEngine("vacated", "db", "unloadable");
+    // This lists the catalog at once.
+    execute("CALL lake.system.remove_orphan_files(table => 'db.swept')");
+    failureCount.set(8);
+
+    user.assertDenied("CREATE TABLE lake.db.vacated (n INT)", "table lake.db.unloadable");
+  }
+
+  @Test
+  @ExpectedToFail("All lookups wait for one refresh of the index")
+  void hangingListingDoesNotDelayCreation() throws Exception {
+    TestUser user = createUser("CREATE ON DATABASE lake.db");
+    execute("CREATE DATABASE lake.hanging", "CREATE TABLE lake.db.listing (n INT)");
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    server.interceptReads(
+        "hanging",
+        read -> {
+          started.complete(null);
+          released.join();
+          return read.get();
+        });
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        executor.execute(
+            () -> execute("CALL lake.system.remove_orphan_files(table => 'db.listing')"));
+        started.get(1, TimeUnit.MINUTES);
+        assertThat(executor.submit(() -> user.queryRows("CREATE TABLE lake.db.delayed (n INT)")))
+            .succeedsWithin(3, TimeUnit.SECONDS);
+      } finally {
+        released.complete(null);
+      }
+    }
   }
 
   @Test

@@ -3,9 +3,11 @@ package io.willow.coordinator.access;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.catalog.CatalogManager;
+import io.willow.coordinator.catalog.ExternalTableLocations.Failure;
 import io.willow.coordinator.catalog.ExternalTableLocations.Overlaps;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.dependency.LocationOwner;
+import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.TableLocations;
 import io.willow.filesystem.BackupLocations;
 import io.willow.filesystem.ConcurrentIo;
@@ -27,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -110,15 +113,36 @@ public final class LocationAuthorizer {
   }
 
   /**
-   * Checks all uses again. Call once the job's files are listed and its own claims are logged, with
-   * the {@code claims} of the other jobs at that time. A table's files appear only after its claim,
-   * and the claim lasts until the table is indexed, so no listed file is without its owner.
+   * Checks all uses again. Call once the job's files are listed. A table's files appear only after
+   * its claim, and the claim lasts until the table is indexed, so no listed file is without its
+   * owner.
+   *
+   * @param claimer logs the job's own claims, and then returns those of the other running jobs
    */
-  void confirmUses(List<LocationClaim> claims) {
-    for (Use use : uses) {
-      claims.forEach(claim -> checkClaim(use, claim));
-      checkOwners(use);
+  void confirmUses(Supplier<List<LocationClaim>> claimer) {
+    checkClaims(claimer.get());
+    if (uses.isEmpty() || privileges.catalogs().listCatalogs().isEmpty()) {
+      uses.forEach(this::checkOwners);
+      return;
     }
+    // A rename that starts meanwhile takes its table out of the index, and only its claim is left.
+    List<Job> endedJobs =
+        owners
+            .tables()
+            .collectEndedJobs(
+                () -> {
+                  uses.forEach(this::checkOwners);
+                  checkClaims(claimer.get());
+                });
+    checkClaims(
+        endedJobs.stream()
+            .filter(job -> job.spec().listTargets().size() > 1)
+            .flatMap(LocationClaim::streamClaims)
+            .toList());
+  }
+
+  private void checkClaims(List<LocationClaim> claims) {
+    uses.forEach(use -> claims.forEach(claim -> checkClaim(use, claim)));
   }
 
   private void checkClaim(Use use, LocationClaim claim) {
@@ -249,6 +273,10 @@ public final class LocationAuthorizer {
 
   private void checkOwners(Use use) {
     Overlaps overlaps = owners.findOverlaps(use.resolved);
+    if (findBlockingFailure(use, overlaps).isPresent()) {
+      privileges.catalogs().getExternalLocations().expireListing();
+      overlaps = owners.findOverlaps(use.resolved);
+    }
     List<Securable> denied = findDeniedOwners(use, overlaps);
     Set<Securable> reloaded = new HashSet<>();
     // Another engine, or a job under another name of the catalog, may have dropped an owner.
@@ -260,9 +288,24 @@ public final class LocationAuthorizer {
       overlaps = owners.findOverlaps(use.resolved);
       denied = findDeniedOwners(use, overlaps);
     }
+    if (findBlockingFailure(use, overlaps).orElse(null) instanceof Failure failure) {
+      throw failure.error();
+    }
     if (use.kind == UseKind.NAMED) {
       overlaps.refusals().forEach((owner, reason) -> checkRefusedOwner(use, owner, reason));
     }
+  }
+
+  /**
+   * A user can aim a path at any table, so it needs current locations. A default location needs
+   * only the former ones, and none at all while it has no files.
+   */
+  private Optional<Failure> findBlockingFailure(Use use, Overlaps overlaps) {
+    return overlaps.failures().stream()
+        .filter(failure -> use.kind == UseKind.NAMED || !failure.isIndexed())
+        .filter(failure -> !permits(failure.object(), use))
+        .findFirst()
+        .filter(_ -> use.kind == UseKind.NAMED || !owners.listEntries(use.resolved).isEmpty());
   }
 
   /** Returns owners with the same files, none of which permits {@code use}, or an empty list. */
@@ -314,9 +357,11 @@ public final class LocationAuthorizer {
   }
 
   private static String describeOwner(Securable owner) {
-    return owner.kind() == Securable.Kind.TABLE
-        ? "table " + owner.name()
-        : "database " + TableScope.formatDatabase(owner.name());
+    return switch (owner.kind()) {
+      case TABLE -> "table " + owner.name();
+      case CATALOG -> "catalog " + owner.name();
+      default -> "database " + TableScope.formatDatabase(owner.name());
+    };
   }
 
   private static boolean isOwner(String table, LocationOwner owner) {

@@ -1,10 +1,16 @@
 package io.willow.coordinator.access;
 
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.catalog.CatalogManager;
+import io.willow.coordinator.catalog.ExternalTableLocations.Failure;
 import io.willow.coordinator.catalog.ExternalTableLocations.Overlaps;
 import io.willow.coordinator.dependency.LocationOwner;
 import io.willow.coordinator.state.TableLocations;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.FileStore;
+import io.willow.spi.ExternalCatalog;
 import io.willow.spi.JobContext;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
@@ -23,21 +29,59 @@ public record LocationOwners(CatalogManager catalogs, TableLocations tables) {
     List<LocationOwner> own = tables.listOverlappingTables(location, this::loadOwners);
     Overlaps external = catalogs.getExternalLocations().findOverlaps(location, tables);
     return new Overlaps(
-        Stream.concat(own.stream(), external.owners().stream()).toList(), external.refusals());
+        Stream.concat(own.stream(), external.owners().stream()).toList(),
+        external.refusals(),
+        external.failures());
   }
 
   /** See {@link io.willow.spi.CommitLog#listExternalDirectories}. */
   public Function<String, Set<String>> createDirectoryFinder(String table) {
     return location -> {
       catalogs.getExternalLocations().expireListing();
-      return catalogs.getExternalLocations().findOverlaps(location, tables).owners().stream()
-          .filter(owner -> owner.securable().kind() == Securable.Kind.TABLE)
-          .filter(owner -> !owner.securable().name().equals(table))
-          // Iceberg tables with this very location are told apart by their metadata files.
-          .filter(owner -> owner.fileSetId().isEmpty() || !owner.location().equals(location))
-          .map(LocationOwner::location)
-          .collect(Collectors.toSet());
+      Overlaps overlaps = catalogs.getExternalLocations().findOverlaps(location, tables);
+      overlaps.failures().forEach(failure -> checkMetastoreFailure(table, failure));
+      Stream<String> owned =
+          overlaps.owners().stream()
+              .filter(owner -> owner.securable().kind() == Securable.Kind.TABLE)
+              .filter(owner -> !owner.securable().name().equals(table))
+              // Iceberg tables with this very location are told apart by their metadata files.
+              .filter(owner -> owner.fileSetId().isEmpty() || !owner.location().equals(location))
+              .map(LocationOwner::location);
+      // An Iceberg table that could not be loaded may have its data path in any subdirectory.
+      Stream<String> unverified =
+          overlaps.failures().isEmpty() && overlaps.refusals().isEmpty()
+              ? Stream.of()
+              : listEntries(location).stream()
+                  .filter(entry -> entry.isDirectory() && !entry.getName().matches("data|metadata"))
+                  .map(entry -> catalogs.getStorage().resolveLocation(entry.location()));
+      return Stream.concat(owned, unverified).collect(Collectors.toSet());
     };
+  }
+
+  /** Nothing in a directory shows that it is a metastore's table, so its files resemble orphans. */
+  private void checkMetastoreFailure(String table, Failure failure) {
+    String name = failure.object().name();
+    if (!failure.isIndexed()
+        && catalogs.findCatalog(
+                failure.object().kind() == Securable.Kind.CATALOG ? name + "." : name)
+            instanceof ExternalCatalog catalog
+        && catalog.storesDatabases()) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "The directory of table %s may have files of %s, whose locations cannot be loaded: %s"
+              .formatted(table, name, failure.error().getMessage()),
+          failure.error());
+    }
+  }
+
+  /** Returns the entries of the resolved {@code directory}, or none if it does not exist. */
+  List<FileEntry> listEntries(String directory) {
+    FileStore store = catalogs.getStorage();
+    return ConcurrentIo.callUnchecked(
+        () ->
+            store.findEntry(directory) instanceof FileEntry entry && entry.isDirectory()
+                ? store.listDirectory(directory).toList()
+                : List.<FileEntry>of());
   }
 
   /** Two Iceberg tables have different files even if they have one location. */

@@ -123,7 +123,7 @@ public final class StatementAuthorizer {
   public List<String> confirmLocations(Function<List<String>, List<LocationClaim>> claimer) {
     List<String> claimed = List.copyOf(claimedLocations);
     if (!claimed.isEmpty() || locations.hasUses()) {
-      locations.confirmUses(claimer.apply(claimed));
+      locations.confirmUses(() -> claimer.apply(claimed));
     }
     return claimed;
   }

@@ -14,6 +14,7 @@ import io.willow.spi.TableSnapshot;
 import io.willow.sql.DatabaseTargets;
 import io.willow.sql.access.Securable;
 import io.willow.sql.session.TableScope;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,10 +26,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,14 +56,26 @@ public final class ExternalTableLocations {
   private static final int NAMES_PER_BATCH = 1_000;
   private static final int CONCURRENT_TABLE_COUNT = 16;
 
+  /** After this many failures, the remaining requests of a listing or load count as failed too. */
+  private static final int MAX_FAILURE_COUNT = 8;
+
   /**
    * @param refusals the errors for the listed tables and databases whose files may be anywhere,
    *     because their catalog refuses to describe them
+   * @param failures the objects that could not be loaded; {@code owners} has their former locations
    */
-  public record Overlaps(List<LocationOwner> owners, Map<Securable, String> refusals) {}
+  public record Overlaps(
+      List<LocationOwner> owners, Map<Securable, String> refusals, List<Failure> failures) {}
+
+  /**
+   * An I/O error in the latest load or listing of {@code object}.
+   *
+   * @param isIndexed whether an earlier one has succeeded
+   */
+  public record Failure(Securable object, UncheckedIOException error, boolean isIndexed) {}
 
   /** With an {@code error}, the table may have further locations. */
-  private record LoadResult(List<LocationOwner> owners, @Nullable WillowException error) {}
+  private record LoadResult(List<LocationOwner> owners, @Nullable RuntimeException error) {}
 
   private final CatalogManager catalogs;
 
@@ -77,6 +94,18 @@ public final class ExternalTableLocations {
   /** The least recently tried first. Each lookup tries some of them again. */
   @GuardedBy("this")
   private final SequencedMap<Securable, String> refusals = new LinkedHashMap<>();
+
+  /** By the key of the table or database in the index. They are tried again with each listing. */
+  @GuardedBy("this")
+  private final Map<String, Failure> loadFailures = new HashMap<>();
+
+  /** Those of the latest listing. */
+  @GuardedBy("this")
+  private final List<Failure> listingFailures = new ArrayList<>();
+
+  /** The catalogs that were listed without a failure at least once. */
+  @GuardedBy("this")
+  private final Set<String> listedCatalogs = new HashSet<>();
 
   /**
    * The names that were listed or loaded. A catalog may also refuse a name that does not exist, so
@@ -101,10 +130,10 @@ public final class ExternalTableLocations {
     this.catalogs = catalogs;
   }
 
-  /** Throws if a catalog cannot be reached. {@code changes} knows what jobs have changed. */
+  /** {@code changes} knows what jobs have changed. */
   public Overlaps findOverlaps(String location, TableLocations changes) {
     if (catalogs.listCatalogs().isEmpty()) {
-      return new Overlaps(List.of(), Map.of());
+      return new Overlaps(List.of(), Map.of(), List.of());
     }
     long lookupNumber = lookupCount.incrementAndGet();
     synchronized (this) {
@@ -115,7 +144,10 @@ public final class ExternalTableLocations {
         servedLookupCount = waitingCount;
         followedChanges = changes;
       }
-      return new Overlaps(index.listOverlappingTables(location), new LinkedHashMap<>(refusals));
+      return new Overlaps(
+          index.listOverlappingTables(location),
+          new LinkedHashMap<>(refusals),
+          Stream.concat(listingFailures.stream(), loadFailures.values().stream()).toList());
     }
   }
 
@@ -134,12 +166,21 @@ public final class ExternalTableLocations {
     for (Securable refused : refusals.keySet().stream().limit(CONCURRENT_TABLE_COUNT).toList()) {
       if (refused.kind() == Securable.Kind.TABLE) {
         staleNames.add(refused.name());
+      } else if (refused.kind() == Securable.Kind.CATALOG) {
+        if (catalogs.findCatalog(refused.name() + ".") instanceof ExternalCatalog catalog
+            && !hasListingFailure(catalog)) {
+          var _ = listDatabases(catalog);
+        }
+        if (!refusals.containsKey(refused)) {
+          expireListing();
+        }
       } else if (catalogs.findCatalog(refused.name()) instanceof ExternalCatalog catalog) {
         listDatabase(catalog, refused.name());
       }
     }
     long startNanos = System.nanoTime();
     if (startNanos - nextListingNanos >= 0) {
+      staleNames.addAll(loadFailures.keySet());
       compareListings();
       reloadOldestTables();
       long endNanos = System.nanoTime();
@@ -163,7 +204,7 @@ public final class ExternalTableLocations {
                     owners.contains(new LocationOwner(Securable.ofTable(table), location, "")));
   }
 
-  /** Makes the next lookup find the tables that other engines have created until now. */
+  /** Makes the next lookup repeat what has failed, and find the new tables of other engines. */
   public synchronized void expireListing() {
     nextListingNanos = System.nanoTime();
   }
@@ -185,7 +226,10 @@ public final class ExternalTableLocations {
   private void reloadOldestTables() {
     long deadlineNanos = System.nanoTime() + RELOAD_TIME_LIMIT.toNanos();
     for (List<String> names :
-        loadOrder.stream().gather(Gatherers.windowFixed(NAMES_PER_RELOAD)).toList()) {
+        loadOrder.stream()
+            .filter(createListingFailureFilter().negate())
+            .gather(Gatherers.windowFixed(NAMES_PER_RELOAD))
+            .toList()) {
       staleNames.addAll(names);
       loadStaleTables();
       if (System.nanoTime() - deadlineNanos >= 0) {
@@ -199,14 +243,10 @@ public final class ExternalTableLocations {
     while (!staleNames.isEmpty()) {
       Map<ExternalCatalog, List<String>> namesByCatalog = new LinkedHashMap<>();
       for (String name : List.copyOf(staleNames)) {
-        boolean isDatabase =
-            DatabaseTargets.isCreateTarget(name) || DatabaseTargets.isDropTarget(name);
-        String database = TableScope.getDatabase(name);
-        if (!(catalogs.findCatalog(isDatabase ? database : name)
-            instanceof ExternalCatalog catalog)) {
+        if (!(findCatalog(name) instanceof ExternalCatalog catalog)) {
           staleNames.remove(name);
-        } else if (isDatabase) {
-          loadDatabase(catalog, database);
+        } else if (isDatabase(name)) {
+          loadDatabase(catalog, TableScope.getDatabase(name));
           staleNames.remove(name);
         } else {
           namesByCatalog.computeIfAbsent(catalog, _ -> new ArrayList<>()).add(name);
@@ -216,12 +256,21 @@ public final class ExternalTableLocations {
     }
   }
 
+  private static boolean isDatabase(String key) {
+    return DatabaseTargets.isCreateTarget(key) || DatabaseTargets.isDropTarget(key);
+  }
+
+  private @Nullable ExternalCatalog findCatalog(String key) {
+    return catalogs.findCatalog(isDatabase(key) ? TableScope.getDatabase(key) : key);
+  }
+
   @GuardedBy("this")
   private void compareListings() {
     Set<String> unlisted = new HashSet<>(index.listTables());
     Set<String> databases = new HashSet<>();
+    listingFailures.clear();
     for (ExternalCatalog catalog : catalogs.listCatalogs()) {
-      for (String listed : catalog.listAllDatabases()) {
+      for (String listed : listDatabases(catalog)) {
         // A catalog with upper-case names may tell them from lower-case ones.
         String database =
             isLowerCase(listed) ? TableScope.resolveDatabase(List.of(listed)) : listed;
@@ -232,7 +281,11 @@ public final class ExternalTableLocations {
           staleNames.add(key);
         }
       }
+      if (!hasListingFailure(catalog)) {
+        listedCatalogs.add(catalog.getName());
+      }
     }
+    unlisted.removeIf(createListingFailureFilter());
     refusals
         .keySet()
         .removeIf(
@@ -242,9 +295,54 @@ public final class ExternalTableLocations {
     staleNames.addAll(unlisted);
   }
 
+  @GuardedBy("this")
+  private List<String> listDatabases(ExternalCatalog catalog) {
+    Securable securable = getSecurable(catalog);
+    try {
+      List<String> databases = catalog.listAllDatabases();
+      refusals.remove(securable);
+      return databases;
+    } catch (WillowException error) {
+      setRefusal(securable, error);
+    } catch (UncheckedIOException error) {
+      addListingFailure(catalog, error);
+    }
+    return List.of();
+  }
+
+  private static Securable getSecurable(ExternalCatalog catalog) {
+    return new Securable(Securable.Kind.CATALOG, catalog.getName());
+  }
+
+  @GuardedBy("this")
+  private void addListingFailure(ExternalCatalog catalog, UncheckedIOException error) {
+    listingFailures.add(
+        new Failure(getSecurable(catalog), error, listedCatalogs.contains(catalog.getName())));
+  }
+
+  /** Returns a filter for the keys whose catalog's latest listing has failed. */
+  @GuardedBy("this")
+  private Predicate<String> createListingFailureFilter() {
+    Set<Securable> failed =
+        listingFailures.stream().map(Failure::object).collect(Collectors.toSet());
+    return key ->
+        findCatalog(key) instanceof ExternalCatalog catalog
+            && failed.contains(getSecurable(catalog));
+  }
+
+  @GuardedBy("this")
+  private boolean hasListingFailure(ExternalCatalog catalog) {
+    return listingFailures.stream()
+        .anyMatch(failure -> failure.object().equals(getSecurable(catalog)));
+  }
+
   /** Returns the tables of {@code database}, and marks those that are new as stale. */
   @GuardedBy("this")
   private List<String> listDatabase(ExternalCatalog catalog, String database) {
+    // A catalog that is down would make each of its databases wait for a timeout.
+    if (listingFailures.size() >= MAX_FAILURE_COUNT && hasListingFailure(catalog)) {
+      return List.of();
+    }
     Securable securable = Securable.ofDatabase(database);
     try {
       List<String> names = catalog.listTables(database);
@@ -258,8 +356,10 @@ public final class ExternalTableLocations {
     } catch (WillowException error) {
       // Another error means that the database has just been dropped.
       setRefusal(securable, isRefusal(error) ? error : null);
-      return List.of();
+    } catch (UncheckedIOException error) {
+      addListingFailure(catalog, error);
     }
+    return List.of();
   }
 
   /** These are the statuses 400, 401 and 403, which a gateway or an expired token causes too. */
@@ -286,7 +386,7 @@ public final class ExternalTableLocations {
                   Stream.ofNullable(catalog.findDatabaseLocation(database)),
                   ""),
               null);
-    } catch (WillowException error) {
+    } catch (WillowException | UncheckedIOException error) {
       result = new LoadResult(List.of(), error);
     }
     putResult(DatabaseTargets.formatCreateTarget(database), result);
@@ -294,19 +394,31 @@ public final class ExternalTableLocations {
 
   @GuardedBy("this")
   private void loadTables(ExternalCatalog catalog, List<String> names) {
+    Queue<UncheckedIOException> errors = new ConcurrentLinkedQueue<>();
     for (List<String> batch :
         names.stream().gather(Gatherers.windowFixed(NAMES_PER_BATCH)).toList()) {
-      Map<String, ExternalEntry> entries = catalog.describeEntries(batch);
+      Map<String, ExternalEntry> entries;
+      try {
+        checkFailureCount(errors);
+        entries = catalog.describeEntries(batch);
+      } catch (UncheckedIOException error) {
+        errors.add(error);
+        batch.forEach(name -> putResult(name, new LoadResult(List.of(), error)));
+        batch.forEach(staleNames::remove);
+        continue;
+      }
       List<LoadResult> results =
           batch.stream()
               .gather(
                   Gatherers.mapConcurrent(
-                      CONCURRENT_TABLE_COUNT, name -> loadTable(catalog, name, entries.get(name))))
+                      CONCURRENT_TABLE_COUNT,
+                      name -> loadTable(catalog, name, entries.get(name), errors)))
               .toList();
       boolean hasListed = false;
       for (int position = 0; position < batch.size(); position++) {
         String name = batch.get(position);
-        WillowException error = results.get(position).error();
+        WillowException error =
+            results.get(position).error() instanceof WillowException answer ? answer : null;
         // With an entry, the catalog has answered, and the error is that of the table's storage.
         boolean isRefused = error != null && isRefusal(error) && !entries.containsKey(name);
         if (isRefused && !hasListed && !index.hasTable(name) && !existingNames.contains(name)) {
@@ -321,8 +433,23 @@ public final class ExternalTableLocations {
     }
   }
 
+  private static void checkFailureCount(Queue<UncheckedIOException> errors) {
+    if (errors.stream().skip(MAX_FAILURE_COUNT - 1).findFirst().orElse(null)
+        instanceof UncheckedIOException error) {
+      throw error;
+    }
+  }
+
   @GuardedBy("this")
   private void putResult(String key, LoadResult result) {
+    loadFailures.remove(key);
+    if (result.error() instanceof UncheckedIOException error) {
+      Securable object =
+          isDatabase(key)
+              ? Securable.ofDatabase(TableScope.getDatabase(key))
+              : Securable.ofTable(key);
+      loadFailures.put(key, new Failure(object, error, !index.listEntries(key).isEmpty()));
+    }
     List<LocationOwner> owners =
         result.error() == null
             ? result.owners()
@@ -346,9 +473,13 @@ public final class ExternalTableLocations {
 
   /** An entry has only the locations of files that a path can read, so none for Iceberg. */
   private LoadResult loadTable(
-      ExternalCatalog catalog, String name, @Nullable ExternalEntry entry) {
+      ExternalCatalog catalog,
+      String name,
+      @Nullable ExternalEntry entry,
+      Queue<UncheckedIOException> errors) {
     Securable table = Securable.ofTable(name);
     try {
+      checkFailureCount(errors);
       if (entry != null && (entry.view() != null || !entry.locations().isEmpty())) {
         return new LoadResult(
             createOwners(
@@ -375,6 +506,9 @@ public final class ExternalTableLocations {
               snapshot.listDirectories().stream(),
               identity),
           null);
+    } catch (UncheckedIOException error) {
+      errors.add(error);
+      return new LoadResult(List.of(), error);
     } catch (WillowException error) {
       Stream<String> known =
           Stream.ofNullable(entry)

@@ -187,7 +187,10 @@ public final class NameDefinitions {
   void applyDefinitions(JobSpec job, TargetFiles files) {
     List<String> targetLocations =
         files.managedEffect() == ManagedEffect.MOVE && changesManagedFiles(job, files)
-            ? listManagedLocation(job.locks().secondTarget())
+            ? Stream.concat(
+                    listManagedLocation(job.locks().secondTarget()).stream(),
+                    streamAddedLocations(job.target()))
+                .toList()
             : listTargetLocations(job, files);
     job.listTargets().forEach(target -> locations.put(target, targetLocations));
     if (!(job.target() instanceof String target)) {
@@ -223,6 +226,12 @@ public final class NameDefinitions {
     return Stream.ofNullable(managedLocations.get(name)).toList();
   }
 
+  /** Returns the locations that earlier jobs give partitions of the managed table {@code name}. */
+  private Stream<String> streamAddedLocations(@Nullable String name) {
+    return locations.getOrDefault(name, List.of()).stream()
+        .filter(location -> !location.equals(managedLocations.get(name)));
+  }
+
   /** Returns whether {@code job} deletes or moves the files of a managed table. */
   private boolean changesManagedFiles(JobSpec job, TargetFiles files) {
     return (files.managedEffect() == ManagedEffect.DELETE
@@ -254,6 +263,8 @@ public final class NameDefinitions {
         locks.addAll(addAliasLocks(createPartitionLocks(target, writtenRows, true).exactLocks()));
       } else if (changesManagedFiles && files.managedEffect() == ManagedEffect.DELETE) {
         locks.addAll(createPartitionLocks(target, writtenRows, true).exactLocks());
+        streamAddedLocations(target)
+            .forEach(location -> locks.addAll(createLocks(target, location, writtenRows, true)));
       }
     }
     return expanded.withLocationLocks(List.copyOf(locks));

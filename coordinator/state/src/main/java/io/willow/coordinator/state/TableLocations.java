@@ -7,6 +7,7 @@ import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.dependency.LocationOwner;
 import io.willow.coordinator.dependency.TableLocationIndex;
 import io.willow.spi.TableRecord;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +35,10 @@ public final class TableLocations {
   /** Null while nobody follows the changes. */
   @GuardedBy("queueLock")
   private @Nullable Map<String, List<String>> externalChanges;
+
+  /** The results of the running calls of {@link #collectEndedJobs}. */
+  @GuardedBy("queueLock")
+  private final Map<Object, List<Job>> endedJobsByCall = new HashMap<>();
 
   /** They stay here until they are indexed, so a lookup that fails is continued by the next. */
   @GuardedBy("this")
@@ -98,6 +103,26 @@ public final class TableLocations {
     job.spec().listTargets().stream()
         .filter(name -> catalog.findTable(name) == null)
         .forEach(name -> addExternalChange(name, locks));
+    synchronized (queueLock) {
+      endedJobsByCall.values().forEach(jobs -> jobs.add(job));
+    }
+  }
+
+  /** Returns the jobs that {@link #addExternalChanges} gets while {@code action} runs. */
+  public List<Job> collectEndedJobs(Runnable action) {
+    Object call = new Object();
+    List<Job> jobs = new ArrayList<>();
+    synchronized (queueLock) {
+      endedJobsByCall.put(call, jobs);
+    }
+    try {
+      action.run();
+    } finally {
+      synchronized (queueLock) {
+        endedJobsByCall.remove(call);
+      }
+    }
+    return jobs;
   }
 
   private void addExternalChange(String name, List<LocationLock> locks) {

@@ -9,3 +9,15 @@ Found by a model that did not write the code (connect-1, connect-2, connect-13, 
 - Rejected: Refusing unknown options, which Spark ignores and programs carry over from other formats. Writing the path and then redefining the table, as Spark does: two jobs, and readers between them see a wrong schema.
 - Cost: A write that names a path, format, partition columns or mode for an existing table first describes it, in two small queries. A dynamic `saveAsTable` that would change the table's columns is refused.
 - Test: `test_options.py`, with the documented options of the readers and writers.
+
+## Regressions of this fix
+
+Found by a model that did not write the code (v-connect-1, 6 and 8), before any release had them.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A dynamic overwrite of a path wrote `DAY=1` beside `day=1`, and kept the old rows | Directories were matched by their exact names | The case of a column is ignored, and a value is still compared as text. That costs a listing of each parent directory |
+| An append was refused for a `//` in its path, or for `format("parquet")` on an Iceberg table | The comparison was stricter than Spark's | Both are accepted |
+| A dynamic `saveAsTable` to a metastore table failed with an error about `ALTER TABLE` | The metastore connector does not change the stored mode | It is still refused, and the error names the cause. Skipping the change would let a later `insertInto` delete partitions that Spark keeps. This message has no test |
+
+- Test: `OverwriteTest` in `test_options.py`.

@@ -201,6 +201,30 @@ class OverwriteTest(SessionTest):
         self.create_rows(TONIGHT).write.mode("overwrite").partitionBy("day").parquet(self.path)
         self.assert_rows(self.spark.read.parquet(self.path), TONIGHT)
 
+    def test_dynamic_overwrite_of_a_path_ignores_the_case_of_columns(self) -> None:
+        self.spark.conf.set(OVERWRITE_MODE, "dynamic")
+        for rows, columns in (
+            ([(1, "a", 1), (2, "A", 1), (3, "a", 2)], "id INT, day STRING, hour INT"),
+            ([(4, "a", 1)], "id INT, DAY STRING, hour INT"),
+            ([(5, "a", 1)], "id INT, day STRING, HOUR INT"),
+        ):
+            self.spark.createDataFrame(rows, columns).write.parquet(self.path, "overwrite", ["day", "hour"])
+        self.assert_rows(self.spark.read.parquet(self.path), [(5, "a", 1), (2, "A", 1), (3, "a", 2)])
+
+    def test_append_accepts_a_path_with_a_double_slash(self) -> None:
+        for rows in (HISTORY, TONIGHT):
+            self.create_rows(rows).write.saveAsTable(self.table, mode="append", path=self.path + "//table")
+        self.assert_table(HISTORY + TONIGHT)
+
+    def test_append_to_an_iceberg_table_ignores_the_format(self) -> None:
+        self.create_rows(HISTORY).writeTo(self.table).using("iceberg").tableProperty("location", self.path).create()
+        self.create_rows(TONIGHT).write.saveAsTable(self.table, "parquet", "append")
+        self.assert_table(HISTORY + TONIGHT)
+
+    def test_glob_of_an_empty_output_has_no_rows(self) -> None:
+        self.create_rows([]).write.partitionBy("day").parquet(self.path)
+        self.assert_rows(self.spark.read.schema("id INT").parquet(self.path + "/*"), [])
+
     def test_missing_path_with_a_declared_schema_does_not_empty_the_target(self) -> None:
         self.create_rows(HISTORY).write.option("path", self.path).saveAsTable(self.table)
         reader = self.spark.read.schema("id INT, day STRING")

@@ -133,11 +133,15 @@ record WriteResolver(SessionQueries queries, SessionSettings settings) {
           "saveAsTable cannot append the columns %s to the table %s, which has %s"
               .formatted(columns, name, tableColumns));
     }
-    if ((write.hasSource() || findPath(write) != null || write.getPartitioningColumnsCount() > 0)
-        && findLayoutConflict(write, TableDescription.describeTable(queries, name))
-            instanceof String conflict) {
-      throw PlanErrors.createInvalid(
-          "saveAsTable cannot append to %s, because %s".formatted(name, conflict));
+    if (write.hasSource() || findPath(write) != null || write.getPartitioningColumnsCount() > 0) {
+      TableDescription table = TableDescription.describeTable(queries, name);
+      // Spark ignores the format of an append to an Iceberg table.
+      WriteOperation compared =
+          table.format().equals(ICEBERG) ? write.toBuilder().clearSource().build() : write;
+      if (findLayoutConflict(compared, table) instanceof String conflict) {
+        throw PlanErrors.createInvalid(
+            "saveAsTable cannot append to %s, because %s".formatted(name, conflict));
+      }
     }
     return toPlan(createTableWrite(write, name, Mode.MODE_APPEND));
   }
@@ -167,7 +171,8 @@ record WriteResolver(SessionQueries queries, SessionSettings settings) {
   }
 
   private static String normalizeLocation(String location) {
-    return TableScope.formatPathName(location).replaceFirst("^s3[an]:", "s3:");
+    return TableScope.formatPathName(location.replaceAll("(?<![:/])/(\\.?/)+", "/"))
+        .replaceFirst("^s3[an]:", "s3:");
   }
 
   /**
@@ -199,17 +204,31 @@ record WriteResolver(SessionQueries queries, SessionSettings settings) {
     // As in Spark, the table has the option of its latest writer.
     String stored = table.properties().get(OVERWRITE_MODE_PROPERTY);
     if (option == null ? stored != null : !option.equalsIgnoreCase(stored)) {
-      String change =
-          option == null ? "UNSET TBLPROPERTIES ('%s')" : "SET TBLPROPERTIES ('%s' = 'dynamic')";
+      storeOverwriteMode(name, /* isDynamic= */ option != null);
+    }
+    return toPlan(createTableWrite(write, name, Mode.MODE_OVERWRITE_PARTITIONS));
+  }
+
+  /** Without this change, a later insertInto would replace other partitions than in Spark. */
+  private void storeOverwriteMode(String table, boolean isDynamic) {
+    String change =
+        isDynamic ? "SET TBLPROPERTIES ('%s' = 'dynamic')" : "UNSET TBLPROPERTIES ('%s')";
+    try {
       queries.executeInnerWrite(
           SessionQueries.toPlan(
               SessionQueries.createSql(
                   "ALTER TABLE "
-                      + TableDescription.quoteName(name)
+                      + TableDescription.quoteName(table)
                       + " "
                       + change.formatted(OVERWRITE_MODE_PROPERTY))));
+    } catch (RuntimeException e) {
+      if (RpcException.findErrorCode(e) != ErrorCode.UNSUPPORTED) {
+        throw e;
+      }
+      throw PlanErrors.createInvalid(
+          "saveAsTable must change the stored option partitionOverwriteMode of %s, which its catalog does not support. Use writeTo(table).overwritePartitions()"
+              .formatted(table));
     }
-    return toPlan(createTableWrite(write, name, Mode.MODE_OVERWRITE_PARTITIONS));
   }
 
   private @Nullable String findDefinitionConflict(WriteOperation write, TableDescription table) {

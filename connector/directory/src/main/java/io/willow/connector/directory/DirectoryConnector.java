@@ -69,7 +69,9 @@ public final class DirectoryConnector implements FileConnector {
         inferTable(
             given, isQuick ? TableSample.Budget.QUERY : TableSample.Budget.THOROUGH, snapshot);
     if (inferred.directory().getRoots().isEmpty()
-        && spec.properties().containsKey(TableOptions.REQUIRES_PATH)) {
+        && spec.properties().containsKey(TableOptions.REQUIRES_PATH)
+        && !ConcurrentIo.callUnchecked(
+            () -> PathGlobs.matchesHiddenEntry(store, given.location()))) {
       throw new WillowException(
           ErrorCode.FILE_NOT_FOUND, "Path " + given.location() + " does not exist");
     }

@@ -29,6 +29,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -170,7 +171,48 @@ final class DirectoryWrite implements ExternalTransaction {
   static DirectoryWrite beginPartitionOverwrite(
       FileStore store, DirectoryDefinition table, JobContext job) {
     return new DirectoryWrite(
-        store, table, job, Kind.INSERT, written -> listFilesBeneath(store, table, written));
+        store,
+        table,
+        job,
+        Kind.INSERT,
+        written -> listFilesBeneath(store, table, listExistingPaths(store, table, written)));
+  }
+
+  /** Returns the directories that equal one of {@code written}, except for the case of columns. */
+  private static List<String> listExistingPaths(
+      FileStore store, DirectoryDefinition table, Set<String> written) {
+    List<String> paths = List.of("");
+    for (int depth = 1; depth <= table.partitionColumns().size(); depth++) {
+      Set<List<String>> prefixes = new HashSet<>();
+      for (String path : written) {
+        prefixes.add(splitPath(path).subList(0, depth));
+      }
+      paths =
+          ConcurrentIo.map(
+                  paths.stream(),
+                  parent ->
+                      store
+                          .listDirectory((table.location() + "/" + parent).replaceFirst("/$", ""))
+                          .filter(FileEntry::isDirectory)
+                          .map(child -> parent + child.getName() + "/")
+                          .filter(path -> prefixes.contains(splitPath(path)))
+                          .toList())
+              .flatMap(List::stream)
+              .toList();
+    }
+    return paths;
+  }
+
+  /** Returns the directory names of {@code path}, with each column in lowercase. */
+  private static List<String> splitPath(String path) {
+    return Stream.of(path.split("/"))
+        .map(
+            name -> {
+              int valueIndex = name.indexOf('=') + 1;
+              return name.substring(0, valueIndex).toLowerCase(Locale.ROOT)
+                  + name.substring(valueIndex);
+            })
+        .toList();
   }
 
   private static Stream<FileEntry> listFilesBeneath(

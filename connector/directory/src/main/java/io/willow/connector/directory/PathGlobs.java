@@ -49,6 +49,26 @@ final class PathGlobs {
             .allMatch(name -> name.getBytes(UTF_8).length <= limits.maxNameBytes());
   }
 
+  /** Returns whether the last segment of {@code location} matches an entry like _SUCCESS. */
+  static boolean matchesHiddenEntry(FileStore store, String location) throws IOException {
+    int separator = location.lastIndexOf('/');
+    if (separator <= 0 || !isPattern(location)) {
+      return false;
+    }
+    Predicate<String> pattern = Globs.compilePattern(location.substring(separator + 1));
+    for (FileEntry parent :
+        expandLocation(store, location.substring(0, separator), store::listDirectory)) {
+      if (parent.isDirectory()
+          && store
+              .listDirectory(parent.location())
+              .map(FileEntry::getName)
+              .anyMatch(name -> DirectoryWalker.isHidden(name) && pattern.test(name))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the entry at {@code location}, or else those that match it, in name order. */
   static List<FileEntry> expandLocation(
       FileStore store, String location, ConcurrentIo.Mapper<String, Stream<FileEntry>> lister)

@@ -14,7 +14,6 @@ Each action binds the client's plan anew. Spark fixes several things when a Data
 | An incremental load's second output was empty | Each action listed the path again | The session records a hash of each file at the first use, and later jobs skip other files |
 | `uuid()` in `spark.sql` changed | Only a view's text had seeds | Every query's text has them |
 | A view's `*` and a pivot followed their table | They were expanded in each action | Their names and values are recorded |
-| A DataFrame that had become the view of its input's name was applied twice | Its plan read that view | `ShadowingViews` replaces the plan by a read of the view |
 
 - Regressions of the listings, found by reading: An overwrite of its own input would have deleted newer files unread, and a write would have missed the files of a queued job. A job now ignores the listing of what it writes, and none is recorded while a writer is unfinished.
 - Regression of `ClockColumns`, found by a model that did not write the code: Rows that differed only in columns such as `concat(id, current_date())` tied, and were numbered by the columns that each statement read. A split by `rand(1)` lost a quarter of them. The omitted columns now break these ties in every job, so the values stay the same as long as the time does not change the rows' order. Hashing such columns again would redraw all values with each `now()`, and making them order keys would change `collect_list` above. Rows with no other column are numbered as one partition. A DataFrame already shared its outputs, so the test is in SQL, in `RepeatedEvaluationTest`.
@@ -26,5 +25,22 @@ Each action binds the client's plan anew. Spark fixes several things when a Data
   - `observe` has a query of its own. Storing the observed rows first would split a read and a write of one table into two jobs, which loses concurrent updates. It needs metrics from the writing tasks.
   - A `limit` that is collected before it is written. `head()` sends the same plan, and must not scan its table.
   - A sample of a checkpoint or of written files with the seed that selected them.
+  - A DataFrame that has become the view of its input's unqualified name reads that view, and is applied twice. See below.
   - A path with over 4,096 files, whose hashes would not fit the session.
 - Test: `test_actions.py`. Its seeded test chains 19 operations at random and compares a write with three other actions.
+
+## Regressions of these fixes
+
+Found by a model that did not write the code (v-connect-2 to 5 and 7), before any release had them.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After `createOrReplaceTempView` with its table's name, a DataFrame lost its aliases, hidden columns, metrics and cache. A second client process in the session got the view's rows for another table | To keep the DataFrame from being applied twice, its plan was replaced by a read of the view. The plan id alone identified it | That replacement is removed |
+| Two client processes in one session got the same `uuid()` from `spark.sql` | The seed derived from the plan id, which each process starts at 0 | The server puts a seed into the relation that it returns, from feature level 9 |
+| `REFRESH TABLE` after a comment kept the listing | A pattern matched the raw text | It matches the tokens |
+| After an append, `rows.exceptAll(cached_filter)` lost rows, and `clearCache()` brought back the old files | Only the job that filled the cache listed the path again | The session records the paths of each cache's readers. A write or `refreshByPath` that overlaps them removes their listings |
+
+- Rejected: Refusing a DataFrame that has become its input's view. A filter gives the right rows when it is applied twice, and such programs work. Removing listings whenever a job fills a cache: that job also runs after unrelated writes, and too late for a reader that is used first.
+- Cost: `cache()` of a path adds a log entry. While such a cache exists, each write looks up its locations once more.
+- Open, without a test: The server cannot tell client processes apart. One that resumes a session and reuses a plan id gets the former's listing of the same path, and its seeds outside `spark.sql`. A cache's first rows include files that arrived after its reader's first use, which the reader itself omits.
+- Test: `QueryTest` in `test_dataframes.py`, and `test_caches.py`.

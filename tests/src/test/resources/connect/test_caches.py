@@ -106,6 +106,38 @@ class CacheTest(SessionTest):
         self.spark.range(5).write.mode("overwrite").saveAsTable(self.source)
         self.assertEqual(self.spark.table(self.source).count(), 5)
 
+    def test_refresh_of_a_cache_refreshes_its_reader(self) -> None:
+        self.spark.sql(f"CREATE TABLE {self.table} USING parquet LOCATION '{self.path}' AS SELECT 0L AS id")
+        rows, other_reader = self.spark.read.parquet(self.path), self.spark.read.schema("id LONG").parquet(self.path)
+        even = rows.where("id % 2 = 0").cache()
+        self.assertEqual((even.count(), other_reader.count()), (1, 1))
+        self.spark.range(1, 2).coalesce(1).write.mode("append").parquet(self.path)
+        self.assert_rows(rows.exceptAll(even), [(1,)])
+        self.spark.sql(f"INSERT INTO {self.table} VALUES (3)")
+        self.assert_rows(rows.exceptAll(even), [(1,), (3,)])
+        file = next(Path(self.path).glob("*.parquet"))
+        shutil.copy(file, Path(self.path, "copy.parquet"))
+        self.spark.range(1).write.parquet(self.path + "_other")
+        self.assertEqual(rows.count(), 3)
+        self.spark.catalog.refreshByPath(self.path)
+        self.spark.catalog.clearCache()
+        self.assertEqual((rows.count(), other_reader.count()), (4, 1))
+
+    def test_refresh_of_a_cached_view_refreshes_its_reader(self) -> None:
+        self.spark.range(1).write.parquet(self.path)
+        rows = self.spark.read.parquet(self.path)
+        rows.createTempView("landing")
+        self.spark.sql("CACHE TABLE positive AS SELECT * FROM landing WHERE id > 0")
+        self.spark.range(2).write.mode("append").parquet(self.path)
+        self.assertEqual(rows.count(), 3)
+
+    def test_view_with_the_name_of_a_qualified_input_keeps_the_cache(self) -> None:
+        source = self.spark.table("default." + self.source)
+        clock = source.select(F.current_timestamp()).cache()
+        rows = clock.collect()
+        source.createTempView(self.source)
+        self.assertEqual(clock.collect(), rows)
+
     def test_order_of_options_does_not_change_the_name_of_a_cache(self) -> None:
         Path(self.path).write_text("a\n1\n")
         options = [("header", True), ("inferSchema", True), ("sep", ","), ("escape", '"'), ("multiLine", True)]

@@ -167,6 +167,30 @@ class QueryTest(SessionTest):
         keys = [session.client.to_table(plan, {})[0][0][0].as_py() for session in (self.spark, other)]
         self.assertNotEqual(*keys)
 
+    def test_sql_gets_new_random_values_for_a_reused_plan_id(self) -> None:
+        keys = set()
+        for _ in range(2):
+            # Each client process that resumes a session starts its plan ids again.
+            plan = self.spark.sql("SELECT uuid()")._plan.to_proto(self.spark.client)
+            plan.root.common.plan_id = 0
+            keys.add(self.spark.client.to_table(plan, {})[0][0][0].as_py())
+        self.assertEqual(len(keys), 2)
+
+    def test_dataframe_is_unchanged_by_a_view_with_its_table_name(self) -> None:
+        self.people.write.saveAsTable(self.table)
+        frame = self.spark.table("default." + self.table).select("id", "name").alias("p")
+        frame.createOrReplaceTempView(self.table)
+        self.assert_rows(frame.drop(F.col("p.name")), [(1,), (2,), (3,)])
+        self.assert_rows(frame.select("p.name").where("id = 2"), [("bob",)])
+
+    def test_refresh_may_follow_a_comment(self) -> None:
+        self.spark.range(1).write.parquet(self.path)
+        self.spark.read.parquet(self.path).createTempView("landing")
+        for row_count, comment in enumerate(("-- text\n", "/* a /* b */ */ "), 2):
+            self.spark.range(1).write.mode("append").parquet(self.path)
+            self.spark.sql(comment + "REFRESH TABLE landing")
+            self.assertEqual(self.spark.table("landing").count(), row_count)
+
     def test_long_chain_of_operations(self) -> None:
         frame = self.spark.range(2)
         for index in range(300):

@@ -22,6 +22,12 @@ public enum Annotation {
   /** The files of each path of a reader, separated by commas. */
   LISTINGS,
 
+  /** The paths of a reader inside a cache, one in each line. No stored plan has them. */
+  CACHED_PATHS,
+
+  /** The seed of a result of spark.sql. The client keeps it, so the session has no record. */
+  RANDOM_SEED,
+
   /** Marks a limit whose rows have been written, so that a query must return the same ones. */
   WRITTEN_LIMIT,
 

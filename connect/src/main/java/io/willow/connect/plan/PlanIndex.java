@@ -71,7 +71,8 @@ public final class PlanIndex {
    * The indexes of one statement and its views must not overlap in their positions.
    *
    * <p>Spark fixes the random seeds of a DataFrame's expressions and SQL text once. Here they
-   * derive from {@code sessionSeed} and the DataFrame's plan id.
+   * derive from {@code sessionSeed} and the DataFrame's plan id, unless it has an {@link
+   * Annotation#RANDOM_SEED}.
    */
   PlanIndex(Session session, CachedFrames frames, int firstPosition, @Nullable Long sessionSeed) {
     this.frames = frames;
@@ -245,6 +246,9 @@ public final class PlanIndex {
   }
 
   private @Nullable Long deriveSeed(Relation relation) {
+    if (Annotation.RANDOM_SEED.findValue(relation) instanceof String seed) {
+      return Hashing.hashLong(Long.parseLong(seed));
+    }
     return sessionSeed == null || !relation.getCommon().hasPlanId()
         ? null
         : Hashing.hashLong(sessionSeed + relation.getCommon().getPlanId());

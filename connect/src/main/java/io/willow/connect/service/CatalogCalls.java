@@ -143,14 +143,13 @@ record CatalogCalls(
             .removeListings(queries.log(), SessionQueries.createTableRead(name));
         yield refreshCaches(state -> state.formatCacheName(SessionReplay.splitName(name)));
       }
-      case REFRESH_BY_PATH ->
-          refreshCaches(
-              state ->
-                  TableScope.formatPathName(
-                      TableScope.removeFileScheme(
-                          state
-                              .resolveSettings()
-                              .qualifyLocation(call.getRefreshByPath().getPath()))));
+      case REFRESH_BY_PATH -> {
+        String path =
+            TableScope.formatPathName(
+                settings.resolveSettings().qualifyLocation(call.getRefreshByPath().getPath()));
+        new FrameRecorder(session, clientCall).removeCachedListings(queries, () -> List.of(path));
+        yield refreshCaches(_ -> path);
+      }
       default -> throw PlanErrors.createUnsupported(call.getCatTypeCase());
     };
   }

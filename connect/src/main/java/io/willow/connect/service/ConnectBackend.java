@@ -6,6 +6,7 @@ import io.willow.sql.script.CacheScope;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,12 @@ public interface ConnectBackend {
 
   /** Returns whether an unfinished job writes files at {@code location}. */
   boolean hasUnfinishedWriter(String location);
+
+  /** Returns the locations of the files that the job of {@code write} would change. */
+  List<String> listWrittenLocations(Payload write);
+
+  /** Returns whether a file can be at {@code location} and at one of {@code others}. */
+  boolean hasOverlap(String location, List<String> others);
 
   CacheScope.NameKind findNameKind(String name);
 

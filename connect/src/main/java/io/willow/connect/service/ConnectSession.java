@@ -296,13 +296,19 @@ final class ConnectSession {
   }
 
   void cacheFrame(ClientCall call, Relation frame, StorageLevel level) {
-    changeCaches(
-        call,
-        replay -> {
-          String name = replay.formatCacheName(frame);
-          replay.getSession().cacheView(name, /* isLazy= */ true);
-          storageLevels.put(name, level);
-        });
+    CacheChange change =
+        changeCaches(
+            call,
+            replay -> {
+              String name = replay.formatCacheName(frame);
+              replay.getSession().cacheView(name, /* isLazy= */ true);
+              storageLevels.put(name, level);
+            });
+    for (CachedViews.Entry cache : change.after.entries()) {
+      if (change.before.findEntry(cache.view()) == null) {
+        new FrameRecorder(this, call).recordCachedPaths(readLog(call), frame, cache.view());
+      }
+    }
   }
 
   /** With {@code cascades}, the caches that read a table or stored view {@code frame} end too. */

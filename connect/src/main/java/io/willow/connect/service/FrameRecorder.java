@@ -12,13 +12,17 @@ import io.willow.connect.plan.SessionRecords;
 import io.willow.connect.plan.Sources;
 import io.willow.spi.TableSpec;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.StatementTokens;
 import io.willow.sql.session.SessionSettings;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.connect.proto.Plan;
 import org.apache.spark.connect.proto.Relation;
@@ -106,7 +110,69 @@ record FrameRecorder(ConnectSession session, ClientCall call) {
   }
 
   static boolean isRefresh(Relation sql) {
-    return PlanIndex.getSql(sql).getQuery().matches("(?is)\\s*(REFRESH|UNCACHE)\\b.*");
+    return StatementTokens.normalizeScript(PlanIndex.getSql(sql).getQuery())
+        .matches("(?is)(REFRESH|UNCACHE)\\b.*");
+  }
+
+  /** Records which readers belong to a cache, of whose plan the session keeps only a digest. */
+  void recordCachedPaths(SessionLog log, Relation cached, String cacheName) {
+    Map<String, String> added = new LinkedHashMap<>();
+    List<Relation> reads =
+        Lists.filter(
+            listRelations(log, SessionQueries.toPlan(cached)),
+            relation -> relation.getRead().hasDataSource());
+    if (reads.isEmpty()) {
+      return;
+    }
+    Sources sources = new Sources(session.replaySettings(log).resolveSettings());
+    for (Relation read : reads) {
+      added.put(
+          Annotation.CACHED_PATHS.formatKey(read) + formatKeySuffix(cacheName),
+          String.join(
+              "\n",
+              Lists.map(
+                  sources.listFiles(read.getRead()), files -> requireNonNull(files.location()))));
+    }
+    addRecords(log, added);
+  }
+
+  private static String formatKeySuffix(String cacheName) {
+    return "/" + Integer.toHexString(cacheName.hashCode());
+  }
+
+  /**
+   * As in Spark, the refresh of a cache also refreshes its readers in all other DataFrames. {@code
+   * changedLocations} is not called unless a cache has a reader with a listing.
+   */
+  void removeCachedListings(SessionQueries queries, Supplier<List<String>> changedLocations) {
+    Map<String, String> records = SessionRecords.ANNOTATIONS.readRecords(queries.log());
+    Set<String> suffixes =
+        Set.copyOf(
+            Lists.map(
+                queries.log().getCachedViews().entries(), cache -> formatKeySuffix(cache.view())));
+    Map<String, String> pathsByListingKey = new HashMap<>();
+    records.forEach(
+        (key, paths) -> {
+          int suffixIndex = key.lastIndexOf('/');
+          if (key.startsWith(Annotation.CACHED_PATHS.name())
+              && suffixes.contains(key.substring(suffixIndex))) {
+            pathsByListingKey.put(
+                Annotation.LISTINGS.name() + key.substring(key.indexOf('/'), suffixIndex), paths);
+          }
+        });
+    pathsByListingKey.keySet().retainAll(records.keySet());
+    if (pathsByListingKey.isEmpty()) {
+      return;
+    }
+    List<String> locations = changedLocations.get();
+    pathsByListingKey
+        .values()
+        .removeIf(
+            paths ->
+                paths.lines().noneMatch(path -> queries.backend().hasOverlap(path, locations)));
+    if (!pathsByListingKey.isEmpty()) {
+      changeRecords(changed -> changed.keySet().removeAll(pathsByListingKey.keySet()));
+    }
   }
 
   private void changeRecords(Consumer<SequencedMap<String, String>> change) {

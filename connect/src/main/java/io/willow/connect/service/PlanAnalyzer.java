@@ -7,7 +7,6 @@ import io.willow.columnar.DataType;
 import io.willow.connect.plan.Annotation;
 import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.ProtoTypes;
-import io.willow.connect.plan.ShadowingViews;
 import io.willow.sql.logical.TypeNames;
 import io.willow.sql.parser.TypeParser;
 import io.willow.sql.session.Session;
@@ -27,10 +26,10 @@ record PlanAnalyzer(ConnectSession session, ConnectBackend backend) {
   /** The release of Spark whose SQL and protocol Willow implements. */
   private static final String SPARK_VERSION = "4.1.2";
 
-  AnalyzePlanResponse analyzePlan(AnalyzePlanRequest sent, BooleanSupplier isConnected) {
-    ClientCall call = ClientCall.create(sent.getClientObservedServerSideSessionId(), isConnected);
+  AnalyzePlanResponse analyzePlan(AnalyzePlanRequest original, BooleanSupplier isConnected) {
+    ClientCall call =
+        ClientCall.create(original.getClientObservedServerSideSessionId(), isConnected);
     SessionQueries queries = SessionQueries.create(session, backend, call, RunIds.generateId());
-    AnalyzePlanRequest original = ShadowingViews.replaceFrames(sent, queries.log());
     Session settings = session.replaySettings(queries.log());
     FrameRecorder recorder = new FrameRecorder(session, call);
     if (original.hasSchema()) {

@@ -1,5 +1,7 @@
 package io.willow.connect.service;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
@@ -14,7 +16,6 @@ import io.willow.connect.plan.PlanIndex;
 import io.willow.connect.plan.ProtoTypes;
 import io.willow.connect.plan.SessionLog;
 import io.willow.connect.plan.SessionReplay;
-import io.willow.connect.plan.ShadowingViews;
 import io.willow.sql.session.CacheOwner;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -64,15 +66,15 @@ final class PlanExecutor {
       ConnectBackend backend,
       Operation operation,
       ClientCall call,
-      Plan original) {
+      Plan request) {
     this.session = session;
     this.operation = operation;
     this.call = call;
+    this.request = request;
     SessionQueries initial = SessionQueries.create(session, backend, call, operation.requestId);
     call.checkConnected();
-    DataSourceOptions.checkOptions(original);
+    DataSourceOptions.checkOptions(request);
     session.revertUnsubmittedWrite(call, initial.log(), operation.requestId);
-    request = ShadowingViews.replaceFrames(original, initial.log());
     settings = session.replaySettings(initial.log());
     recorder = new FrameRecorder(session, call);
     queries = recorder.recordFrames(initial, request, settings.resolveSettings());
@@ -315,6 +317,11 @@ final class PlanExecutor {
       }
       List<Plan> statements =
           hasChangedSession() ? List.of(plan) : pinViewColumns(plan, replay.getSession());
+      for (CachedViews.Entry cache : replay.getSession().getCachedViews().entries()) {
+        if (cache.table().isEmpty()) {
+          recorder.recordCachedPaths(queries.log(), sql, cache.view());
+        }
+      }
       if (addStatements(sql, statements) instanceof String eagerView) {
         queries
             .withLog(session.readLog(call))
@@ -325,7 +332,7 @@ final class PlanExecutor {
     Statement statement = replay.translatePlan(plan);
     if (statement instanceof Statement.Select) {
       queries.describeQuery(sql);
-      return createCommandResult(sql);
+      return createCommandResult(addRandomSeed(sql));
     }
     if (statement instanceof Statement.Explain) {
       // As in Spark, the whole text is one value.
@@ -339,6 +346,17 @@ final class PlanExecutor {
     }
     queries.executeWrite(plan);
     return createEmptyCommandResult();
+  }
+
+  /** The client sends the result back in each plan that contains the query. */
+  private Relation addRandomSeed(Relation query) {
+    // A driver of the previous release would derive other values than one of this release.
+    return queries.backend().storesCaches()
+        ? Annotation.RANDOM_SEED.addValue(
+            query,
+            Long.toString(
+                UUID.nameUUIDFromBytes(call.id().getBytes(UTF_8)).getLeastSignificantBits()))
+        : query;
   }
 
   private ExecutePlanResponse.Builder describeSetting(String text, Session changed) {

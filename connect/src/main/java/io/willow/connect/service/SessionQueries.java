@@ -125,8 +125,15 @@ record SessionQueries(
   }
 
   private void executeWrite(String runId, Plan write) {
-    SessionLog prepared = storeCaches(write).log;
-    caches.followWrite(runId, prepared, write, () -> submitWrite(runId, prepared, write));
+    SessionQueries prepared = storeCaches(write);
+    // This precedes the job, which commits even if this coordinator dies.
+    new FrameRecorder(caches.session(), caches.call())
+        .removeCachedListings(
+            prepared,
+            () ->
+                backend.listWrittenLocations(
+                    prepared.createPayload(write, /* isExplained= */ false)));
+    caches.followWrite(runId, prepared.log, write, () -> submitWrite(runId, prepared.log, write));
   }
 
   /** Stores the stale caches that {@code plan} reads, and returns the session with their rows. */

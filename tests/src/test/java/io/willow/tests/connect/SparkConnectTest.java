@@ -100,6 +100,12 @@ class SparkConnectTest {
     runActionTest("KnownIssueTest.check_cache_after_skipped_write");
   }
 
+  @Test
+  @ExpectedToFail("Each action looks up temporary views again")
+  void dataFrameDoesNotReadTheViewThatItHasBecome() throws IOException {
+    runActionTest("KnownIssueTest.check_dataframe_that_becomes_its_input_view");
+  }
+
   private static void runActionTest(String name) throws IOException {
     client.runProcess(client.createProcess(PySpark.getScript("test_actions.py"), name));
   }

@@ -123,9 +123,28 @@ record ConnectJobs(
 
   @Override
   public boolean hasUnfinishedWriter(String location) {
-    LocationLock read = new LocationLock("", checks.catalogs().resolveLocation(location), false);
+    LocationLock read = createReadLock(location);
     return access.callOnLoop(state.getJobs()::listUnfinishedJobs).stream()
         .anyMatch(job -> read.isWrittenBy(job.spec().locks().locations()));
+  }
+
+  private LocationLock createReadLock(String location) {
+    return new LocationLock("", checks.catalogs().resolveLocation(location), false);
+  }
+
+  @Override
+  public List<String> listWrittenLocations(Payload write) {
+    DecodedPayload decoded = decodePayload(write);
+    return submitter.addLocks(decoded.job(), decoded.files()).locks().locations().stream()
+        .filter(LocationLock::isWrite)
+        .map(LocationLock::location)
+        .toList();
+  }
+
+  @Override
+  public boolean hasOverlap(String location, List<String> others) {
+    LocationLock read = createReadLock(location);
+    return others.stream().anyMatch(other -> read.findOverlap(createReadLock(other)) != null);
   }
 
   @Override

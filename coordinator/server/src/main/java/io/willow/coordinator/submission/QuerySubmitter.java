@@ -89,6 +89,10 @@ public final class QuerySubmitter {
         new JobSpec.Origin("", 0, 0));
   }
 
+  public JobSpec addLocks(JobSpec job, TargetFiles files) {
+    return definitions.addLocks(job, files);
+  }
+
   public CacheScope.NameKind findNameKind(String name) {
     return definitions.findNameKind(name);
   }

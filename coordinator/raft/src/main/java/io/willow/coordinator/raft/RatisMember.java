@@ -35,6 +35,7 @@ import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -101,6 +102,9 @@ final class RatisMember implements AutoCloseable {
   private final Set<String> informedPeerIds = ConcurrentHashMap.newKeySet();
 
   private volatile @Nullable String lastContactId;
+
+  /** The greatest last entry in the latest survey that every voter answered, if there was one. */
+  private volatile @Nullable TermIndex greatestEntryOfAllVoters;
 
   /** Once set, no peer learns anything more of this member's log or vote. */
   private volatile boolean isFenced;
@@ -379,6 +383,12 @@ final class RatisMember implements AutoCloseable {
         && voters.equals(ownVoters)) {
       guard.markDiskCurrent();
     }
+    // The most recent log may be an old one that does not name all of ownVoters.
+    if (Stream.of(ownVoters, voters)
+        .flatMap(set -> set.getAllIds().stream())
+        .allMatch(id -> id.equals(options.nodeId()) || reports.containsKey(id))) {
+      greatestEntryOfAllVoters = latestEntry;
+    }
     return new StatusSurvey(options.nodeId(), getStatus(), voters, reports, failures);
   }
 
@@ -517,7 +527,7 @@ final class RatisMember implements AutoCloseable {
             vote.getCandidateTerm(),
             TermIndex.valueOf(vote.getCandidateLastEntry()),
             vote.getPreVote());
-        byte[] reply = server.requestVote(vote).toByteArray();
+        byte[] reply = requestVote(vote).toByteArray();
         sync.syncLogDirectory();
         yield reply;
       }
@@ -577,6 +587,19 @@ final class RatisMember implements AutoCloseable {
         yield new byte[0];
       }
     };
+  }
+
+  /**
+   * A Ratis candidate that knows of a commit discards a vote whose reply names an empty log, but
+   * counts one whose reply names no log. The reply omits it if no voter has a more recent log than
+   * the candidate, since waiting could then recover no entry.
+   */
+  private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    RequestVoteReplyProto reply = server.requestVote(request);
+    return greatestEntryOfAllVoters instanceof TermIndex greatestEntry
+            && TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(greatestEntry) >= 0
+        ? reply.toBuilder().clearLastEntry().build()
+        : reply;
   }
 
   /** Until the log is loaded, the voters are unknown and the guard refuses the request. */

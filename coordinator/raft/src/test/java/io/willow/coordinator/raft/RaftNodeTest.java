@@ -56,6 +56,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs real Ratis servers on real disks, connected by direct calls. */
 @Timeout(300)
@@ -356,27 +357,7 @@ class RaftNodeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void erasedFirstMemberDoesNotElectItselfWithAPartOfTheLog(boolean restarts) throws Exception {
-    encodingPermit = new CompletableFuture<>(); // Without a snapshot, the whole log is copied.
-    listedIds = List.of("a");
-    startMember("a", "a");
-    // No request has room for both large entries, so the first ends before the voters change.
-    commitValue("first", 4 << 20);
-    commitValue("second", 4 << 20);
-    joinMember("b", "a", "b");
-    joinMember("c", "a", "b", "c");
-    listedIds = MEMBER_IDS;
-    stopMember("a");
-    commitValue("third", 0);
-    AtomicBoolean hasSentFirstEntry = new AtomicBoolean();
-    isDropped =
-        (peerId, request) ->
-            peerId.equals("a")
-                && request.kind() == RaftRequest.Kind.APPEND_ENTRIES
-                && (hasFirstEntry(request)
-                    ? hasSentFirstEntry.getAndSet(true)
-                    : hasSentFirstEntry.get());
-    startMember("a", "empty");
-    waitUntil(() -> getStatus(members.get("a").node()).lastEntry().getTerm() > 0);
+    startErasedFirstMemberWithPartialLog();
     if (restarts) {
       stopMember("a");
       for (Path file : findFiles("empty", "raft-meta\\.conf")) {
@@ -399,6 +380,80 @@ class RaftNodeTest {
           members.get(leaderId).node().transferLeadership("a");
           return leaderId.equals("a");
         });
+  }
+
+  @Test
+  @ExpectedToFail("Ratis refuses a candidate that the configuration of a partial log does not name")
+  void memberWithAPartOfTheLogVotesForItsIntactPeer() throws Exception {
+    startErasedFirstMemberWithPartialLog();
+    stopMember("c");
+    RaftNode intactNode = members.get("b").node();
+    waitUntil(() -> !getStatus(intactNode).isLeader());
+
+    isDropped = (_, _) -> false;
+    waitUntil(() -> getStatus(intactNode).isLeader(), Duration.ofSeconds(5));
+  }
+
+  /** Leaves {@link #isDropped} set, so that the log of "a" ends before "b" and "c" are added. */
+  private void startErasedFirstMemberWithPartialLog() throws Exception {
+    encodingPermit = new CompletableFuture<>(); // Without a snapshot, the whole log is copied.
+    listedIds = List.of("a");
+    startMember("a", "a");
+    // No request has room for both large entries, so the first ends before the voters change.
+    commitValue("first", 4 << 20);
+    commitValue("second", 4 << 20);
+    joinMember("b", "a", "b");
+    joinMember("c", "a", "b", "c");
+    listedIds = MEMBER_IDS;
+    stopMember("a");
+    commitValue("third", 0);
+    AtomicBoolean hasSentFirstEntry = new AtomicBoolean();
+    isDropped =
+        (peerId, request) ->
+            peerId.equals("a")
+                && request.kind() == RaftRequest.Kind.APPEND_ENTRIES
+                && (hasFirstEntry(request)
+                    ? hasSentFirstEntry.getAndSet(true)
+                    : hasSentFirstEntry.get());
+    startMember("a", "empty");
+    waitUntil(() -> getStatus(members.get("a").node()).lastEntry().getTerm() > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void twoMembersElectALeaderAfterOneIsErased(String erasedId) throws Exception {
+    listedIds = List.of("a");
+    startMember("a", "a");
+    commitValue("first", 0);
+    joinMember("b", "a", "b");
+    listedIds = List.of("a", "b");
+    commitValue("second", 0);
+    stopMember(erasedId);
+    RaftNode intactNode = members.values().iterator().next().node();
+    waitUntil(() -> !getStatus(intactNode).isLeader());
+
+    startMember(erasedId, "empty");
+    commitValue("third", 0);
+
+    assertThat(members.values())
+        .allMatch(member -> member.state().values.equals(Set.of("first", "second", "third")));
+  }
+
+  @Test
+  void forcedMajorityWithEmptyDisksElectsTheRemainingLog() throws Exception {
+    startAllMembers();
+    commitValue("first", 0);
+    stopMember("a");
+    stopMember("b");
+    waitUntil(() -> !getStatus(members.get("c").node()).isLeader());
+
+    restartMode = RaftNode.StartMode.FORCE_REJOIN;
+    startMember("a", "empty-a");
+    startMember("b", "empty-b");
+    commitValue("second", 0);
+
+    assertThat(members.values())
+        .allMatch(member -> member.state().values.equals(Set.of("first", "second")));
   }
 
   private static boolean hasFirstEntry(RaftRequest request) {
@@ -1519,7 +1574,11 @@ class RaftNodeTest {
   }
 
   private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    Instant deadline = Instant.now().plusSeconds(60);
+    waitUntil(condition, Duration.ofSeconds(60));
+  }
+
+  private static void waitUntil(Callable<Boolean> condition, Duration timeout) throws Exception {
+    Instant deadline = Instant.now().plus(timeout);
     while (!condition.call()) {
       assertThat(Instant.now()).as("the time of the last poll").isBefore(deadline);
       Thread.sleep(20);

@@ -127,7 +127,7 @@ final class RatisMember implements AutoCloseable {
   private final AtomicLong nextCallId = new AtomicLong();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final VoterChanger voterChanger =
-      new VoterChanger(this::executeUnlessClosed, this::acceptsEntries);
+      new VoterChanger(this::executeUnlessClosed, this::acceptsEntries, this::hasVoters);
   private volatile RaftServer.@Nullable Division division;
   private volatile long rejoinedAtNanos = System.nanoTime();
   private volatile @Nullable String rejoinWaitReason = "Loading its log";
@@ -419,6 +419,14 @@ final class RatisMember implements AutoCloseable {
   private boolean acceptsEntries(String peerId) {
     try {
       return requestStatus(peerId).status().hasRejoined();
+    } catch (IOException notRunning) {
+      return false;
+    }
+  }
+
+  private boolean hasVoters(String peerId, Voters expected) {
+    try {
+      return requestStatus(peerId).voters().equals(expected);
     } catch (IOException notRunning) {
       return false;
     }

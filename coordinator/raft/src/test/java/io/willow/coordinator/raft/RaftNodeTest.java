@@ -456,6 +456,39 @@ class RaftNodeTest {
         .allMatch(member -> member.state().values.equals(Set.of("first", "second")));
   }
 
+  @Test
+  void addedMemberVotesOnceTheChangeIsReportedAsComplete() throws Exception {
+    listedIds = List.of("a");
+    startMember("a", "a");
+    commitValue("first", 0);
+    joinMember("b", "a", "b");
+    // For a second after the change starts, only a and b receive its entries.
+    AtomicReference<Instant> dropDeadline = new AtomicReference<>();
+    isDropped =
+        (peerId, request) -> {
+          if (!peerId.equals("c") || request.kind() != RaftRequest.Kind.APPEND_ENTRIES) {
+            return false;
+          }
+          if (hasConfigurationOfThreeVoters(request)) {
+            dropDeadline.compareAndSet(null, Instant.now().plusSeconds(1));
+          }
+          return dropDeadline.get() instanceof Instant deadline && Instant.now().isBefore(deadline);
+        };
+    joinMember("c", "a", "b", "c");
+
+    stopMember("a");
+    commitValue("second", 0);
+
+    assertThat(members.get("c").state().values).containsOnly("first", "second");
+  }
+
+  private static boolean hasConfigurationOfThreeVoters(RaftRequest request) {
+    return assertDoesNotThrow(() -> AppendEntriesRequestProto.parseFrom(request.payload()))
+        .getEntriesList()
+        .stream()
+        .anyMatch(entry -> entry.getConfigurationEntry().getPeersCount() == 3);
+  }
+
   private static boolean hasFirstEntry(RaftRequest request) {
     return assertDoesNotThrow(() -> AppendEntriesRequestProto.parseFrom(request.payload()))
         .getEntriesList()

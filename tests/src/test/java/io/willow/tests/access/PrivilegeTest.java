@@ -308,6 +308,9 @@ class PrivilegeTest {
         "USING parquet OPTIONS (recursiveFileLookup 'true', pathGlobFilter '*.parquet')";
     ann.queryRows(
         "CREATE TABLE %s (n INT) %s LOCATION '%s/outer'".formatted(above, options, directory));
+    // Only a file of this name is a marker.
+    Files.createDirectories(directory.resolve("outer/plain/willow-backups"));
+    assertThat(ann.queryRows("TABLE " + above)).isEmpty();
     Path backups = directory.resolve("outer/backups");
     cluster.runCommand("cluster", "backup", backups);
     assertThatThrownBy(() -> ann.queryRows("TABLE " + above))

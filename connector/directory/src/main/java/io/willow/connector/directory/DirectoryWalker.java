@@ -158,6 +158,7 @@ final class DirectoryWalker {
 
   private boolean isVisible(Node parent, FileEntry entry) {
     if (entry.getName().equals(BackupLocations.MARKER)
+        && !entry.isDirectory()
         && parent.segments.size() + parent.plainDepth > 0) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,

@@ -26,8 +26,9 @@ Found by a model that did not write the code (metastore-2, 4, 5, 6, 19, 22; N2, 
 ## Cost
 
 - Each request adds an entry to the log, and a commit that adds partitions sends two more lookups.
+- An overwrite that drops partitions makes queries wait too. A tester had seen its new rows beside those of a relocated partition.
 - An alteration waits for up to a second after the table's former one.
-- An insert into both existing and new partitions waits for the running jobs that use the table, as an overwrite does.
+- An insert into both existing and new partitions waits up to 5 s for the running jobs that use the table. At first it waited for their end, and a tester deadlocked it with an open result of its own client. A reader that plans for longer can still see a part. So can a query after its wait of 30 s, which had no limit until one rejected partition stopped all queries of its table.
 - On metastore 3, a lost alteration fails its job and blocks the table. It used to be repeated.
 
 ## Open

@@ -73,6 +73,12 @@ public interface CommitLog {
   }
 
   /**
+   * Like {@link #excludeReaders}, for a commit that removes no file. A reader then needs only to
+   * finish its planning, so this waits for it a few seconds at most.
+   */
+  default void delayQueries() {}
+
+  /**
    * Returns those of {@code jobIds}, as in {@link JobContext#id}, that are known to need no
    * recovery.
    */

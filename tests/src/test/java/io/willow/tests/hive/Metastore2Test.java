@@ -176,6 +176,17 @@ class Metastore2Test extends MetastoreReleaseFixture {
   }
 
   @Test
+  void ownTableIsReadDuringAnOutage() throws IOException {
+    cluster.attachTable("own", Files.writeString(directory.resolve("own.csv"), "a,b\n1,2\n"));
+    proxy.setInterceptor(request -> MetastoreProxy.createError(request, "Connection refused"));
+    try {
+      assertThat(queryRows("SELECT a FROM own")).containsExactly("1");
+    } finally {
+      proxy.setInterceptor(proxy::forwardRequest);
+    }
+  }
+
+  @Test
   void delayedRemovalOfStatisticsRestoresNoLocation() {
     execute("CREATE TABLE analyzed" + PARTITIONED, "INSERT INTO analyzed VALUES (1, 1)");
     callMetastore(

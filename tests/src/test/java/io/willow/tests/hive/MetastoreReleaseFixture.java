@@ -1,4 +1,5 @@
 package io.willow.tests.hive;
+import io.willow.api.QueryRequest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -138,17 +139,13 @@ abstract class MetastoreReleaseFixture extends MetastoreFixture {
   }
 
   @Test
-  void keepsTheFilesAtALocationWhateverThePropertiesSay() throws IOException {
+  void keepsTheFilesAtALocationDespiteCopiedProperties() throws IOException {
     writeFile("archive/data", "1\n");
     String location = " LOCATION '" + directory + "/archive'";
     execute(
         "CREATE TABLE model (a INT) USING csv",
         "CREATE TABLE liked LIKE model" + location,
         "DROP TABLE liked",
-        "CREATE TABLE purged (a INT) USING csv"
-            + location
-            + " TBLPROPERTIES ('external.table.purge'='true')",
-        "DROP TABLE purged",
         "CREATE TABLE copied (a INT) USING csv" + location);
     // As an earlier release of Willow has copied them from a managed table.
     alterEntry(
@@ -159,6 +156,27 @@ abstract class MetastoreReleaseFixture extends MetastoreFixture {
         });
     execute("DROP TABLE copied");
     assertThat(directory.resolve("archive/data")).exists();
+  }
+
+  @Test
+  void purgesAnExternalTableOnlyIfTheMetastoreDoes() throws IOException {
+    writeFile("purged/data", "1\n");
+    execute(
+        "CREATE TABLE purged (a INT) USING csv LOCATION '%s/purged' TBLPROPERTIES ('external.table.purge'='true')"
+            .formatted(directory),
+        "DROP TABLE purged");
+    assertThat(Files.exists(directory.resolve("purged/data"))).isEqualTo(getRelease() < 4);
+  }
+
+  @Test
+  void appendToSeveralPartitionsDoesNotWaitForTheEndOfAReader() throws IOException {
+    execute("CREATE TABLE streamed" + PARTITIONED, "INSERT INTO streamed VALUES (1, 1)");
+    String sql = "SELECT a, sha2(string(id), 512) FROM streamed, range(500000)";
+    try (var _ = cluster.getClient().executeQuery(new QueryRequest("open", sql, Map.of()))) {
+      execute("INSERT INTO streamed VALUES (2, 1), (3, 2)");
+      assertThat(cluster.getClient().listJobs(10)).anyMatch(job -> job.state() == JobState.RUNNING);
+    }
+    assertThat(queryRows("SELECT a FROM streamed")).containsExactly("1", "2", "3");
   }
 
   @Test
@@ -322,11 +340,29 @@ abstract class MetastoreReleaseFixture extends MetastoreFixture {
   @Test
   void queryWaitsForBothStepsOfACommit() {
     execute("CREATE TABLE stepped" + PARTITIONED, "INSERT INTO stepped VALUES (1, 1)");
+    CompletableFuture<List<String>> rows = queryBeforeNext("add_partitions", "stepped");
+    execute("INSERT INTO stepped VALUES (2, 1), (3, 2)");
+    assertThat(rows.join()).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void queryWaitsUntilAnOverwriteHasDroppedARelocatedPartition() {
+    execute(
+        "CREATE TABLE replaced" + PARTITIONED,
+        "ALTER TABLE replaced ADD PARTITION (p = 2) LOCATION '" + directory + "/relocated_part'",
+        "INSERT INTO replaced PARTITION (p = 2) VALUES (2)",
+        "INSERT INTO replaced PARTITION (p = 1) VALUES (1)");
+    CompletableFuture<List<String>> rows = queryBeforeNext("drop_partitions", "replaced");
+    execute("SET spark.sql.sources.partitionOverwriteMode=static; INSERT OVERWRITE replaced VALUES (3, 1)");
+    assertThat(rows.join()).containsExactly("3");
+  }
+
+  private CompletableFuture<List<String>> queryBeforeNext(String requestName, String table) {
     CompletableFuture<List<String>> rows = new CompletableFuture<>();
     interceptNext(
-        "add_partitions",
+        requestName,
         request -> {
-          var _ = rows.completeAsync(() -> queryRows("SELECT a FROM stepped"));
+          var _ = rows.completeAsync(() -> queryRows("SELECT a FROM " + table));
           TestCluster.waitUntil(
               "the query has ended or waits",
               () ->
@@ -334,8 +370,7 @@ abstract class MetastoreReleaseFixture extends MetastoreFixture {
                       || cluster.runCommand("job", "list").contains("replacing its input files"));
           return proxy.forwardRequest(request);
         });
-    execute("INSERT INTO stepped VALUES (2, 1), (3, 2)");
-    assertThat(rows.join()).containsExactly("1", "2", "3");
+    return rows;
   }
 
   /** Another program changes the entry in the second of its former change, if it can. */

@@ -231,7 +231,7 @@ record EntryChanges(Metastore metastore, JobContext job) {
   }
 
   private boolean deletesFiles(Table table) {
-    return FileOwnership.ownsFiles(metastore, table);
+    return FileOwnership.mayDropFiles(metastore, table, () -> metastore.getDefaultLocation(TableKey.fromTable(table)));
   }
 
   private void dropTable(TableKey key, String identity, MetastoreUpdates updates) {

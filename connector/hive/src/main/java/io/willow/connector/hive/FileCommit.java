@@ -41,6 +41,9 @@ record FileCommit(
   /** Present while a request to drop partitions may be in transit. */
   private static final String DROP_SENT = "metastore.drop-sent";
 
+  /** A metastore that keeps rejecting a partition must not stop the queries of its table. */
+  private static final long MAX_QUERY_WAIT_MILLIS = 30_000;
+
   private static final Gson GSON = new Gson();
 
   /**
@@ -89,9 +92,11 @@ record FileCommit(
   /** Returns whether a query between the files' commit and the last request would see a part. */
   private static boolean hasVisibleSteps(Plan plan, List<WrittenFile> files) {
     int addedCount = plan.partitions.added().size();
+    if (!plan.partitions.dropped().isEmpty()) {
+      return true;
+    }
     return addedCount > 0
         && (plan.createdTable != null
-            || !plan.partitions.dropped().isEmpty()
             || addedCount > Metastore.BATCH_SIZE
             || addedCount < files.stream().map(WrittenFile::partitionValues).distinct().count());
   }
@@ -235,25 +240,38 @@ record FileCommit(
     @Override
     public void beginAttempt(String connector, Map<String, String> directoryIntent) {
       intent.putAll(directoryIntent);
-      // The queries that an earlier attempt has delayed must run before this one waits for them.
-      intent.remove(EXCLUSION_MILLIS);
-      saveIntent();
+      admitQueries();
       if (excludesQueries) {
-        delegate.excludeReaders();
-        if (delegate.isCancelled()) {
-          String message = "The job was cancelled before its commit";
-          throw new UncheckedIOException(message, new InterruptedIOException(message));
-        }
-        intent.put(EXCLUSION_MILLIS, Long.toString(Long.MAX_VALUE));
-        saveIntent();
+        delegate.delayQueries();
+        extendExclusion();
       }
     }
 
     @Override
     public void excludeReaders() {
-      if (!excludesQueries) {
-        delegate.excludeReaders();
+      if (excludesQueries) {
+        admitQueries();
       }
+      delegate.excludeReaders();
+      if (excludesQueries) {
+        extendExclusion();
+      }
+    }
+
+    /** The queries that this job has delayed must run before it waits for them. */
+    private void admitQueries() {
+      intent.remove(EXCLUSION_MILLIS);
+      saveIntent();
+    }
+
+    /** Makes new queries wait until the metastore has the partitions too. */
+    private void extendExclusion() {
+      if (delegate.isCancelled()) {
+        String message = "The job was cancelled before its commit";
+        throw new UncheckedIOException(message, new InterruptedIOException(message));
+      }
+      intent.put(EXCLUSION_MILLIS, Long.toString(MAX_QUERY_WAIT_MILLIS));
+      saveIntent();
     }
 
     private void saveIntent() {

@@ -19,7 +19,7 @@ final class FileOwnership {
 
   /**
    * A translated table elsewhere than at its {@code defaultLocation} may have copied its parameters
-   * from another one. {@link #PURGE} alone is ignored, as by metastores 2.3 and 3.
+   * from another one.
    */
   static boolean ownsFiles(Metastore metastore, Table table, Supplier<String> defaultLocation) {
     return !IcebergEntry.isIceberg(table)
@@ -27,6 +27,12 @@ final class FileOwnership {
             || (isTranslated(table)
                 && isSet(table, PURGE)
                 && isAtLocation(metastore, table, defaultLocation.get())));
+  }
+
+  /** Metastore 4 also deletes the files of a dropped table that asks for it; earlier ones do not. */
+  static boolean mayDropFiles(Metastore metastore, Table table, Supplier<String> defaultLocation) {
+    return ownsFiles(metastore, table, defaultLocation)
+        || (isSet(table, PURGE) && !isTranslated(table) && !IcebergEntry.isIceberg(table));
   }
 
   /**
@@ -43,6 +49,10 @@ final class FileOwnership {
 
   /** Keeps metastore 4 from moving the files when it applies the entry {@code renamed}. */
   static void preventMove(Table renamed) {
+    if (isTranslated(renamed)) {
+      // Alone, this would look like the user's request to delete the files with the table.
+      renamed.getParameters().remove(PURGE);
+    }
     renamed.getParameters().remove(TRANSLATED);
   }
 

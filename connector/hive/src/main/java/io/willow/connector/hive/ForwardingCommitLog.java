@@ -30,6 +30,11 @@ abstract class ForwardingCommitLog implements CommitLog {
   }
 
   @Override
+  public void delayQueries() {
+    delegate.delayQueries();
+  }
+
+  @Override
   public void excludeReaders() {
     delegate.excludeReaders();
   }

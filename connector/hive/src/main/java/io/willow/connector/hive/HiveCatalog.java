@@ -233,7 +233,7 @@ record HiveCatalog(
         return new ExternalEntry(
             null,
             List.of(location),
-            FileOwnership.ownsFiles(metastore, table, () -> defaultLocation)
+            FileOwnership.mayDropFiles(metastore, table, () -> defaultLocation)
                 ? location
                 : defaultLocation,
             warehouseLocation,

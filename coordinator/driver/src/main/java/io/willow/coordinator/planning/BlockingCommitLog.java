@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Lets a connector's thread wait for the event loop. */
 record BlockingCommitLog(DriverLog log, Function<String, Set<String>> directoryFinder)
     implements CommitLog {
+  private static final long MAX_PLANNING_WAIT_MILLIS = 5_000;
   private static final long MIN_EXCLUSION_MILLIS = 2000;
 
   @Override
@@ -57,6 +58,11 @@ record BlockingCommitLog(DriverLog log, Function<String, Set<String>> directoryF
         return;
       }
     }
+  }
+
+  @Override
+  public void delayQueries() {
+    var _ = ThreadEventLoop.joinUnwrapped(log.beginExclusion(MAX_PLANNING_WAIT_MILLIS));
   }
 
   @Override

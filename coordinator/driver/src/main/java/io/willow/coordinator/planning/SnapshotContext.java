@@ -423,17 +423,26 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     if (version == null || version.definition() instanceof TableDefinition.View) {
       return null;
     }
-    if (catalogs.findCatalog(name) instanceof ExternalCatalog catalog
-        && catalog.getName().equals(ExternalCatalog.DEFAULT_NAME)
-        && catalog.hasUnloadedEntry(name)) {
+    if (isInDefaultCatalog(name)) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY,
           "Table %s is both in Willow's own catalog and in %s, where other engines find it. DROP TABLE removes Willow's own"
-              .formatted(name, catalog.getName()));
+              .formatted(name, ExternalCatalog.DEFAULT_NAME));
     }
     return version.definition().findRecord() instanceof TableRecord record
         ? catalogs.getConnector(record.connector()).loadTable(name, record, job, directories)
         : new ManagedTable(version, request.tables(), catalogs.getSplitPlanner());
+  }
+
+  /** An outage of that catalog must not stop the jobs on Willow's own tables. */
+  private boolean isInDefaultCatalog(String name) {
+    try {
+      return catalogs.findCatalog(name) instanceof ExternalCatalog catalog
+          && catalog.getName().equals(ExternalCatalog.DEFAULT_NAME)
+          && catalog.hasUnloadedEntry(name);
+    } catch (UncheckedIOException _) {
+      return false;
+    }
   }
 
   /** Returns the external catalog of {@code name}, unless Willow's own catalog has that name. */

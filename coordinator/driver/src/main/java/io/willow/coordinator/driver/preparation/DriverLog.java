@@ -225,6 +225,16 @@ public final class DriverLog {
    * readers. If they outlast {@code timeoutMillis}, admits queries again and returns false.
    */
   public CompletableFuture<Boolean> tryExcludeReaders(long timeoutMillis) {
+    return beginExclusion(timeoutMillis)
+        .thenCompose(
+            isExclusive ->
+                isExclusive
+                    ? CompletableFuture.completedFuture(true)
+                    : setExclusion(Map.of()).thenApply(_ -> false));
+  }
+
+  /** As above, but new queries keep waiting after the timeout. */
+  public CompletableFuture<Boolean> beginExclusion(long timeoutMillis) {
     CompletableFuture<Boolean> isExclusive = new CompletableFuture<>();
     String millis = Long.toString(timeoutMillis + EXCLUSIVE_COMMIT_MILLIS);
     return setExclusion(Map.of(EXCLUSION_MILLIS, millis))
@@ -249,9 +259,7 @@ public final class DriverLog {
               loop.schedule(timeoutMillis, () -> isExclusive.complete(false));
               return isExclusive;
             },
-            loop)
-        .thenCompose(
-            succeeded -> succeeded ? isExclusive : setExclusion(Map.of()).thenApply(_ -> false));
+            loop);
   }
 
   /**

@@ -128,6 +128,7 @@ One entry per decision: the problem, each option with its numbers, and what fail
 - [The Parquet writer](parquet-writer.md)
 - [Block store and transport](block-store.md)
 - [Evolving stored records](stored-formats.md)
+- [Feature level 9](feature-level-9.md)
 - [HDFS and the registry of file systems](hdfs.md)
 - [Commits and names in a Hive Metastore](hive-metastore.md)
 - [ORC and Avro within the pool](orc-and-avro.md)

@@ -1,7 +1,7 @@
 # Outcomes of the recorded bugs and gaps
 
 At 1bff178b, a model that did not write the code collected every bug, doubt and untested claim in this journal and the manual (K), and every
-exception to a promise (GAP). The [README](../docs/known-issues.md) has the open bugs, with ways to avoid them.
+exception to a promise (GAP). The [README](../README.md#known-issues) has the open bugs, with ways to avoid them.
 
 ## Lost data and wrong answers
 

@@ -8,6 +8,7 @@ import io.willow.sql.script.CacheScope;
 import io.willow.sql.session.CacheOwner;
 import io.willow.sql.session.CachedViews;
 import java.lang.reflect.Proxy;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -57,7 +58,12 @@ class ConnectSessionTest {
   }
 
   private Map<String, String> readSettings() {
-    return current.replaySettings(current.readLog(createCall())).resolveSettings().values();
+    Map<String, String> values =
+        new HashMap<>(
+            current.replaySettings(current.readLog(createCall())).resolveSettings().values());
+    // Each session has this setting from its start.
+    values.remove("willow.function.sessionId");
+    return values;
   }
 
   /** Runs {@code action} between a call's read and its save. The call then loses its client. */

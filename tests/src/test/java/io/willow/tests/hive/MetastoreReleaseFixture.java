@@ -1,5 +1,4 @@
 package io.willow.tests.hive;
-import io.willow.api.QueryRequest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.trino.hive.thrift.metastore.Partition;
 import io.trino.hive.thrift.metastore.Table;
 import io.willow.api.JobState;
 import io.willow.api.JobStatus;
+import io.willow.api.QueryRequest;
 import io.willow.tests.TestCluster;
 import io.willow.tests.hive.MetastoreProxy.Message;
 import java.io.IOException;
@@ -353,7 +353,8 @@ abstract class MetastoreReleaseFixture extends MetastoreFixture {
         "INSERT INTO replaced PARTITION (p = 2) VALUES (2)",
         "INSERT INTO replaced PARTITION (p = 1) VALUES (1)");
     CompletableFuture<List<String>> rows = queryBeforeNext("drop_partitions", "replaced");
-    execute("SET spark.sql.sources.partitionOverwriteMode=static; INSERT OVERWRITE replaced VALUES (3, 1)");
+    execute(
+        "SET spark.sql.sources.partitionOverwriteMode=static; INSERT OVERWRITE replaced VALUES (3, 1)");
     assertThat(rows.join()).containsExactly("3");
   }
 

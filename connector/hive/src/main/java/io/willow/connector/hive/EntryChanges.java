@@ -231,7 +231,8 @@ record EntryChanges(Metastore metastore, JobContext job) {
   }
 
   private boolean deletesFiles(Table table) {
-    return FileOwnership.mayDropFiles(metastore, table, () -> metastore.getDefaultLocation(TableKey.fromTable(table)));
+    return FileOwnership.mayDropFiles(
+        metastore, table, () -> metastore.getDefaultLocation(TableKey.fromTable(table)));
   }
 
   private void dropTable(TableKey key, String identity, MetastoreUpdates updates) {

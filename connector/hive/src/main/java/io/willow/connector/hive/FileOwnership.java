@@ -29,7 +29,9 @@ final class FileOwnership {
                 && isAtLocation(metastore, table, defaultLocation.get())));
   }
 
-  /** Metastore 4 also deletes the files of a dropped table that asks for it; earlier ones do not. */
+  /**
+   * Metastore 4 also deletes the files of a dropped table that asks for it; earlier ones do not.
+   */
   static boolean mayDropFiles(Metastore metastore, Table table, Supplier<String> defaultLocation) {
     return ownsFiles(metastore, table, defaultLocation)
         || (isSet(table, PURGE) && !isTranslated(table) && !IcebergEntry.isIceberg(table));

@@ -5,7 +5,6 @@ Found by a model that did not write the code (metastore-7, 12 to 14, 18, 20, 21)
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | Each engine read the other's arrays as `[null]` | Hive 2 reads only `colelction.delim` | Both spellings are stored, and Hive 2's prevails | `storesBothSpellingsOfTheCollectionDelimiter` |
-| Timestamps in text shifted by the host's offset | Hive's serializer uses the JVM's zone | The cluster's zone, or `serialization.timezone` | `textTimestampsDoNotDependOnTheSessionsZone` |
 | Partitions ignored later `SERDEPROPERTIES` | The table's were omitted, and its parameters prevailed | Spark's order. A write that a new partition would misread is refused | `partitionInheritsOnlyThePropertiesThatItLacks` |
 | `SELECT *` lacked new Avro fields | The stored columns were trusted | They follow the schema | `followsTheColumnsOfALaterAvroSchema` |
 | Spark's filter on a view's CHAR column matched nothing | The type was not stored | It is | `viewKeepsTheCharTypeOfAColumn` |
@@ -15,4 +14,6 @@ Found by a model that did not write the code (metastore-7, 12 to 14, 18, 20, 21)
 | Hive's Parquet reader failed at a timestamp | Hive 2 reads only INT96 | A Hive table gets INT96. The writer's name starts with `parquet-mr`, or Hive would take the values for local times | `HiveMetastoreTest.hivesParquetReaderReadsTimestamps` |
 | Irregular dates and numbers, `_batch=1`, `separatorchar`, a pattern as a location | Spark's rules instead of Hive's | Hive's rules; the pattern is refused | `OrcAvroTableTest.parsesDelimitedTextAsHiveDoes` |
 
-- **Cost:** Text timestamps that Willow has written to a metastore's table under another zone than the hosts' now shift, as they always did for Spark. Existing tables of Willow's own catalog keep the session's zone for that reason. INT96 has no statistics, so a filter on such a column skips no row groups, as in Spark's files.
+- **Open (metastore-12):** Timestamps in text differ between the engines by the offset of Spark's JVM, whose zone Hive's serializer uses; Willow uses the session's unless the table has `serialization.timezone`. `textTimestampsDoNotDependOnTheSessionsZone` is expected to fail.
+- **Tried and undone:** The hosts' zone as the default. A text file does not state its zone, so values that Willow had stored shifted at the upgrade, and in a mixed cluster an old worker parsed in the session's zone what the new coordinator had formatted in the hosts' (v-formats-1, 2). `OrcAvroTableTest.delimitedTextHasTheSessionsZoneUnlessItsTableNamesOne` guards the default.
+- **Cost:** INT96 has no statistics, so a filter on such a column skips no row groups, as in Spark's files.

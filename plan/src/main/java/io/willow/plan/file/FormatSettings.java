@@ -30,7 +30,8 @@ public final class FormatSettings {
       Pattern.compile(
           """
           spark\\.sql\\.orc\\.(compression\\.codec | impl | enable\\w*vectorizedreader | enabled
-            | char\\.enabled | columnar(reader|writer)batchsize | (filter|aggregate)pushdown)
+            | char\\.enabled | columnar(reader|writer)batchsize | (filter|aggregate)pushdown
+            | copybatchtospark | (splits|cache)\\..*)
           | spark\\.sql\\.avro\\.(compression\\.codec | (deflate|xz|zstandard)\\..*
             | filterpushdown\\.enabled | datetimerebasemodeinwrite)
           | spark\\.sql\\.hive\\.convert(ctas | inserting(un)?partitionedtable
@@ -40,6 +41,8 @@ public final class FormatSettings {
             | default\\.bloom\\.fpp | use\\.zerocopy | skip\\.corrupt\\.data | kryo\\.sarg\\.buffer
             | overwrite\\.output\\.file | schema\\.evolution\\.case\\.sensitive | sarg\\.to\\.filter
             | filter\\.(use\\.selected|plugin\\.allowlist) | column\\.encoding\\.direct | key\\.provider)
+          | orc\\.(splits?|cache)\\..*
+          | parquet\\.(compression(\\..*)? | (block|page|dictionary\\.page)\\.size | enable\\.dictionary)
           | avro\\.(output\\.codec | schema\\.(name|namespace|doc)
             | mapred\\.(sync\\.interval|(deflate|xz|zstd)\\..*))
           """,
@@ -75,6 +78,15 @@ public final class FormatSettings {
     return RESTRICTED.get(name.toLowerCase(Locale.ROOT));
   }
 
+  public static boolean isWithoutEffect(String name) {
+    return WITHOUT_EFFECT.matcher(name.toLowerCase(Locale.ROOT)).matches();
+  }
+
+  /** Returns whether {@code name} is in Spark's own namespaces, but not one of its settings. */
+  public static boolean isIgnoredBySpark(String name) {
+    return name.startsWith("spark.sql.") && getSettingValues(name).equals(UNSET);
+  }
+
   /** Returns the pattern of the supported values of a session's setting. */
   public static String getSettingValues(String name) {
     String key = name.toLowerCase(Locale.ROOT);
@@ -87,7 +99,7 @@ public final class FormatSettings {
     }
     return !NAMESPACE.matcher(key).matches()
             || APPLIED.matcher(key).matches()
-            || WITHOUT_EFFECT.matcher(key).matches()
+            || isWithoutEffect(key)
         ? ANY
         : UNSET;
   }

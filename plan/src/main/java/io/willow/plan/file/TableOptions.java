@@ -18,7 +18,8 @@ public final class TableOptions {
   public static final String MARKS_UNKNOWN_TYPES = "willow.marks-unknown-types";
 
   /**
-   * The zone of the timestamps in Hive's delimited text. Hive's serializer uses that of its JVM.
+   * The zone of the timestamps in Hive's delimited text. The default is the session's, in which
+   * existing files were written, although Hive's serializer uses that of its JVM.
    */
   public static final String HIVE_TEXT_ZONE = "serialization.timezone";
 

@@ -37,9 +37,10 @@ public final class TextFields {
     Dialect dialect = Dialect.getCurrent();
     return dialect
         .withTimeZone(
-            options.getOrDefault(
-                format.equals("textfile") ? TableOptions.HIVE_TEXT_ZONE : "timeZone",
-                dialect.timeZone()))
+            format.equals("textfile")
+                    && options.get(TableOptions.HIVE_TEXT_ZONE) instanceof String zone
+                ? zone
+                : options.getOrDefault("timeZone", dialect.timeZone()))
         .runInScope(
             () ->
                 switch (format) {

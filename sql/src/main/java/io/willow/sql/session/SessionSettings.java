@@ -145,9 +145,19 @@ public record SessionSettings(
     }
   }
 
+  /**
+   * A run's parameters include the cluster's defaults. One that Spark ignores affects no statement,
+   * and refusing it would stop an upgraded cluster.
+   */
+  static void checkParameter(String name, String value) {
+    if (!FormatSettings.isIgnoredBySpark(name)) {
+      checkSetting(name, value);
+    }
+  }
+
   /** Statements are first parsed without the cluster's defaults, so those cannot change syntax. */
   public static void checkClusterDefault(String name, String value) {
-    checkSetting(name, value);
+    checkParameter(name, value);
     if (Set.of(QUOTED_IDENTIFIERS, RAW_STRINGS).contains(name)) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED, name + " can be set only for a run or a script");

@@ -52,7 +52,7 @@ public final class Variables {
 
   /** Throws if one of a run's parameters or variables is a setting with an unsupported value. */
   public static void checkSettings(Map<String, String> parameters) {
-    new Variables(parameters).resolveSettings().forEach(SessionSettings::checkSetting);
+    new Variables(parameters).resolveSettings().forEach(SessionSettings::checkParameter);
   }
 
   private static String normalizeName(String name) {

@@ -50,6 +50,10 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
           TableRecord.LOCATION, "provider", TABLE_COMMENT, SessionSettings.OVERWRITE_MODE_PROPERTY);
 
   PlannedStatement planTable(Statement.CreateTable create) {
+    return planTable(create, create.spec().isHiveTable());
+  }
+
+  private PlannedStatement planTable(Statement.CreateTable create, boolean mayBeHiveTable) {
     JobPlanner planner = new JobPlanner(context);
     TableSpec declared = context.resolveSpec(create.target(), create.spec());
     BoundQuery query =
@@ -73,9 +77,6 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     }
     if (isDirectory) {
       schema.fields().forEach(column -> evaluateInitialDefault(column, properties));
-      if (declared.format().equals("textfile") && TableOptions.hasTimestamp(schema.fields())) {
-        properties.putIfAbsent(TableOptions.HIVE_TEXT_ZONE, context.getHostTimeZone().getId());
-      }
     }
     List<PartitionField> partitionFields =
         schema.size() == 0
@@ -104,7 +105,10 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             declared.format(),
             declared.location(),
             properties,
-            declared.hasQuery());
+            declared.hasQuery(),
+            mayBeHiveTable,
+            /* isBucketed= */ false,
+            /* isExternal= */ false);
     if (isDirectory) {
       planner.setDirectoryFormat(spec.format(), properties, session);
     }
@@ -215,7 +219,9 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             clauses.isExternal());
     var create =
         (PlannedStatement.CreateTable)
-            planTable(new Statement.CreateTable(like.target(), like.ifExists(), spec, null));
+            planTable(
+                new Statement.CreateTable(like.target(), like.ifExists(), spec, null),
+                inheritsOptions || clauses.isHiveTable());
     if (!create.spec().schema().names().equals(source.schema().names())) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,

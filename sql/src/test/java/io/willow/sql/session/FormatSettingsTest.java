@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Has every such setting of Spark 4.1.2, and those of its ORC 2.2, Avro and Hive serializers. */
@@ -33,6 +34,8 @@ class FormatSettingsTest {
       orc.write.variable.length.blocks orc.column.encoding.direct orc.max.disk.range.chunk.limit
       orc.min.disk.seek.size orc.min.disk.seek.size.tolerance orc.key.provider orc.row.batch.size
       orc.row.child.limit avro.schema.namespace avro.schema.name avro.schema.doc avro.output.codec
+      spark.sql.orc.splits.include.file.footer spark.sql.orc.cache.stripe.details.size
+      spark.sql.orc.copyBatchToSpark spark.hadoop.orc.split.strategy
       """;
 
   private static final String REFUSED =
@@ -52,6 +55,18 @@ class FormatSettingsTest {
     for (String name : ACCEPTED.strip().split("\\s+")) {
       assertThatCode(() -> SessionSettings.checkSetting(name, "true")).doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  void acceptsAClusterDefaultThatSparkIgnores() {
+    assertThatCode(() -> SessionSettings.checkClusterDefault("spark.sql.orc.unknown", "true"))
+        .doesNotThrowAnyException();
+    assertThatCode(() -> Variables.checkSettings(Map.of("spark.sql.orc.unknown", "true")))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(
+            () ->
+                SessionSettings.checkClusterDefault("spark.sql.avro.datetimeRebaseModeInRead", "x"))
+        .hasMessageContaining("datetimeRebaseModeInRead");
   }
 
   @Test

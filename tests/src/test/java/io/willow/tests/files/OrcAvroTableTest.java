@@ -177,6 +177,18 @@ class OrcAvroTableTest {
   }
 
   @Test
+  void skipsASubdirectoryOfADataSourceWhateverHivesReaderIs() {
+    writeFiles("source", "orc", "SELECT 1 AS id");
+    writeFiles("source/archive", "orc", "SELECT 9 AS id");
+
+    assertThat(
+            cluster.queryRows(
+                "CREATE TABLE formats_source (id INT) USING orc LOCATION '%s'; SET spark.sql.hive.convertMetastoreOrc=false; TABLE formats_source"
+                    .formatted(getPath("source"))))
+        .containsExactly(List.of("1"));
+  }
+
+  @Test
   void mergesSchemasByTheSettingOfTheirFormat() {
     writeFiles("merged/p=1", "orc", "SELECT 1 AS a");
     writeFiles("merged/p=2", "orc", "SELECT 2 AS a, 3 AS b");
@@ -315,6 +327,42 @@ class OrcAvroTableTest {
                 """
                     .formatted(getPath("1883"))))
         .containsExactly(List.of("1883-11-18 20:03:00"));
+  }
+
+  @Test
+  void delimitedTextHasTheSessionsZoneUnlessItsTableNamesOne() {
+    String statements =
+        """
+        SET TIME ZONE '+05:17';
+        INSERT OVERWRITE DIRECTORY '%1$s' STORED AS TEXTFILE SELECT timestamp_seconds(0);
+        CREATE TABLE formats_text_raw (t STRING) STORED AS TEXTFILE LOCATION '%1$s';
+        CREATE TABLE formats_text_local (t TIMESTAMP) STORED AS TEXTFILE LOCATION '%1$s';
+        CREATE TABLE formats_text_fixed (t TIMESTAMP) STORED AS TEXTFILE LOCATION '%1$s' TBLPROPERTIES ('serialization.timezone' = '+05:16');
+        SELECT r.t, unix_seconds(l.t), unix_seconds(f.t) FROM formats_text_raw r, formats_text_local l, formats_text_fixed f
+        """
+            .formatted(getPath("text_zone"));
+
+    assertThat(cluster.queryRows(statements))
+        .containsExactly(List.of("1970-01-01 05:17:00", "0", "60"));
+  }
+
+  @Test
+  void readsAnExistingTableWithTheProlepticProperty() {
+    cluster.queryRows(
+        "CREATE TABLE formats_proleptic USING orc LOCATION '%s' AS SELECT DATE '2026-01-01' AS d; ALTER TABLE formats_proleptic SET TBLPROPERTIES ('orc.proleptic.gregorian' = 'true')"
+            .formatted(getPath("proleptic")));
+
+    assertThat(cluster.queryRows("TABLE formats_proleptic")).containsExactly(List.of("2026-01-01"));
+  }
+
+  @Test
+  void readsUnnamedOrcColumnsAfterAddColumns() {
+    cluster.queryRows(
+        "CREATE TABLE formats_added USING orc LOCATION '%s'; ALTER TABLE formats_added ADD COLUMNS (extra INT); INSERT INTO formats_added VALUES (2, 3)"
+            .formatted(writeFiles("added", "orc", "SELECT 1 AS _col0")));
+
+    assertThat(cluster.queryRows("SELECT sum(_col0), sum(extra) FROM formats_added"))
+        .containsExactly(List.of("3", "3"));
   }
 
   @Test

@@ -54,6 +54,16 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
   }
 
   @Test
+  void insertsAlthoughAPropertyOverridesTheCodec() {
+    executeInSpark(
+        "CREATE TABLE recompressed (a INT) PARTITIONED BY (p INT) STORED AS ORC",
+        "ALTER TABLE recompressed SET SERDEPROPERTIES ('orc.compress' = 'ZLIB')",
+        "ALTER TABLE recompressed SET TBLPROPERTIES ('orc.compress' = 'SNAPPY')");
+    execute("INSERT INTO recompressed VALUES (1, 2)");
+    assertThat(queryRows("TABLE recompressed")).containsExactly("1|2");
+  }
+
+  @Test
   void hivesParquetReaderReadsTimestamps() {
     execute(
         "CREATE TABLE instants STORED AS PARQUET AS SELECT t, array(t, NULL) AS ts FROM (SELECT timestamp_micros((id - 20000) * 40000000001) AS t FROM range(50000))");

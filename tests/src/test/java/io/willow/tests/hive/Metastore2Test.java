@@ -69,6 +69,7 @@ class Metastore2Test extends MetastoreReleaseFixture {
   }
 
   @Test
+  @ExpectedToFail("Hive text has the session's zone, but Hive's serializer uses that of its JVM")
   void textTimestampsDoNotDependOnTheSessionsZone() {
     execute(
         "SET TIME ZONE '+05:17'; CREATE TABLE instants STORED AS TEXTFILE AS SELECT timestamp_seconds(0) AS t",

@@ -125,6 +125,9 @@ public final class DirectoryConnector implements FileConnector {
     if (!partitionColumns.isEmpty()) {
       options = options.withDefaults(Map.of(DirectoryDefinition.DECLARED_PARTITIONS, "true"));
     }
+    if (!spec.isHiveTable() && spec.format().matches("parquet|orc|")) {
+      options = options.withDefaults(Map.of(DirectoryDefinition.DATA_SOURCE, "true"));
+    }
     if (spec.hasQuery()) {
       options = options.withDefaults(Map.of(DirectoryDefinition.DECLARED_COLUMNS, "true"));
     }

@@ -37,6 +37,11 @@ record DirectoryDefinition(
   /** An option of a table whose columns come from its statement and not from its files. */
   static final String DECLARED_COLUMNS = FileOptions.DECLARED_COLUMNS;
 
+  /**
+   * An option of a table that is known not to be a Hive table. Earlier releases did not record it.
+   */
+  static final String DATA_SOURCE = "data-source";
+
   /** An option of a table whose statement has PARTITIONED BY. */
   static final String DECLARED_PARTITIONS = "declared-partitions";
 

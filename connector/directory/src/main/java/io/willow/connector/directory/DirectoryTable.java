@@ -22,7 +22,6 @@ import io.willow.plan.file.ColumnProfile;
 import io.willow.plan.file.FieldMapping;
 import io.willow.plan.file.FileFormat;
 import io.willow.plan.file.ScanSplit;
-import io.willow.plan.file.TableOptions;
 import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
 import io.willow.spi.RecordSwap;
@@ -105,7 +104,10 @@ final class DirectoryTable implements TableSnapshot {
     FileOptions resolved = fixed.options();
     try {
       resolved = ResolvedOptions.resolveOptions(resolved, store);
-      FileOptions.checkFormatSettings(fixed.properties());
+      Map<String, String> checked = new TreeMap<>(fixed.properties());
+      // An ORC file that was written with this property states its calendar.
+      checked.remove("orc.proleptic.gregorian");
+      FileOptions.checkFormatSettings(checked);
     } catch (WillowException e) {
       optionsError = e;
     }
@@ -289,7 +291,7 @@ final class DirectoryTable implements TableSnapshot {
     }
     if (selector.findSkippedSubdirectory() instanceof String path
         && definition.options().isSparkDialect()
-        && !definition.properties().containsKey(TableOptions.REQUIRES_PATH)
+        && !definition.options().has(DirectoryDefinition.DATA_SOURCE)
         && job.readsHiveSubdirectories().test(definition.options().getFormat())) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,

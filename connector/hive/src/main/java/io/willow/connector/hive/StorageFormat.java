@@ -10,8 +10,8 @@ import io.trino.hive.thrift.metastore.Table;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
-import io.willow.format.ClusterTimeZone;
 import io.willow.format.FileOptions;
+import io.willow.plan.file.FormatSettings;
 import io.willow.plan.file.TableOptions;
 import java.util.List;
 import java.util.Locale;
@@ -204,15 +204,18 @@ record StorageFormat(String name, Map<String, String> options) {
 
   /** Adds the options with which Hive's serializer stores the timestamps among {@code columns}. */
   StorageFormat withTimestampOptions(Schema columns) {
-    if (!TableOptions.hasTimestamp(columns.fields())) {
+    if (!name.equals("parquet") || !TableOptions.hasTimestamp(columns.fields())) {
       return this;
     }
     Map<String, String> extended = new TreeMap<>(options);
-    if (name.equals("textfile")) {
-      extended.putIfAbsent(TableOptions.HIVE_TEXT_ZONE, ClusterTimeZone.getZone().getId());
-    } else if (name.equals("parquet")) {
-      extended.putIfAbsent(TableOptions.HIVE_PARQUET, "true");
-    }
+    extended.putIfAbsent(TableOptions.HIVE_PARQUET, "true");
     return new StorageFormat(name, extended);
+  }
+
+  /** Omits the options that only choose the layout or compression of written files. */
+  StorageFormat omitTuningOptions() {
+    Map<String, String> kept = new TreeMap<>(options);
+    kept.keySet().removeIf(FormatSettings::isWithoutEffect);
+    return new StorageFormat(name, kept);
   }
 }

@@ -7,9 +7,7 @@ import io.trino.hive.thrift.metastore.Table;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
-import io.willow.format.ClusterTimeZone;
 import io.willow.format.FileOptions;
-import io.willow.plan.file.TableOptions;
 import io.willow.spi.ExternalCatalog;
 import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
@@ -122,7 +120,6 @@ final class TableEntries {
           .keySet()
           .removeIf(
               name -> name.equals(TableLayout.OVERWRITE_MODE) || name.equals("case.insensitive"));
-      options.remove(TableOptions.HIVE_TEXT_ZONE, ClusterTimeZone.getZone().getId());
       Stream.of(StorageFormat.OLD_COLLECTION_DELIMITER, StorageFormat.COLLECTION_DELIMITER)
           .filter(options::containsKey)
           .findFirst()

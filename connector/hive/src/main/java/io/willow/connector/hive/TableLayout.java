@@ -136,7 +136,10 @@ record TableLayout(
         filesFormat.name(),
         location,
         properties,
-        false);
+        /* hasQuery= */ false,
+        /* isHiveTable= */ !isDataSource,
+        /* isBucketed= */ false,
+        /* isExternal= */ false);
   }
 
   /**
@@ -164,7 +167,10 @@ record TableLayout(
         spec.format(),
         spec.location(),
         spec.properties(),
-        spec.hasQuery());
+        spec.hasQuery(),
+        spec.isHiveTable(),
+        spec.isBucketed(),
+        spec.isExternal());
   }
 
   /** Returns the properties that the planner applies and DESCRIBE shows. */
@@ -207,7 +213,8 @@ record TableLayout(
       problem = "it is bucketed, and Willow writes no buckets";
     } else if (hasAvroSchema()) {
       problem = "it has an Avro schema of its own";
-    } else if (hasRegisteredPartitions() && !readFormat(createPartition()).equals(format)) {
+    } else if (hasRegisteredPartitions()
+        && !readFormat(createPartition()).omitTuningOptions().equals(format.omitTuningOptions())) {
       problem =
           "a property overrides one of its SERDEPROPERTIES, which a new partition would be read with";
     } else if (columns.schema().types().stream()

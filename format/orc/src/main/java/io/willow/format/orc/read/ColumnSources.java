@@ -37,7 +37,7 @@ public final class ColumnSources {
   /** The option that matches columns by position, whatever their names in the file. */
   public static final String POSITIONAL_OPTION = "orc.force.positional.evolution";
 
-  /** Marks a table that was inferred from files without names, and has since gained named ones. */
+  /** Marks an inferred table that has both {@code _col0} and columns with real names. */
   public static final String MIXED_NAMES_OPTION = "orc.mixed-names";
 
   /**
@@ -81,9 +81,7 @@ public final class ColumnSources {
     OrcType root = footer.getRoot();
     boolean isForced = options.getFlag(POSITIONAL_OPTION, false);
     boolean lacksNames = lacksNames(root.getFieldNames());
-    if (options.getFlag(MIXED_NAMES_OPTION, false)
-        && !root.getFieldNames().isEmpty()
-        && (lacksNames || findField(root, "_col0") < 0)) {
+    if (options.getFlag(MIXED_NAMES_OPTION, false) && !lacksNames && findField(root, "_col0") < 0) {
       throw new WillowException(
           ErrorCode.SCHEMA_MISMATCH,
           "The table of %s has the columns _col0 and so on, but newer files name them. Define the table again"

@@ -91,7 +91,7 @@ final class ChildLauncher {
 
   /** What Python and its packages need of a prefix, which may be a project's whole directory. */
   private static final List<String> PYTHON_PREFIX_ENTRIES =
-      List.of("pyvenv.cfg", "lib", "lib64", "share");
+      List.of("pyvenv.cfg", "lib", "lib64", "share", "ssl");
 
   /**
    * A child is killed when the thread that started it ends, so this one lives as long as the node.

@@ -3,7 +3,6 @@ package io.willow.runner;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -40,8 +39,7 @@ public final class RunnerMain {
 
   public static void main(String[] arguments) throws IOException {
     InputStream input = new FileInputStream(FileDescriptor.in);
-    OutputStream output =
-        new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), PIPE_BYTES);
+    OutputStream output = new BufferedOutputStream(ReplyPipe.takeStandardOutput(), PIPE_BYTES);
     System.setIn(InputStream.nullInputStream());
     System.setOut(System.err);
     Thread mainThread = Thread.currentThread();

@@ -41,7 +41,15 @@ class FunctionFaultTest {
     Path jar = ExampleJar.buildJar(cluster.getFilesDirectory().resolve("example.jar"), "1");
     definitions =
         ExampleJar.defineFunctions(
-            jar, "Allocate", "AllocateNative", "Remember", "Leak", "Misbehave", "Draw", "Await");
+            jar,
+            "Allocate",
+            "AllocateNative",
+            "Remember",
+            "Leak",
+            "Misbehave",
+            "Draw",
+            "Await",
+            "PrintRaw");
   }
 
   @AfterAll
@@ -77,6 +85,11 @@ class FunctionFaultTest {
   void caughtLackOfNativeMemoryGivesNoWrongResult(String mode) {
     assertThat(queryValue("SELECT allocatenative('%s') FROM range(1)".formatted(mode)))
         .isEqualTo("1");
+  }
+
+  @Test
+  void outputOnDescriptorOneIsNoPartOfAReply() {
+    assertThat(queryValue("SELECT sum(printraw(id)) FROM range(10)")).isEqualTo("45");
   }
 
   /** Each child has the whole budget, of which it touches little. */

@@ -6,9 +6,11 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 
 - [A worker whose restored disk was full never joined](copied-full-disk-blocks-worker.md)
 - [CSV tables that were read correctly are refused as ambiguous](csv-dialect-refusals.md)
+- [A commit never ends once a directory's log is full](directory-log-never-pruned.md)
 - [A drained worker had the only copies on a failed disk](drained-with-failed-disk.md)
 - [One hung block device silences a worker](hung-device-stalls-reclaim.md)
 - [Iceberg writes fail after a fast clock is corrected](iceberg-fast-clock.md)
+- [The kernel kills a worker before it can replace its JVM](kernel-kills-worker-before-replacement.md)
 - [The loss of 1,000 workers stalls a coordinator](mass-worker-loss-stalls.md)
 - [A branch of a multi-insert read what an earlier branch had written](multi-insert-reads-own-rows.md)
 - [A path read of another partition closes a dependency cycle](path-read-false-cycle.md)
@@ -28,6 +30,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 
 - [A late CREATE TABLE request recreates a dropped table](late-create-recreates-table.md)
 - [Pages without ORDER BY repeat and omit rows](limit-keeps-first-arrivals.md)
+- [TPC-DS query 54 differed from DuckDB](tpcds-q54-reference.md)
 - [Views of earlier releases returned other rows after an upgrade](upgrade-changes-view-rows.md)
 
 ## Fixed
@@ -36,6 +39,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [ADD PARTITION hid the rows of an existing partition](add-existing-partition.md)
 - [An added column returned the values of another column](added-column-file-name.md)
 - [A temporary view returned an added column instead of its own](added-column-shadows-view-column.md)
+- [A coordinator that was reported as added cannot vote yet](added-coordinator-cannot-vote.md)
 - [An added host made jobs on attached tables fail](added-host-allows-other-paths.md)
 - [aggregate failed for a result of 60 KB](aggregate-string-state.md)
 - [A column was NULL in subtotals if its alias preceded ROLLUP](alias-beside-grouping-sets.md)
@@ -43,13 +47,18 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [An append of another run kept a failed writer's readers from being skipped](append-hides-failed-writer.md)
 - [Appends kept a reader of a directory from finishing](appends-starve-directory-reader.md)
 - [asinh of an invalid string was -Infinity](asinh-of-invalid-string.md)
+- [Avro unions, aliases and lengths, and ORC files without names](avro-and-orc-schema-resolution.md)
 - [A backup that started beside its original lost its files](backup-beside-original.md)
+- [A restored Iceberg table is unreadable](backup-loses-iceberg-version.md)
 - [The backup procedure omitted `--data-dir`](backup-omits-data-dirs.md)
+- [A backup reports success, but does not restore its tables](backup-succeeds-but-does-not-restore.md)
 - [One DOUBLE file rounded the BIGINT values of the others](bigint-widened-to-double.md)
 - [A BINARY partition column was read as NULL](binary-partition-value.md)
 - [A branch was read with its snapshot's schema](branch-read-with-old-schema.md)
 - [A busy table was never compacted, or its compaction made unrelated jobs wait](busy-table-never-compacted.md)
 - [A cached CHAR column no longer matched a shorter string](cache-loses-char-length.md)
+- [CACHE TABLE changed the results of first, last and collect_list](cache-loses-row-order.md)
+- [A cached view missed some writes, and was renewed by others](cache-misses-writes.md)
 - [CACHE TABLE did not keep current_timestamp()](cached-clock.md)
 - [A cached view sees writes to the table of its subquery](cached-subquery-rows.md)
 - [A cached table had different rows in each statement](cached-table-rows.md)
@@ -57,10 +66,15 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A cancellation during a pending commit was lost](cancellation-during-commit.md)
 - [A run committed after its cancellation had found nothing](cancellation-misses-pending-submission.md)
 - [A cancellation outlives its run's id](cancellation-outlives-id.md)
+- [A user cancelled or blocked the run of another](cancellation-reaches-other-user.md)
 - [A cancelled CREATE TABLE AS committed without its files](cancelled-create-commits.md)
 - [A job that was cancelled during a failover left its files](cancelled-job-leaks-files.md)
+- [One error of a catalog, or an upper-case name, left a table's files unprotected](catalog-error-unprotects-table.md)
 - [A catalog's 405 or 406 hung DROP TABLE](catalog-refusal-status.md)
+- [`check` reports a `GRANT` on a missing table or to a missing user as ready](check-accepts-invalid-grant.md)
+- [A privilege check and its use saw different objects](check-and-use-see-different-tables.md)
 - [A chunked request waited for room for the largest body](chunked-request-waits.md)
+- [With one coordinator down, a clean restart of another still stops the cluster](clean-restart-loses-marker.md)
 - [SQL read the cluster's secrets and deleted its data](cluster-files-reachable.md)
 - [Garbage collection obeyed any catalog](collection-obeys-any-catalog.md)
 - [Files on one disk counted as replicated just after their commit](colocated-commit-reported-late.md)
@@ -75,8 +89,11 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Concurrent submissions of short scripts exhausted every coordinator](concurrent-submissions-exhaust-heap.md)
 - [A condition ran before the scalar subquery that guards it](condition-below-scalar-subquery.md)
 - [A cache in Spark Connect followed writes that Spark's cache ignores](connect-cache-follows-writes.md)
+- [A change of a Spark Connect session applied late or twice](connect-session-changes.md)
+- [A DataFrame writer deleted more than was asked](connect-writer-options.md)
 - [A grouping key replaced equal literals and parts of expanded functions](constant-grouping-key.md)
 - [A field of a constructed struct inherits no default](constructed-field-default.md)
+- [A coordinator's children could take 32 GB](coordinator-children-unbounded.md)
 - [A coordinator's heap grew for hours](coordinator-heap-growth.md)
 - [A coordinator that missed a restore could undo later commits](coordinator-misses-restore.md)
 - [Both copies of a file could be on one disk](copies-on-one-disk.md)
@@ -84,6 +101,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [The loss of a third copy left the other two on one disk](corrupt-third-copy.md)
 - [A counted group captured other text in a long string](counted-empty-group.md)
 - [The covariance of values above 1e154 was NaN](covariance-of-huge-values.md)
+- [A child JVM's crash report was committed as rows](crash-report-in-reply.md)
 - [CREATE TABLE LIKE lost the format, options and overwrite mode](create-like-loses-clauses.md)
 - [Attached CSV codes with a point became numbers](csv-decimal-codes.md)
 - [A semicolon in every row became the delimiter](csv-delimiter-tie.md)
@@ -95,16 +113,22 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [The second header of concatenated one-column files was a row](csv-one-column-header.md)
 - [A note beside a table dropped the rows above it](csv-rows-as-titles.md)
 - [Attached CSV lost backslashes that R had written](csv-unescaped-backslashes.md)
+- [A coordinator that cannot read one attachment stops](damaged-attachment-stops-coordinator.md)
 - [A copy with a damaged inode counted as intact](damaged-inode.md)
 - [Damage to the last log entry passed for a torn write](damaged-last-entry.md)
+- [One inverted bit in `raft-meta.conf` makes a single coordinator refuse its log](damaged-member-list.md)
 - [`--data-dir` silently dropped the saved disks](data-dir-drops-saved-disks.md)
 - [Workers exited if a link named a data directory again](data-directory-named-twice.md)
+- [A DataFrame had other rows in each action](dataframe-actions-differ.md)
+- [A cached DataFrame failed, lost its rows, or committed twice during an upgrade](dataframe-caches.md)
+- [Smaller silent differences of DataFrames](dataframe-small-differences.md)
 - [A comparison with an integer literal rounded a decimal](decimal-compared-with-literal.md)
 - [A RANGE frame was empty near a decimal type's maximum](decimal-range-boundary.md)
 - [decode without a default had another type than in Spark](decode-default-type.md)
 - [A stage of 140 windows disconnected a worker for good](deep-stage-disconnects-worker.md)
 - [A deeply nested type wrote a log entry that no coordinator could decode](deep-type-in-log.md)
 - [A leader that was paused or partitioned cancelled every coordinator's queries](deposed-leader-cancels-queries.md)
+- [A location that a catalog chose, or that a running job was filling, had no owner](derived-locations-not-authorized.md)
 - [A descending percentile took NaN as the least value](descending-percentile-nan.md)
 - [A job that did not fit the disks kept resetting or blocking others](disk-pressure-victims.md)
 - [Copies stayed on one disk, and no drain ended](disk-separation-stalls.md)
@@ -115,9 +139,11 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A drained worker held a running job's only files](drained-with-uncommitted-files.md)
 - [A short CSV record read NULL after DROP DEFAULT](drop-default-reads-null.md)
 - [DROP VIEW dropped a table of a REST catalog](drop-view-drops-table.md)
+- [A dropped TIMESTAMP partition was another one in another time zone](dropped-partition-zone.md)
 - [dry_run => 'True' deleted files](dry-run-deletes.md)
 - [A dynamic overwrite kept a failed writer's readers from being skipped](dynamic-overwrite-hides-failed-writer.md)
 - [A dynamic overwrite without rows deleted rows](empty-dynamic-overwrite.md)
+- [Two coordinators elect no leader after one has lost its disk](empty-log-vote-is-discarded.md)
 - [Empty partition values turned into NULL after an upgrade](empty-partition-value-rewritten.md)
 - [A full disk published an empty snapshot that prevented every start](empty-snapshot.md)
 - [An election on a full disk discarded every intact log](empty-vote-discards-log.md)
@@ -125,6 +151,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Two columns of equal value counted as one in ROLLUP and PIVOT](equal-grouping-keys.md)
 - [Jobs that started together generated the same uuid() values](equal-job-seeds.md)
 - [Two references to a view had the same uuid() values](equal-view-seeds.md)
+- [A coordinator whose directory is erased while it runs writes unusable snapshots](erased-directory-while-running.md)
 - [An INSERT committed twice after its mark was evicted](evicted-commit-mark.md)
 - [Expiry did not wait for readers of an earlier name](expiry-after-rename.md)
 - [Expiry in a REST catalog missed the readers of a table's former name](expiry-after-rest-rename.md)
@@ -139,7 +166,9 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A backup stalled after one of its files had failed for good](failed-backup-transfer-stalls.md)
 - [A failed disk broke `restart-node` and `cluster down`](failed-disk-breaks-restart.md)
 - [A job failed while the only copies were on a disk that was out](failed-disk-fails-readers.md)
+- [A DROP DATABASE that did not commit skipped nothing](failed-drop-database-skips-nothing.md)
 - [After one failed write, a coordinator never wrote again](failed-log-write.md)
+- [A failed JDBC script changed the wrong caches](failed-script-changes-caches.md)
 - [One failed disk kept a stopped cluster from starting](failed-worker-stops-coordinator.md)
 - [After a failover, a job reads files that have arrived in a directory since its start](failover-lists-directory-again.md)
 - [Jobs deadlocked if their driver was replaced while the disks were full](failover-on-full-disks.md)
@@ -152,12 +181,20 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Two first(x, true) calls returned values of different rows](first-ignore-nulls-rows.md)
 - [A first start that was stopped at once left a cluster that never started](first-start-stopped-early.md)
 - [A JSON date key changed under a five-digit pattern](five-digit-date-key.md)
+- [Wide nested columns and high compression levels failed within the limits](format-memory-within-limits.md)
+- [New format checks refused what had worked](format-refusals-too-broad.md)
+- [ORC and Avro settings that change rows were ignored](format-settings-ignored.md)
 - [from_csv kept the quotes of a field that white space follows](from-csv-quotes.md)
 - [One JSON date ended every worker](from-json-date-crash.md)
 - [from_json lost values that Spark reads](from-json-values.md)
 - [One full disk kept a worker from starting](full-disk-prevents-worker-start.md)
 - [A full output file system suspended other jobs](full-output-suspends-jobs.md)
 - [A full queue of row changes deadlocked](full-queue-blocks-row-change.md)
+- [A function that lacked native memory committed NULLs](function-catches-failed-allocation.md)
+- [User functions left their sandbox](function-sandbox.md)
+- [A task with a Java function was divided hundreds of times](function-start-divides-task.md)
+- [A job's rows depended on the jobs before it](function-state-between-jobs.md)
+- [Grants and their objects were not ordered](grants-overtake-renames.md)
 - [GROUP BY ALL with an integer key returned a row for no input](group-by-all-constant.md)
 - [A later queue's task waited behind the first queue's long tasks](guaranteed-task-starves.md)
 - [An index into a collected list failed in an untaken branch](guarded-collection-index.md)
@@ -166,6 +203,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [The last record of an open HDFS file was truncated](hdfs-open-file-truncated-record.md)
 - [A path without a scheme is local, although `fs.defaultFS` is HDFS](hdfs-path-without-scheme.md)
 - [An insert-only Hive ACID table returned overwritten rows](hive-insert-only.md)
+- [Hive tables and views had other rows in Spark and in Willow](hive-serializer-differences.md)
 - [A Hive table without STORED AS was Parquet, and its overwrite mode spread](hive-table-format.md)
 - [Hive text replaced bytes that are not UTF-8](hive-text-bytes.md)
 - [A host that joined without `--host` could hold both copies](host-added-without-name.md)
@@ -202,11 +240,15 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A lateral alias of a cast inherited a column's default](lateral-alias-inherits-default.md)
 - [Exploding a list of a lateral subquery paired all rows](lateral-collection.md)
 - [collect_list above a lateral join made it a cross join](lateral-row-order.md)
+- [A statement that did not read a lazy cache stored its rows](lazy-cache-stored-early.md)
+- [A leader that cannot reach the second rack commits every file in one](leader-reaches-one-rack.md)
 - [collect_list ignored the order of a left join's right input](left-join-row-order.md)
 - [A date after the year 9999 had a sign under the legacy parser policy](legacy-date-sign.md)
 - [The legacy time parser wrote wrong fractions](legacy-fraction.md)
+- [Names from release 0b763326 stopped working](level-8-name-regressions.md)
 - [A JSON table LIKE a copy with an inherited DEFAULT refused its own rows](like-copy-refuses-own-rows.md)
 - [CREATE TABLE LIKE reordered the columns of an Iceberg table](like-reorders-columns.md)
+- [A job that never started has no lineage event](lineage-omits-unstarted-jobs.md)
 - [A reader did not wait for the writer behind a linked partition](linked-partition-unordered.md)
 - [`run` omitted a file that is a link to another of its files](linked-script-omitted.md)
 - [Conversions of local times differed from Spark in a session time zone](local-time-conversions.md)
@@ -217,12 +259,20 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A query failed when five parts of one task's result were lost](lost-result-parts.md)
 - [retain_last counted an automatic merge of manifests](manifest-merge-counts-as-version.md)
 - [Dropping a field of a map's key left equal keys](map-key-field-dropped.md)
+- [The median of -0.0 depended on the plan](median-of-negative-zero.md)
 - [A window in MERGE counted the unmatched rows of the affected files](merge-window.md)
+- [The metastore connector deleted, moved or kept the wrong files](metastore-file-ownership.md)
+- [Requests to a metastore applied late, twice, or without proof](metastore-late-requests.md)
+- [Typed OpenCSV columns, renamed directories, and smaller faults of metastore tables](metastore-misreads-and-refusals.md)
 - [A commit retried a permanent error of the metastore's database](metastore-permanent-error.md)
+- [One damaged byte loses a single coordinator's catalog](mirrors-made-once.md)
+- [A coordinator that was down while both peers were replaced never rejoins](missed-replacement-of-peers.md)
 - [A coordinator without a catalog's setting created managed tables in its name](missing-catalog-setting.md)
+- [A missing path with a declared schema had no rows](missing-path-with-schema.md)
 - [A value that a file lacked was NULL instead of its DEFAULT](missing-value-with-default.md)
 - [Jobs failed on a small worker, or waited for a removed large one](mixed-worker-sizes.md)
 - [Mounting a missing disk made empty logs count as intact](mount-hides-lost-log.md)
+- [A clause that a variable had commented out was run](multi-insert-commented-clause.md)
 - [The branches of a multi-insert had different values of now()](multi-insert-now.md)
 - [A multi-insert read its own output beneath an inferred partition](multi-insert-partition-subdirectory.md)
 - [A multi-insert into subdirectories of its source path committed only in part](multi-insert-plain-subdirectory.md)
@@ -235,6 +285,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A new leader cancelled its own query during a worker outage](new-leader-cancels-own-query.md)
 - [Nodes of a deleted directory deleted a new cluster's files](nodes-of-deleted-directory.md)
 - [A file whose name is not UTF-8 was skipped](non-utf8-file-name.md)
+- [HAVING evaluated a nondeterministic function again](nondeterministic-alias.md)
 - [NOT NULL was not Iceberg's required](not-null-is-not-required.md)
 - [An untyped NULL divided by a decimal was a decimal](null-dividend-type.md)
 - [Nodes of the previous release were accepted](old-release-not-refused.md)
@@ -255,11 +306,14 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [An overwrite of streaming output hid its own rows](overwrite-streaming-output.md)
 - [A test's writer got no core beside an endless query](overwrite-test-starved.md)
 - [An overwrite deleted files behind a symbolic link](overwrite-through-link.md)
+- [An erased first coordinator elects itself while it copies the log](partial-log-elects-itself.md)
+- [A partial copy of the log refuses the only possible leader (open)](partial-log-refuses-its-peer.md)
 - [PARTITION (column) on an ordinary column replaced the table](partition-clause-unchecked.md)
 - [A PARTITION constant selected the wrong partition](partition-constant-conversion.md)
 - [A filter dropped a partition whose value had another type](partition-of-another-type-pruned.md)
 - [Files were read twice or under another partition](partition-read-twice.md)
 - [A declared column was NULL although its directory named the value](partitions-after-creation.md)
+- [`RaftNodeTest.followerGetsOnlyTheAttachmentsThatItLacks` fails now and then](partly-restored-test-state.md)
 - [A path pattern read part of a commit](pattern-reads-part-of-commit.md)
 - [A pattern over partitions read part of a commit](pattern-spans-commit.md)
 - [A paused worker delayed planning by 20 s](paused-worker-delays-planning.md)
@@ -284,6 +338,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A reader was moved behind a later writer of its directory](reader-moved-behind-alias.md)
 - [The rebase mode shifted Iceberg dates](rebase-shifts-iceberg-dates.md)
 - [Text records that need little heap were refused](record-heap-overestimate.md)
+- [MSCK REPAIR kept a report before the night's load](refresh-counts-as-writer.md)
 - [REFRESH or RESET without its semicolon hid the next statement](refresh-hides-statement.md)
 - [A refused repetition was taken as final](refusal-taken-as-final.md)
 - [A refused worker of a backup took over when the original restarted](refused-backup-takes-over.md)
@@ -294,7 +349,9 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [An ordinary regular expression ended a worker](regex-state-cache.md)
 - [A lost uncommitted entry blocked every election](rejoin-bound-blocks-election.md)
 - [Relative locations named files in a node's directory](relative-location.md)
+- [A partition's own location was neither locked by a drop nor ordered within its table](relocated-partitions-not-locked.md)
 - [Spilling failed without end after a disk was mounted again](remounted-disk-breaks-spill.md)
+- [The host of a removed first coordinator runs as a cluster of its own](removed-coordinator-rollback.md)
 - [A rename with both names taken never ended](rename-with-both-names-taken.md)
 - [A renamed CSV header emptied a table](renamed-csv-header.md)
 - [A key of grouping sets was not recognized with reordered operands](reordered-grouping-key.md)
@@ -312,9 +369,11 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A leader that resigns for lack of workers is elected again](resigned-leader-reelected.md)
 - [With one of three coordinators down, a restart of another stops the cluster](restart-needs-both-peers.md)
 - [After a move to another disk, a queued `DROP` deleted the input of a failed job](restore-releases-later-writers.md)
+- [A restore revived revoked tokens](restore-revives-tokens.md)
 - [A restored cluster deleted its original's backups and Iceberg files](restored-cluster-deletes-shared-files.md)
 - [A job that was queued in a backup committed again after the restore](restored-job-commits-twice.md)
 - [A job of a restored backup deleted committed files of a REST catalog](restored-job-deletes-outside-files.md)
+- [A restored job passed its deadline, or was taken for a new one](restored-job-is-guessed.md)
 - [A restored `DELETE` and `INSERT` lost confirmed rows](restored-reload-loses-rows.md)
 - [A result ended early after every worker had restarted](result-cut-after-worker-restart.md)
 - [Names in finished jobs exhausted every coordinator](retained-names.md)
@@ -323,11 +382,14 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A retry lost rows or passed a failed statement](retry-identity.md)
 - [A retry ordered its jobs as if a committed rename ran again](retry-repeats-definitions.md)
 - [A retry repeated a commit whose outcome was unknown](retry-repeats-unknown-commit.md)
+- [A retry ran a committed CACHE TABLE again](retry-stores-cache-again.md)
+- [Rewrites failed a job on a value that it never read](rewrite-evaluates-unread-value.md)
 - [A rollback reopened a fenced request](rollback-reopens-request.md)
 - [rollback_to_timestamp restored another snapshot than Spark](rollback-to-timestamp.md)
 - [Rows were compared column by column under ANY and ALL](row-any-comparison.md)
 - [UPDATE and DELETE skipped rows](row-change-evaluated-twice.md)
 - [Row changes missed two conflicts](row-change-misses-conflicts.md)
+- [A run missed a view that was redefined while it was ordered](run-misses-concurrent-definition.md)
 - [A long script could not fail over](running-script-expires.md)
 - [A gateway's 404 counted as a deletion](s3-gateway-404.md)
 - [A gateway's page counted as an S3 reply](s3-gateway-page.md)
@@ -336,10 +398,12 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [The test of a multipart export depended on load](s3-test-file-size.md)
 - [A resumed script used two time zones](script-mixes-defaults.md)
 - [Splitting a script took memory quadratic in its length](script-padding.md)
+- [A script that was repeated after an upgrade committed twice](script-renumbered-by-upgrade.md)
 - [Two calls of rand(7) in one row differed](seeded-calls-differ.md)
 - [A semi join saw -0.0 as 0.0](semi-join-negative-zero.md)
 - [A session gap of '1 day' was 24 hours](session-gap-days.md)
 - [session_window beside ROLLUP did not merge sessions in subtotals](session-window-rollup.md)
+- [Sharing a deep chain of CTEs changed the rows of other CTEs](shared-definition-changes-rows.md)
 - [Workers on one file system each counted all of its free space](shared-free-space.md)
 - [A cut result looked complete](short-result.md)
 - [A single coordinator exited when its failed disk was unmounted](single-coordinator-exits-on-unmount.md)
@@ -355,6 +419,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A LIMIT in sort_order deleted rows](sort-order-drops-rows.md)
 - [A worker that started on a full disk could never spill](spill-budget-fixed-at-start.md)
 - [A shuffle never finished while the workers were split in two](split-workers-stall-shuffle.md)
+- [Calls of SQL functions differed from Spark](sql-function-arguments.md)
 - [A directory stayed incomplete if a staged file was deleted after its commit record](staged-file-lost-after-record.md)
 - [Staged writes changed main](staged-write-changes-main.md)
 - [Rules of an earlier column applied to a new one](stale-column-rules.md)
@@ -375,6 +440,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [The supervisor leaked a port per restart](supervisor-leaks-ports.md)
 - [The supervisor undid `cluster down` and `stop-node`](supervisor-undoes-stop.md)
 - [Jobs that each fit the disks deadlocked](suspended-jobs-keep-files.md)
+- [A table above a backup read all managed tables](table-above-backup.md)
 - [A reader of `sales.history` depended on a table `sales`](table-named-like-metadata.md)
 - [One job's task outputs exhausted a worker's heap](task-outputs-heap.md)
 - [A temporary view lost or swapped columns](temporary-view-columns.md)
@@ -386,6 +452,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [The calls of one window used different orders of tied rows](ties-within-window.md)
 - [Time travel failed after a partition column's type was replaced](time-travel-partition-type.md)
 - [to_csv differs from Spark for a single NULL and for ten legacy dates](to-csv-unusual-fields.md)
+- [A transfer of the leadership fails in the successor's first 1.5 s](transfer-during-head-start.md)
 - [A worker could read a truncated `kernels.compile-commands`](truncated-compile-commands.md)
 - [DROPMALFORMED kept the first elements of a truncated array](truncated-json-array.md)
 - [A truncated S3 listing without a token started again](truncated-listing-without-token.md)

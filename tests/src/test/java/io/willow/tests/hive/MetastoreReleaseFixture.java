@@ -348,13 +348,13 @@ abstract class MetastoreReleaseFixture extends MetastoreFixture {
   @Test
   void queryWaitsUntilAnOverwriteHasDroppedARelocatedPartition() {
     execute(
-        "CREATE TABLE replaced" + PARTITIONED,
-        "ALTER TABLE replaced ADD PARTITION (p = 2) LOCATION '" + directory + "/relocated_part'",
-        "INSERT INTO replaced PARTITION (p = 2) VALUES (2)",
-        "INSERT INTO replaced PARTITION (p = 1) VALUES (1)");
-    CompletableFuture<List<String>> rows = queryBeforeNext("drop_partitions", "replaced");
+        "CREATE TABLE mixed" + PARTITIONED,
+        "ALTER TABLE mixed ADD PARTITION (p = 2) LOCATION '" + directory + "/relocated_part'",
+        "INSERT INTO mixed PARTITION (p = 2) VALUES (2)",
+        "INSERT INTO mixed PARTITION (p = 1) VALUES (1)");
+    CompletableFuture<List<String>> rows = queryBeforeNext("drop_partitions", "mixed");
     execute(
-        "SET spark.sql.sources.partitionOverwriteMode=static; INSERT OVERWRITE replaced VALUES (3, 1)");
+        "SET spark.sql.sources.partitionOverwriteMode=static; INSERT OVERWRITE mixed VALUES (3, 1)");
     assertThat(rows.join()).containsExactly("3");
   }
 

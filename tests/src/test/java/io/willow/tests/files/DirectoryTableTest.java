@@ -868,7 +868,11 @@ class DirectoryTableTest {
   void subdirectoryThatHiveSettingsWouldReadIsRefused() {
     String settings =
         "SET spark.sql.hive.convertMetastoreParquet=false; SET mapreduce.input.fileinputformat.input.dir.recursive=true;";
-    createDays("parquet");
+    // Spark applies these settings only to Hive tables.
+    queryText(
+        """
+        CREATE TABLE $table (id INT) PARTITIONED BY (day STRING) STORED AS PARQUET LOCATION '$root/days';
+        INSERT INTO $table VALUES (1, 'monday')""");
     assertThat(queryText(settings + "TABLE $table")).isEqualTo("[[1, monday]]");
     queryText(
         "INSERT OVERWRITE DIRECTORY '$root/days/day=friday/HIVE_UNION_SUBDIR_1' USING parquet SELECT 2 AS id");

@@ -66,11 +66,11 @@ public record RowScope(Map<String, Range> ranges) {
           : null;
     }
 
-    private boolean isPoint() {
+    public boolean isPoint() {
       return min != null && min.equals(max);
     }
 
-    private boolean isDisjoint(Range other) {
+    public boolean isDisjoint(Range other) {
       if (kind == Kind.NUMBER || other.kind == Kind.NUMBER) {
         return isNumeric()
             && other.isNumeric()
@@ -85,7 +85,8 @@ public record RowScope(Map<String, Range> ranges) {
       return isLess(max, other.min) || isLess(other.max, min);
     }
 
-    private boolean isNumeric() {
+    /** Returns whether the bounds compare as numbers with those of another such range. */
+    public boolean isNumeric() {
       return kind == Kind.NUMBER || (kind == Kind.INTEGER && isPoint());
     }
 

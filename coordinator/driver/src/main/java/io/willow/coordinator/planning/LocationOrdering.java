@@ -1,5 +1,7 @@
 package io.willow.coordinator.planning;
 
+import java.util.Comparator;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.dependency.DependencyGraph;
@@ -42,14 +44,14 @@ final class LocationOrdering {
         if (lock.isWrite() || node.redefinedInputs.contains(lock.name())) {
           continue;
         }
-        BitSet earlierWriters = writers.findEarlierWriters(node, lock);
+        EarlierWriters earlierWriters = writers.findEarlierWriters(node, lock);
         if (!earlierWriters.isEmpty()) {
           node.writtenInputs.add(lock.name());
           if (writers
               .index
               .findOverlapping(lock, other -> other.name().equals(lock.name()))
               .stream()
-              .anyMatch(queue -> writers.findTableWriters(queue).intersects(earlierWriters))) {
+              .anyMatch(queue -> earlierWriters.intersects(writers.findTableWriters(queue)))) {
             node.fixedInputs.add(lock.name());
           }
         }
@@ -59,21 +61,20 @@ final class LocationOrdering {
   }
 
   /** The jobs that write one location under one name, which orders them, by index. */
-  private record WriterQueue(LocationLock lock, NavigableMap<Integer, JobNode> nodes) {
+  private record WriterQueue(
+      LocationLock lock, NavigableMap<Integer, JobNode> nodes, WriterSelector selector) {
+    static WriterQueue create(LocationLock lock) {
+      NavigableMap<Integer, JobNode> nodes = new TreeMap<>();
+      return new WriterQueue(lock, nodes, new WriterSelector(nodes));
+    }
+
     /** Returns the jobs that may write {@code rows} at the first location of {@code overlap}. */
     NavigableMap<Integer, JobNode> selectWriters(
         LocationLock.@Nullable Overlap overlap, RowScope rows) {
       if (overlap == null || !overlap.ownRows().mayOverlap(rows)) {
         return Collections.emptyNavigableMap();
       }
-      if (overlap.otherRows().equals(RowScope.ALL)) {
-        return nodes;
-      }
-      NavigableMap<Integer, JobNode> selected = new TreeMap<>();
-      nodes.values().stream()
-          .filter(node -> overlap.otherRows().mayOverlap(node.summary.writeScope()))
-          .forEach(node -> selected.put(node.index, node));
-      return selected;
+      return selector.selectWriters(overlap.otherRows());
     }
 
     NavigableMap<Integer, JobNode> selectInputWriters(JobNode reader, LocationLock read) {
@@ -105,20 +106,64 @@ final class LocationOrdering {
     }
   }
 
-  /** Finds a run's writers by location. Each {@link BitSet} has indexes of jobs. */
+  /** Those of {@code selections} that precede {@code reader} or are in its file. */
+  private record EarlierWriters(JobNode reader, List<NavigableMap<Integer, JobNode>> selections) {
+    boolean isEmpty() {
+      return streamWriters().findAny().isEmpty();
+    }
+
+    boolean intersects(TableWriters writers) {
+      return streamWriters().anyMatch(writers::contains);
+    }
+
+    private Stream<JobNode> streamWriters() {
+      return selections.stream()
+          .flatMap(
+              selected ->
+                  selected.values().stream()
+                      .takeWhile(writer -> NameOrdering.isEarlierOrInSameFile(writer, reader)));
+    }
+  }
+
+  /** A union of selections, which copies only the small ones. */
+  private static final class TableWriters {
+    private static final int MAX_COPIED_WRITERS = 16;
+
+    private final NavigableMap<Integer, JobNode> copiedWriters = new TreeMap<>();
+    private final List<NavigableMap<Integer, JobNode>> selections =
+        new ArrayList<>(List.of(copiedWriters));
+
+    void addWriters(NavigableMap<Integer, JobNode> selected) {
+      if (selected.size() <= MAX_COPIED_WRITERS) {
+        copiedWriters.putAll(selected);
+      } else {
+        selections.add(selected);
+      }
+    }
+
+    boolean contains(JobNode node) {
+      return selections.stream().anyMatch(selected -> selected.containsKey(node.index));
+    }
+
+    JobNode findFirst() {
+      return selections.stream()
+          .flatMap(selected -> selected.values().stream().limit(1))
+          .min(Comparator.comparingInt(node -> node.index))
+          .orElseThrow();
+    }
+  }
+
+  /** Finds a run's writers by location. */
   private static final class LocationWriters {
     final LocationIndex<WriterQueue> index = new LocationIndex<>();
-    private final Map<LocationLock, BitSet> tableWriters = new HashMap<>();
-
-    private final List<JobNode> nodes;
+    private final Map<LocationLock, TableWriters> tableWriters = new HashMap<>();
 
     LocationWriters(List<JobNode> nodes) {
-      this.nodes = nodes;
       for (JobNode node : nodes) {
         for (LocationLock lock : node.locationLocks) {
           if (lock.isWrite()) {
             index
-                .computeIfAbsent(lock, () -> new WriterQueue(lock, new TreeMap<>()))
+                .computeIfAbsent(lock, () -> WriterQueue.create(lock))
                 .nodes()
                 .put(node.index, node);
           }
@@ -127,14 +172,12 @@ final class LocationOrdering {
     }
 
     /** Returns the writers of the files of {@code read} before {@code reader} or in its file. */
-    BitSet findEarlierWriters(JobNode reader, LocationLock read) {
-      BitSet indexes = new BitSet();
-      for (WriterQueue queue : index.findOverlapping(read, _ -> true)) {
-        queue.selectInputWriters(reader, read).values().stream()
-            .takeWhile(writer -> NameOrdering.isEarlierOrInSameFile(writer, reader))
-            .forEach(writer -> indexes.set(writer.index));
-      }
-      return indexes;
+    EarlierWriters findEarlierWriters(JobNode reader, LocationLock read) {
+      return new EarlierWriters(
+          reader,
+          index.findOverlapping(read, _ -> true).stream()
+              .map(queue -> queue.selectInputWriters(reader, read))
+              .toList());
     }
 
     /** Returns whether {@code queue} deletes a subdirectory that is written for {@code reader}. */
@@ -148,15 +191,15 @@ final class LocationOrdering {
     /** The writers of one table keep their order even if their partitions differ. */
     boolean hasEarlierTableWriter(WriterQueue queue, JobNode reader) {
       return NameOrdering.isEarlierOrInSameFile(
-          nodes.get(findTableWriters(queue).nextSetBit(0)), reader);
+          findTableWriters(queue).findFirst(), reader);
     }
 
     /** Returns the jobs that write the same table as a job of {@code queue}, under any name. */
-    BitSet findTableWriters(WriterQueue queue) {
+    TableWriters findTableWriters(WriterQueue queue) {
       return tableWriters.computeIfAbsent(
           queue.lock(),
           lock -> {
-            BitSet indexes = new BitSet();
+            TableWriters writers = new TableWriters();
             for (WriterQueue other : index.findOverlapping(lock, _ -> true)) {
               LocationLock.Overlap overlap = lock.findOverlap(other.lock());
               // Every job of the queue selects either the same writers or none.
@@ -164,9 +207,9 @@ final class LocationOrdering {
                   .map(writer -> other.selectTableWriters(writer, overlap))
                   .filter(selected -> !selected.isEmpty())
                   .findFirst()
-                  .ifPresent(selected -> selected.keySet().forEach(indexes::set));
+                  .ifPresent(writers::addWriters);
             }
-            return indexes;
+            return writers;
           });
     }
   }
@@ -205,7 +248,7 @@ final class LocationOrdering {
 
   private static void addLocationReader(
       JobNode reader, LocationLock lock, LocationWriters writers) {
-    BitSet earlierWriters = writers.findEarlierWriters(reader, lock);
+    EarlierWriters earlierWriters = writers.findEarlierWriters(reader, lock);
     for (WriterQueue alias : writers.index.findAliases(lock)) {
       NavigableMap<Integer, JobNode> selected = alias.selectInputWriters(reader, lock);
       if (selected.isEmpty()) {
@@ -214,7 +257,7 @@ final class LocationOrdering {
       } else if (NameOrdering.keepsPosition(reader, selected)
           || writers.deletesEarlierOutput(alias, reader, lock)
           || (!reader.redefinedInputs.contains(lock.name())
-              && writers.findTableWriters(alias).intersects(earlierWriters))) {
+              && earlierWriters.intersects(writers.findTableWriters(alias)))) {
         NameOrdering.insertAmongWriters(reader, reader.index, selected);
       } else if (earlierWriters.isEmpty()
           && !writers.hasEarlierTableWriter(alias, reader)

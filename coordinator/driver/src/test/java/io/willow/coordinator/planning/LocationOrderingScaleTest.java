@@ -15,9 +15,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocationOrderingScaleTest {
   @Test
-  @ExpectedToFail(
-      value = "Each reader of a partition's path is compared with all writers of its table",
-      withExceptions = AssertionError.class)
   void readersOfPartitionPathsAreOrderedWithLinearWork() {
     WorkCounters.assertLinearGrowth(
         50,
@@ -40,6 +37,33 @@ class LocationOrderingScaleTest {
 
           LocationOrdering.addLocationEdges(nodes);
           return comparisonCount.get();
+        });
+  }
+
+  @Test
+  void readersOfADirectoryTableAreOrderedWithLinearWork() {
+    WorkCounters.assertLinearGrowth(
+        1_000,
+        tenantCount -> {
+          List<JobNode> nodes = new ArrayList<>();
+          for (int tenant = 0; tenant < tenantCount; tenant++) {
+            addNode(
+                nodes,
+                "INSERT OVERWRITE facts SELECT 1",
+                RowScope.parseDirectoryNames(List.of("tenant=" + tenant)),
+                new LocationLock("facts", "/facts", true));
+            addNode(
+                nodes,
+                "CREATE TABLE report_%d AS TABLE facts".formatted(tenant),
+                RowScope.ALL,
+                new LocationLock("facts", "/facts", false));
+          }
+
+          return WorkCounters.measureAllocatedBytes(
+              () -> {
+                LocationOrdering.markWrittenInputs(nodes);
+                LocationOrdering.addLocationEdges(nodes);
+              });
         });
   }
 

@@ -306,9 +306,13 @@ public final class JobTable {
         String reason =
             "It depends on %s, whose job %d ended as %s"
                 .formatted(job.spec().target(), job.id(), state.name().toLowerCase(Locale.ROOT));
-        for (long dependentId : readyQueue.listDependents(job)) {
-          ending.putIfAbsent(dependentId, JobOutcome.ofError(JobState.SKIPPED, reason));
-        }
+        JobOutcome skipped = JobOutcome.ofError(JobState.SKIPPED, reason);
+        readyQueue.visitDependents(
+            job,
+            dependentId -> {
+              ending.putIfAbsent(dependentId, skipped);
+              return catalog.findPendingCommit(dependentId) == null;
+            });
       }
       candidates.addAll(readyQueue.getLocks().releaseAllLocks(job));
       recordOutcome(job, next.getValue(), timeMillis);

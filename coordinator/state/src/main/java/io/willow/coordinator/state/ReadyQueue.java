@@ -59,46 +59,43 @@ final class ReadyQueue {
     return blocker != null;
   }
 
-  /** Returns the jobs that are skipped directly if the unfinished {@code job} does not commit. */
-  List<Long> listDependents(Job job) {
+  /**
+   * Visits the jobs that are skipped directly if the unfinished {@code job} does not commit. See
+   * {@link TableLocks#visitSuccessors} for {@code visitor}.
+   */
+  void visitDependents(Job job, LongPredicate visitor) {
     // Compaction changes no row, so no job depends on it.
     if (job.spec().statement() instanceof JobSpec.Compact) {
-      return List.of();
+      return;
     }
+    visitTableDependents(job, visitor);
     // A DROP DATABASE of feature level 8 has no ordering names, and skips no user of its tables.
-    return DatabaseTargets.isDropTarget(job.spec().target())
-            && job.spec().locks().ordering() != null
-        ? listDatabaseDependents(job)
-        : listTableDependents(job);
+    if (DatabaseTargets.isDropTarget(job.spec().target()) && job.spec().locks().ordering() != null) {
+      visitDatabaseDependents(job, visitor);
+    }
   }
 
   /** DROP DATABASE is a DROP of each name in its database, until the next one. */
-  private List<Long> listDatabaseDependents(Job drop) {
+  private void visitDatabaseDependents(Job drop, LongPredicate visitor) {
     String dropTarget = drop.spec().listTargets().getFirst();
     long endId = requireNonNullElse(locks.getWriters(dropTarget).higher(drop.id()), Long.MAX_VALUE);
-    Stream<Long> tableDependents =
-        locks.listDatabaseNames(dropTarget).stream()
-            .map(
-                name ->
-                    drop.withSpec(new JobSpec(name, drop.spec().statement(), name, List.of(), 0)))
-            .flatMap(tableDrop -> listTableDependents(tableDrop).stream());
-    Stream<Long> creations =
-        locks.getDatabaseCreations(dropTarget).tailSet(drop.id(), false).stream()
-            .filter(id -> isDependent(id, drop));
-    return Stream.concat(
-            listTableDependents(drop).stream(),
-            Stream.concat(tableDependents, creations)
-                .filter(id -> id < endId || jobs.getJob(id).runId().equals(drop.runId())))
-        .toList();
+    LongPredicate boundedVisitor =
+        id -> (id < endId || jobs.getJob(id).runId().equals(drop.runId())) && visitor.test(id);
+    for (String name : locks.listDatabaseNames(dropTarget)) {
+      visitTableDependents(
+          drop.withSpec(new JobSpec(name, drop.spec().statement(), name, List.of(), 0)),
+          boundedVisitor);
+    }
+    for (long id : locks.getDatabaseCreations(dropTarget).tailSet(drop.id(), false)) {
+      var _ = isDependent(id, drop) && boundedVisitor.test(id);
+    }
   }
 
-  private List<Long> listTableDependents(Job job) {
+  private void visitTableDependents(Job job, LongPredicate visitor) {
     // A dependent writer passes the failure on when it is skipped.
     LongPredicate endsDependency =
         writerId -> !jobs.getJob(writerId).spec().locks().keepsRows() || isDependent(writerId, job);
-    return locks.findSuccessors(job, endsDependency).stream()
-        .filter(successorId -> isDependent(successorId, job))
-        .toList();
+    locks.visitSuccessors(job, endsDependency, id -> isDependent(id, job) && visitor.test(id));
   }
 
   /** A later writer depends on an earlier one only within a run, so that a rerun is not skipped. */

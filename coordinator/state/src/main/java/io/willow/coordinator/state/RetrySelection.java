@@ -312,7 +312,7 @@ public final class RetrySelection {
 
   /** A corrected or added writer cannot take its position before one that has committed. */
   private void checkWriterOrder() {
-    Map<String, Set<RowScope>> selectedScopes = new HashMap<>();
+    Map<String, LockQueue> selectedScopes = new HashMap<>();
     Set<String> selectedDatabases = new HashSet<>();
     for (int index = 0; index < jobs.size(); index++) {
       JobSpec job = jobs.get(index);
@@ -321,11 +321,11 @@ public final class RetrySelection {
         // DROP DATABASE writes every table of its database.
         String dropTarget = DatabaseTargets.findDropTarget(target);
         if (!committedIndexes.get(index)) {
-          selectedScopes.computeIfAbsent(target, _ -> new HashSet<>()).add(scope);
+          selectedScopes.computeIfAbsent(target, _ -> new LockQueue()).addJob(index, scope);
           selectedDatabases.add(dropTarget);
         } else if (selectedScopes.containsKey(dropTarget)
             || selectedDatabases.contains(target)
-            || selectedScopes.getOrDefault(target, Set.of()).stream().anyMatch(scope::mayOverlap)) {
+            || (selectedScopes.get(target) instanceof LockQueue queue && queue.hasOverlappingJob(scope))) {
           throw new ApiException(
               ApiException.Kind.CONFLICT,
               "The run has committed a statement for %s in %s, and the retry has another writer of those rows before it. Move that writer after it, or submit the remaining jobs under a new id"

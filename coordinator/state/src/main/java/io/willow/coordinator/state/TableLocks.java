@@ -43,14 +43,14 @@ final class TableLocks {
   /** A job overtakes at most this many jobs in one queue, which bounds the cost of a check. */
   private static final int MAX_OVERTAKEN_JOBS = 128;
 
-  private final Map<String, NavigableMap<Long, RowScope>> readers = new HashMap<>();
-  private final Map<String, NavigableMap<Long, RowScope>> writers = new HashMap<>();
+  private final Map<String, LockQueue> readers = new HashMap<>();
+  private final Map<String, LockQueue> writers = new HashMap<>();
 
-  private final Map<String, NavigableMap<Long, RowScope>> compactions = new HashMap<>();
-  private final Map<String, NavigableMap<Long, RowScope>> databaseCreations = new HashMap<>();
-  private final Map<String, NavigableMap<Long, RowScope>> nameHolders = new HashMap<>();
-  private final LocationIndex<NavigableSet<Long>> locationReaders = new LocationIndex<>();
-  private final LocationIndex<NavigableSet<Long>> locationWriters = new LocationIndex<>();
+  private final Map<String, LockQueue> compactions = new HashMap<>();
+  private final Map<String, LockQueue> databaseCreations = new HashMap<>();
+  private final Map<String, LockQueue> nameHolders = new HashMap<>();
+  private final LocationQueues locationReaders = new LocationQueues();
+  private final LocationQueues locationWriters = new LocationQueues();
 
   /** The jobs to check again when a job releases a lock. Each waiting job is in one of the sets. */
   private final Map<Long, Set<Long>> waiters = new HashMap<>();
@@ -63,23 +63,23 @@ final class TableLocks {
       nextStatementIds.put(job.getPredecessorId(), job.id());
     }
     for (String input : job.spec().inputs()) {
-      readers.computeIfAbsent(input, _ -> new TreeMap<>()).put(job.id(), getReadScope(job, input));
+      readers.computeIfAbsent(input, _ -> new LockQueue()).addJob(job.id(), getReadScope(job, input));
     }
     for (String target : job.spec().listTargets()) {
       getWriteQueues(job)
-          .computeIfAbsent(target, _ -> new TreeMap<>())
-          .put(job.id(), job.spec().locks().writeScope());
+          .computeIfAbsent(target, _ -> new LockQueue())
+          .addJob(job.id(), job.spec().locks().writeScope());
     }
     for (String name : job.spec().locks().getOrdering().held()) {
-      nameHolders.computeIfAbsent(name, _ -> new TreeMap<>()).put(job.id(), RowScope.ALL);
+      nameHolders.computeIfAbsent(name, _ -> new LockQueue()).addJob(job.id(), RowScope.ALL);
     }
     job.spec()
         .locks()
         .locations()
-        .forEach(lock -> getIndex(lock).computeIfAbsent(lock, TreeSet::new).add(job.id()));
+        .forEach(lock -> getIndex(lock).addJob(job.id(), lock));
   }
 
-  private Map<String, NavigableMap<Long, RowScope>> getWriteQueues(Job job) {
+  private Map<String, LockQueue> getWriteQueues(Job job) {
     if (DatabaseTargets.isCreateTarget(job.spec().target())) {
       return databaseCreations;
     }
@@ -90,15 +90,15 @@ final class TableLocks {
     return compactions.containsKey(table);
   }
 
-  private LocationIndex<NavigableSet<Long>> getIndex(LocationLock lock) {
+  private LocationQueues getIndex(LocationLock lock) {
     return lock.isWrite() ? locationWriters : locationReaders;
   }
 
   /** Returns the queues of the jobs that conflict with {@code lock} under another name. */
-  private Stream<NavigableSet<Long>> findAliasQueues(LocationLock lock) {
+  private Stream<LockQueue> findAliasQueues(LocationLock lock) {
     return Stream.concat(
-        locationWriters.findAliases(lock).stream(),
-        lock.isWrite() ? locationReaders.findAliases(lock).stream() : Stream.empty());
+        locationWriters.findAliasQueues(lock).stream(),
+        lock.isWrite() ? locationReaders.findAliasQueues(lock).stream() : Stream.empty());
   }
 
   private static RowScope getReadScope(Job job, String input) {
@@ -139,7 +139,7 @@ final class TableLocks {
     }
     return job.spec().locks().locations().stream()
         .flatMap(this::findAliasQueues)
-        .map(queue -> queue.lower(job.id()))
+        .map(queue -> queue.getIds().lower(job.id()))
         .filter(Objects::nonNull)
         .max(Long::compare)
         .orElse(null);
@@ -152,7 +152,7 @@ final class TableLocks {
   }
 
   private static Stream<String> streamDatabaseNames(
-      String dropTarget, Stream<Map<String, NavigableMap<Long, RowScope>>> queues) {
+      String dropTarget, Stream<Map<String, LockQueue>> queues) {
     return queues
         .flatMap(queuesByName -> queuesByName.keySet().stream())
         .filter(name -> DatabaseTargets.findDropTarget(name).equals(dropTarget))
@@ -177,7 +177,7 @@ final class TableLocks {
                 .filter(
                     queue ->
                         DatabaseTargets.findDropTarget(queue.getKey()).equals(job.spec().target()))
-                .map(Map.Entry::getValue)
+                .map(queue -> queue.getValue().getScopes())
             : Stream.concat(job.spec().inputs().stream(), job.spec().listTargets().stream())
                 .map(name -> getQueue(writers, DatabaseTargets.findDropTarget(name)));
     return Stream.concat(
@@ -210,45 +210,36 @@ final class TableLocks {
   }
 
   /**
-   * Returns the file's next statement, and the later jobs that use rows of {@code job}, up to one
+   * Visits the file's next statement, and the later jobs that use rows of {@code job}, up to one
    * that writes all of them and for whose id {@code endsDependency} holds.
+   *
+   * @param visitor returns true only for a job that ends within the current log entry. Later calls
+   *     may omit that job, so thousands of failed writers visit a common reader once
    */
-  List<Long> findSuccessors(Job job, LongPredicate endsDependency) {
+  void visitSuccessors(Job job, LongPredicate endsDependency, LongPredicate visitor) {
     RowScope scope = job.spec().locks().writeScope();
-    List<Long> successors = new ArrayList<>();
-    Stream.ofNullable(nextStatementIds.get(job.id())).forEach(successors::add);
+    if (nextStatementIds.get(job.id()) instanceof Long nextId) {
+      var _ = visitor.test(nextId);
+    }
     for (String target : job.spec().listTargets()) {
       // As DROP TABLE is skipped, so that a retry still finds the failed job's tables.
-      successors.addAll(
-          getWriters(DatabaseTargets.findDropTarget(target)).tailSet(job.id(), false));
-      long endId = Long.MAX_VALUE;
-      for (Map.Entry<Long, RowScope> writer :
-          getQueue(writers, target).tailMap(job.id(), false).entrySet()) {
-        if (writer.getValue().mayOverlap(scope)) {
-          successors.add(writer.getKey());
-        }
-        if (writer.getValue().covers(scope) && endsDependency.test(writer.getKey())) {
-          endId = writer.getKey();
-          break;
+      if (writers.get(DatabaseTargets.findDropTarget(target)) instanceof LockQueue drops) {
+        drops.visitOverlappingJobs(job.id(), Long.MAX_VALUE, RowScope.ALL, visitor);
+      }
+      long endId =
+          writers.get(target) instanceof LockQueue queue
+              ? queue.findCoveringJob(job.id(), scope, endsDependency)
+              : Long.MAX_VALUE;
+      for (var queues : List.of(writers, readers)) {
+        if (queues.get(target) instanceof LockQueue queue) {
+          queue.visitOverlappingJobs(job.id(), endId, scope, visitor);
         }
       }
-      getQueue(readers, target)
-          .subMap(job.id(), false, endId, true)
-          .forEach(
-              (readerId, readScope) -> {
-                if (readScope.mayOverlap(scope)) {
-                  successors.add(readerId);
-                }
-              });
-      for (LocationLock lock : job.spec().locks().locations()) {
-        if (lock.isWrite()) {
-          for (NavigableSet<Long> queue : findAliasQueues(lock).toList()) {
-            successors.addAll(queue.subSet(job.id(), false, endId, true));
-          }
-        }
-      }
+      job.spec().locks().locations().stream()
+          .filter(LocationLock::isWrite)
+          .flatMap(this::findAliasQueues)
+          .forEach(queue -> queue.visitOverlappingJobs(job.id(), endId, RowScope.ALL, visitor));
     }
-    return successors;
   }
 
   /** Releases the read locks and returns the jobs that may have become ready. */
@@ -270,26 +261,22 @@ final class TableLocks {
   private void releaseLocations(Job job, boolean isWrite) {
     for (LocationLock lock : job.spec().locks().locations()) {
       if (lock.isWrite() == isWrite) {
-        NavigableSet<Long> queue = getIndex(lock).computeIfAbsent(lock, TreeSet::new);
-        queue.remove(job.id());
-        if (queue.isEmpty()) {
-          getIndex(lock).remove(lock);
-        }
+        getIndex(lock).removeJob(job.id(), lock);
       }
     }
   }
 
   private static NavigableMap<Long, RowScope> getQueue(
-      Map<String, NavigableMap<Long, RowScope>> queues, String table) {
-    return queues.getOrDefault(table, Collections.emptyNavigableMap());
+      Map<String, LockQueue> queues, String table) {
+    return queues.get(table) instanceof LockQueue queue ? queue.getScopes() : Collections.emptyNavigableMap();
   }
 
   private static void dequeue(
-      Map<String, NavigableMap<Long, RowScope>> queues, String table, long jobId) {
+      Map<String, LockQueue> queues, String table, long jobId) {
     queues.computeIfPresent(
         table,
         (_, queue) -> {
-          queue.remove(jobId);
+          queue.removeJob(jobId);
           return queue.isEmpty() ? null : queue;
         });
   }

@@ -50,9 +50,6 @@ class StateScaleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each skipped job is compared with all later writers and readers of its table",
-      withExceptions = AssertionError.class)
   void dependentsAreSkippedWithLinearWork() {
     WorkCounters.assertLinearGrowth(
         100,

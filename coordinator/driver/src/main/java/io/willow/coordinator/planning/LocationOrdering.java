@@ -1,7 +1,5 @@
 package io.willow.coordinator.planning;
 
-import java.util.Comparator;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.dependency.DependencyGraph;
@@ -9,8 +7,10 @@ import io.willow.coordinator.dependency.LocationIndex;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.FileConnector;
 import io.willow.spi.RowScope;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -190,8 +190,7 @@ final class LocationOrdering {
 
     /** The writers of one table keep their order even if their partitions differ. */
     boolean hasEarlierTableWriter(WriterQueue queue, JobNode reader) {
-      return NameOrdering.isEarlierOrInSameFile(
-          findTableWriters(queue).findFirst(), reader);
+      return NameOrdering.isEarlierOrInSameFile(findTableWriters(queue).findFirst(), reader);
     }
 
     /** Returns the jobs that write the same table as a job of {@code queue}, under any name. */

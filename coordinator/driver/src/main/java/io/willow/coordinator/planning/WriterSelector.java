@@ -35,7 +35,9 @@ final class WriterSelector {
 
   private ScopeIndex<Integer, JobNode> buildIndex(Set<String> columns) {
     ScopeIndex<Integer, JobNode> index = new ScopeIndex<>(columns);
-    writers.values().forEach(writer -> index.put(writer.index, writer.summary.writeScope(), writer));
+    writers
+        .values()
+        .forEach(writer -> index.put(writer.index, writer.summary.writeScope(), writer));
     return index;
   }
 }

@@ -1,6 +1,5 @@
 package io.willow.coordinator.dependency;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A map from locks that finds those at, above and below a location without scanning the others. */
 public final class LocationIndex<V> {
@@ -34,7 +34,9 @@ public final class LocationIndex<V> {
     return findOverlapping(lock, other -> !other.name().equals(lock.name()));
   }
 
-  /** Returns those of {@link #findAliases} whose literal prefix is longer than that of {@code lock}. */
+  /**
+   * Returns those of {@link #findAliases} whose literal prefix is longer than that of {@code lock}.
+   */
   public List<V> findInnerAliases(LocationLock lock) {
     String prefix = LocationLock.getLiteralPrefix(lock.location());
     return selectValues(

@@ -35,7 +35,8 @@ public final class ScopeIndex<K extends Comparable<K>, V> {
   }
 
   /** {@code range} is null for a scope that lacks the column. */
-  private record Interval(Domain domain, int widthBits, long low, long high, @Nullable Range range) {
+  private record Interval(
+      Domain domain, int widthBits, long low, long high, @Nullable Range range) {
     static final Comparator<Range> RANGE_ORDER =
         comparing(Range::kind)
             .thenComparing(Range::min, nullsFirst(naturalOrder()))
@@ -98,7 +99,8 @@ public final class ScopeIndex<K extends Comparable<K>, V> {
   public void put(K key, RowScope scope, V value) {
     Node node = root;
     for (String column : columns) {
-      node = node.children.computeIfAbsent(Interval.of(scope.ranges().get(column)), _ -> new Node());
+      node =
+          node.children.computeIfAbsent(Interval.of(scope.ranges().get(column)), _ -> new Node());
     }
     node.entries.put(key, value);
   }

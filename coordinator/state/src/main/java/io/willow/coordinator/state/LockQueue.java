@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The jobs that lock one name or location, by id. The first search builds its index, so a queue
- * needs none unless a job fails. The indexes never change a result, and replicas may differ in them.
+ * needs none unless a job fails. The indexes never change a result, and replicas may differ in
+ * them.
  */
 final class LockQueue {
   /** Bounds the heap. A search by further columns compares every job. */

@@ -7,7 +7,6 @@ import io.willow.coordinator.dependency.AccessSet.Conflict;
 import io.willow.sql.DatabaseTargets;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a queued job is ready, and which jobs are skipped after another one's failure. */
@@ -70,7 +69,8 @@ final class ReadyQueue {
     }
     visitTableDependents(job, visitor);
     // A DROP DATABASE of feature level 8 has no ordering names, and skips no user of its tables.
-    if (DatabaseTargets.isDropTarget(job.spec().target()) && job.spec().locks().ordering() != null) {
+    if (DatabaseTargets.isDropTarget(job.spec().target())
+        && job.spec().locks().ordering() != null) {
       visitDatabaseDependents(job, visitor);
     }
   }

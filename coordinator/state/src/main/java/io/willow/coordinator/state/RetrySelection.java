@@ -325,7 +325,8 @@ public final class RetrySelection {
           selectedDatabases.add(dropTarget);
         } else if (selectedScopes.containsKey(dropTarget)
             || selectedDatabases.contains(target)
-            || (selectedScopes.get(target) instanceof LockQueue queue && queue.hasOverlappingJob(scope))) {
+            || (selectedScopes.get(target) instanceof LockQueue queue
+                && queue.hasOverlappingJob(scope))) {
           throw new ApiException(
               ApiException.Kind.CONFLICT,
               "The run has committed a statement for %s in %s, and the retry has another writer of those rows before it. Move that writer after it, or submit the remaining jobs under a new id"

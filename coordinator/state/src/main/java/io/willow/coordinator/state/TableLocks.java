@@ -2,12 +2,10 @@ package io.willow.coordinator.state;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.willow.coordinator.dependency.LocationIndex;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.RowScope;
 import io.willow.sql.DatabaseTargets;
 import io.willow.sql.OrderingNames;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +14,6 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -63,7 +60,9 @@ final class TableLocks {
       nextStatementIds.put(job.getPredecessorId(), job.id());
     }
     for (String input : job.spec().inputs()) {
-      readers.computeIfAbsent(input, _ -> new LockQueue()).addJob(job.id(), getReadScope(job, input));
+      readers
+          .computeIfAbsent(input, _ -> new LockQueue())
+          .addJob(job.id(), getReadScope(job, input));
     }
     for (String target : job.spec().listTargets()) {
       getWriteQueues(job)
@@ -73,10 +72,7 @@ final class TableLocks {
     for (String name : job.spec().locks().getOrdering().held()) {
       nameHolders.computeIfAbsent(name, _ -> new LockQueue()).addJob(job.id(), RowScope.ALL);
     }
-    job.spec()
-        .locks()
-        .locations()
-        .forEach(lock -> getIndex(lock).addJob(job.id(), lock));
+    job.spec().locks().locations().forEach(lock -> getIndex(lock).addJob(job.id(), lock));
   }
 
   private Map<String, LockQueue> getWriteQueues(Job job) {
@@ -268,11 +264,12 @@ final class TableLocks {
 
   private static NavigableMap<Long, RowScope> getQueue(
       Map<String, LockQueue> queues, String table) {
-    return queues.get(table) instanceof LockQueue queue ? queue.getScopes() : Collections.emptyNavigableMap();
+    return queues.get(table) instanceof LockQueue queue
+        ? queue.getScopes()
+        : Collections.emptyNavigableMap();
   }
 
-  private static void dequeue(
-      Map<String, LockQueue> queues, String table, long jobId) {
+  private static void dequeue(Map<String, LockQueue> queues, String table, long jobId) {
     queues.computeIfPresent(
         table,
         (_, queue) -> {

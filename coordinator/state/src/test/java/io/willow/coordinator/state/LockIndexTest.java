@@ -95,7 +95,9 @@ class LockIndexTest {
                   .flatMap(queue -> queue.getIds().stream())
                   .collect(Collectors.toSet()))
           .isEqualTo(
-              unmerged.findAliases(query).stream().flatMap(Set::stream).collect(Collectors.toSet()));
+              unmerged.findAliases(query).stream()
+                  .flatMap(Set::stream)
+                  .collect(Collectors.toSet()));
     }
   }
 

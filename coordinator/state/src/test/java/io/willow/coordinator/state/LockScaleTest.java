@@ -2,8 +2,8 @@ package io.willow.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.willow.coordinator.dependency.LocationLock;
 import io.willow.api.JobState;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.RowScope;
 import java.util.ArrayList;
 import java.util.List;

@@ -46,7 +46,8 @@ record RandomLocks(Random random) {
   LocationLock createLocation(boolean isWrite) {
     String location =
         selectOne("/lake/a", "/lake/a", "/lake/a", "/lake/ab", "s3://lake/a")
-            + selectOne("", "/", "/*", "/p=1*", "/{x,y/z}", "/p=%d", "/p=%d", "/p=%d/q=1", "/p=%d/*")
+            + selectOne(
+                    "", "/", "/*", "/p=1*", "/{x,y/z}", "/p=%d", "/p=%d", "/p=%d/q=1", "/p=%d/*")
                 .replace("%d", Integer.toString(random.nextInt(20)));
     return new LocationLock(selectOne("t", "u", location, location), location, isWrite);
   }

@@ -8,4 +8,16 @@ Found by a model that did not write the code.
 - **First attempt:** It kept every matched job. A tester showed that a retry then never saw a repaired source, and relied on rows that had been freed. A job is now kept only if a later job has read its rows or written its source.
 - **Rejected:** Matching by occurrence alone. A refresh that only the first attempt needed would pass for a later one.
 - **Test:** `CachedViewTest.retryKeepsTheRowsOfACacheWhoseSourceALaterFileHasReplaced` and `editedRetryStoresTheRowsAgainOnlyIfNoJobHasUsedThem`.
-- **Cost:** Such a retry is refused after an edit of a session statement up to `CACHE TABLE`, which renames the hidden table. It knows only the writers of its own run, and not a path that is written under a table's name.
+- **Cost:** Such a retry is refused after an edit of a session statement up to `CACHE TABLE`, which renames the hidden table. It knows only the writers of its own run.
+
+## Two gaps of that fix
+
+Found by a model that did not write the code.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A later file overwrote the cached table's directory by its path. The retry stored the new files, and the batch was lost | A finished job has no location locks, so only equal names or two paths matched | The locks come from the retry's own jobs, which are ordered before they are selected. A committed writer that the retry lacks may have written any location |
+| A third attempt read the first one's rows, although the second had added a load before the cache | Each writer with a higher job id counted as a later one | A writer from a later attempt that precedes the cache in the run's order outdates the rows. The view is stored again, or the retry is refused if other jobs have relied on the rows |
+
+- **Rejected:** Keeping the locations in finished jobs, which changes the replay of existing logs. Treating a cache job as outdated once a later attempt has an equal one: that may be a refresh, and the first rows would be lost.
+- **Test:** `CachedViewTest.retryKeepsTheRowsOfACacheWhoseSourceWasReplacedUnderAnotherName` and `thirdAttemptSeesAWriterThatTheSecondAddedBeforeTheCache`.

@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
@@ -417,6 +418,68 @@ class CachedViewTest {
     cluster.queryRows("CREATE TABLE cached_archive (id INT)");
     cluster.runCommand(command);
     assertThat(cluster.queryRows("TABLE cached_archive")).containsExactly(List.of("1"));
+  }
+
+  /** The table and the path have the same files. The retry may lack the file that wrote them. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      {table} | DIRECTORY '{path}' USING parquet | false
+      parquet.`{path}` | {table} | false
+      parquet.`{path}` | {table} | true
+      """)
+  void retryKeepsTheRowsOfACacheWhoseSourceWasReplacedUnderAnotherName(
+      String source, String target, boolean removesWriter) throws IOException {
+    String name = "cached_alias_" + UUID.randomUUID().toString().substring(0, 8);
+    Path directory = Files.createDirectory(cluster.getFilesDirectory().resolve(name));
+    UnaryOperator<String> addNames =
+        sql -> sql.replace("{table}", name).replace("{path}", directory + "_data");
+    cluster.queryRows(
+        addNames.apply("CREATE TABLE {table} USING parquet LOCATION '{path}' AS SELECT 1 AS id"));
+    String reader =
+        addNames.apply(
+            "INSERT INTO {table} VALUES (2); CACHE TABLE c AS TABLE "
+                + source
+                + "; CREATE OR REPLACE TABLE cached_copy AS SELECT sum(%s) AS n FROM c");
+    Path file = Files.writeString(directory.resolve("1.sql"), reader.formatted("absent"));
+    Path writer =
+        Files.writeString(
+            directory.resolve("2.sql"),
+            addNames.apply("INSERT OVERWRITE " + target + " SELECT 9 AS id"));
+    Object[] command = {"run", directory, "--id", name, "--retry-failed"};
+    assertThat(cluster.tryCommand(command).exitCode()).isNotZero();
+    assertThat(cluster.queryRows("TABLE " + name)).containsExactly(List.of("9"));
+
+    Files.writeString(file, reader.formatted("id"));
+    if (removesWriter) {
+      Files.delete(writer);
+    }
+    cluster.runCommand(command);
+    assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("3"));
+  }
+
+  @Test
+  void thirdAttemptSeesAWriterThatTheSecondAddedBeforeTheCache() throws IOException {
+    Path directory = Files.createDirectory(cluster.getFilesDirectory().resolve("cached_third"));
+    String load = "INSERT OVERWRITE cached_source VALUES (1);";
+    String addedLoads = "INSERT INTO cached_source VALUES (2); INSERT INTO cached_source SELECT ";
+    String reader =
+        "CACHE TABLE c AS TABLE cached_source; CREATE OR REPLACE TABLE cached_copy AS SELECT sum(%s) AS n FROM c";
+    Object[] command = {"run", directory, "--id", "cached-third", "--retry-failed"};
+    Files.writeString(directory.resolve("1.sql"), load);
+    Files.writeString(directory.resolve("2.sql"), reader.formatted("absent"));
+    assertThat(cluster.tryCommand(command).exitCode()).isNotZero();
+
+    Files.writeString(directory.resolve("1.sql"), load + addedLoads + "absent");
+    Files.writeString(directory.resolve("2.sql"), reader.formatted("id"));
+    assertThat(cluster.tryCommand(command).exitCode()).isNotZero();
+
+    Files.writeString(directory.resolve("1.sql"), load + addedLoads + "4");
+    cluster.runCommand(command);
+    assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("7"));
   }
 
   @Test

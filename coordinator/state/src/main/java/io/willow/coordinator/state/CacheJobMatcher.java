@@ -3,12 +3,14 @@ package io.willow.coordinator.state;
 import static io.willow.coordinator.state.RetrySelection.getFileKey;
 import static io.willow.coordinator.state.RetrySelection.getHash;
 import static io.willow.coordinator.state.RetrySelection.storesCache;
+import static java.util.Objects.requireNonNull;
 
 import io.willow.api.ApiException;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.sql.DatabaseTargets;
 import io.willow.sql.session.CacheOwner;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,8 @@ import java.util.stream.Stream;
  * committed if the next statement of its file has, or if an equal job committed after every earlier
  * statement of the file that writes one of its inputs, and a later job has read its rows or written
  * its source. Any other runs again, and so sees a source that was repaired for the retry.
+ *
+ * <p>A finished job has no location locks, so they come from the retry's job that matches it.
  */
 final class CacheJobMatcher {
   private final List<FinishedJob> committedJobs;
@@ -29,6 +33,7 @@ final class CacheJobMatcher {
   private final boolean hasRunCommitted;
   private final List<JobSpec> jobs;
   private final Map<Integer, FinishedJob> statementsByIndex;
+  private final Map<Long, Integer> indexesByJobId = new HashMap<>();
 
   /**
    * {@code statementsByIndex} has the committed job of each of {@code jobs} that stores no cache.
@@ -39,6 +44,7 @@ final class CacheJobMatcher {
       Map<Integer, FinishedJob> statementsByIndex) {
     this.jobs = jobs;
     this.statementsByIndex = statementsByIndex;
+    statementsByIndex.forEach((index, job) -> indexesByJobId.put(job.id(), index));
     committedJobs =
         finishedJobs.stream()
             .filter(job -> job.isCommitted() && job.spec().origin() != null)
@@ -73,7 +79,7 @@ final class CacheJobMatcher {
               ? statementsByIndex.containsKey(statements.get(statementCount))
               : hasRunCommitted;
       boolean isMatched =
-          tryRemoveMatch(jobs.get(index), statements.subList(0, statementCount), unmatchedJobs);
+          tryRemoveMatch(index, statements.subList(0, statementCount), unmatchedJobs);
       (isMatched || isNextCommitted ? committedIndexes : remainingIndexes).add(index);
     }
 
@@ -92,7 +98,7 @@ final class CacheJobMatcher {
               .anyMatch(
                   stored ->
                       mayStoreSameView(stored.spec(), jobs.get(index))
-                          && hasCommittedDependent(stored))) {
+                          && hasCommittedDependent(stored, index))) {
         throw new ApiException(
             ApiException.Kind.CONFLICT,
             "The retry would store a cached view of %s again, although later statements that read it or write its tables have committed. Restore the statements and settings before those, or submit the remaining jobs under a new id"
@@ -103,29 +109,35 @@ final class CacheJobMatcher {
   }
 
   private boolean tryRemoveMatch(
-      JobSpec job, List<Integer> earlierStatements, List<FinishedJob> candidates) {
+      int cacheIndex, List<Integer> earlierStatements, List<FinishedJob> candidates) {
+    JobSpec job = jobs.get(cacheIndex);
     return candidates.stream()
         .filter(
             stored ->
                 stored.spec().listTargets().equals(job.listTargets())
                     && getHash(stored.spec()) == getHash(job))
         .filter(
-            stored -> earlierStatements.stream().allMatch(index -> includesWrite(stored, index)))
-        .filter(this::hasCommittedDependent)
+            stored ->
+                earlierStatements.stream()
+                    .allMatch(index -> includesWrite(stored, cacheIndex, index)))
+        .filter(
+            stored ->
+                streamLaterStatements(stored)
+                    .noneMatch(
+                        later ->
+                            isAddedBefore(later, stored, cacheIndex)
+                                && mayWriteSource(later, stored, cacheIndex)))
+        .filter(stored -> hasCommittedDependent(stored, cacheIndex))
         .findFirst()
         .map(candidates::remove)
         .orElse(false);
   }
 
   /** Returns whether the rows of {@code stored} reflect the statement at {@code index}. */
-  private boolean includesWrite(FinishedJob stored, int index) {
-    if (statementsByIndex.get(index) instanceof FinishedJob statement) {
-      return statement.id() < stored.id() || !mayWriteInput(statement.spec(), stored.spec());
-    }
-    // A job has its location locks only once the retry is ordered.
-    return jobs.get(index).target() == null
-        || (stored.spec().locks().locations().isEmpty()
-            && !mayWriteInput(jobs.get(index), stored.spec()));
+  private boolean includesWrite(FinishedJob stored, int cacheIndex, int index) {
+    return (statementsByIndex.get(index) instanceof FinishedJob statement
+            && statement.id() < stored.id())
+        || !mayWriteSource(jobs.get(index), stored, cacheIndex);
   }
 
   /** An edit of any session statement before CACHE TABLE changes the name of the hidden table. */
@@ -135,14 +147,40 @@ final class CacheJobMatcher {
         || (streamSources(job).findAny().isEmpty() && streamSources(stored).findAny().isEmpty());
   }
 
-  private boolean hasCommittedDependent(FinishedJob stored) {
-    return committedJobs.stream()
-        .filter(job -> job.id() > stored.id() && !storesCache(job.spec()))
-        .map(FinishedJob::spec)
+  private boolean hasCommittedDependent(FinishedJob stored, int cacheIndex) {
+    return streamLaterStatements(stored)
         .anyMatch(
-            job ->
-                job.inputs().containsAll(stored.spec().listTargets())
-                    || mayWriteInput(job, stored.spec()));
+            later ->
+                later.spec().inputs().containsAll(stored.spec().listTargets())
+                    || (!isAddedBefore(later, stored, cacheIndex)
+                        && mayWriteSource(later, stored, cacheIndex)));
+  }
+
+  private Stream<FinishedJob> streamLaterStatements(FinishedJob stored) {
+    return committedJobs.stream().filter(job -> job.id() > stored.id() && !storesCache(job.spec()));
+  }
+
+  /**
+   * Returns whether a later attempt than that of {@code stored} has committed {@code statement},
+   * which precedes the cache in the run's order. Its higher id does not make it a dependent.
+   */
+  private boolean isAddedBefore(FinishedJob statement, FinishedJob stored, int cacheIndex) {
+    return indexesByJobId.getOrDefault(statement.id(), cacheIndex) < cacheIndex
+        && requireNonNull(statement.spec().origin()).submittedAtMillis()
+            != requireNonNull(stored.spec().origin()).submittedAtMillis();
+  }
+
+  private boolean mayWriteSource(FinishedJob writer, FinishedJob stored, int cacheIndex) {
+    if (indexesByJobId.get(writer.id()) instanceof Integer index) {
+      return mayWriteSource(jobs.get(index), stored, cacheIndex);
+    }
+    // The retry lacks the statement, so its target may have been at any location.
+    return mayWriteSource(writer.spec(), stored, cacheIndex)
+        || (writer.spec().target() != null && !jobs.get(cacheIndex).locks().locations().isEmpty());
+  }
+
+  private boolean mayWriteSource(JobSpec writer, FinishedJob stored, int cacheIndex) {
+    return mayWriteInput(writer, stored.spec()) || mayWriteInput(writer, jobs.get(cacheIndex));
   }
 
   private static boolean mayWriteInput(JobSpec writer, JobSpec reader) {
@@ -161,7 +199,7 @@ final class CacheJobMatcher {
                         .anyMatch(read -> read.findOverlap(write) != null));
   }
 
-  /** A finished job has no location locks, but the name of a path is its location. */
+  /** A job has no location locks until it is ordered, but the name of a path is its location. */
   private static boolean mayPathsOverlap(String first, String second) {
     return first.contains("/") && second.contains("/") && LocationLock.mayOverlap(first, second);
   }

@@ -34,6 +34,10 @@ public final class WorkerSlots {
     return workerId;
   }
 
+  public int getSlotCount() {
+    return slotCount;
+  }
+
   public int getTaskCount() {
     return taskCount;
   }

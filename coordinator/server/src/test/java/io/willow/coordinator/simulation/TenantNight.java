@@ -70,14 +70,16 @@ final class TenantNight {
       TimedWorker.Counters counters = result.counters();
       System.out.printf(
           Locale.ROOT,
-          "night %d: %.1f s, %.0f%% busy, %.0f%% remote scans, %.0f GB remote shuffles, %d tasks,"
-              + " %d transfers, %.1f s of simulator CPU, busy %s%n",
+          "night %d: %.1f s, %.0f%% busy, %.0f%% remote scans, %.1f of %.1f GB of shuffles remote,"
+              + " %d tasks, %d stage starts, %d transfers, %.1f s of simulator CPU, busy %s%n",
           index,
           result.millis() / 1e3,
           100 * result.busyFraction(),
           100 * counters.remoteScanBytes / counters.scanBytes,
           counters.remoteShuffleBytes / 1e9,
+          counters.shuffleBytes / 1e9,
           counters.taskCount,
+          counters.stageStartCount,
           counters.transferCount,
           (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e9,
           result.busyPercents());

@@ -18,6 +18,17 @@ class TenantNightTest {
     assertThat(result.busyFraction()).isGreaterThan(0.85);
   }
 
+  /** Readers on random workers would fetch 15 of 16 bytes. */
+  @Test
+  void smallJobsShuffleWithinAHostWhileTheCoresStayBusy() {
+    TenantNight.Result result =
+        new TenantNight(new TimedCluster.Options(1, 16, 4, 3, 10, 0.4, 0.1), 16, 0.15).runNight();
+
+    assertThat(result.counters().remoteShuffleBytes)
+        .isLessThan(0.65 * result.counters().shuffleBytes);
+    assertThat(result.busyFraction()).isGreaterThan(0.85);
+  }
+
   /** The profiles of the first night rank the small jobs first. */
   @Test
   void largeJobsUseTheCoresWhilePlannersBoundTheSmallOnes() {

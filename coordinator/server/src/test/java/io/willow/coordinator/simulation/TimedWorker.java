@@ -60,7 +60,11 @@ final class TimedWorker {
     double busyMillis;
     double scanBytes;
     double remoteScanBytes;
+    double shuffleBytes;
     double remoteShuffleBytes;
+
+    /** Counts each stage once for every worker that runs a task of it. */
+    long stageStartCount;
   }
 
   private static final class HeldJob {
@@ -255,6 +259,7 @@ final class TimedWorker {
     TenantWorkload.Stage stage = cluster.workload.getStage(id);
     boolean isFirst = getJob(id.jobId()).startedStageIds.add(id.stageId());
     double millis = TASK_MILLIS + (isFirst ? STAGE_START_MILLIS : 0);
+    cluster.counters.stageStartCount += isFirst ? 1 : 0;
     double inputBytes = 0;
     for (TaskInput input : task.inputs().values()) {
       if (input instanceof TaskInput.Scan scan) {
@@ -267,9 +272,10 @@ final class TimedWorker {
         TenantWorkload.Stage producer = cluster.workload.getStage(id.jobId(), shuffle.stageId());
         for (Map.Entry<TimedWorker, Long> source : sumSourceBytes(id.jobId(), shuffle).entrySet()) {
           inputBytes += shuffle.isBroadcast() ? 0 : source.getValue();
+          double bytes =
+              (double) source.getValue() * producer.encodedBytes() / producer.outputBytes();
+          cluster.counters.shuffleBytes += bytes;
           if (!source.getKey().equals(this)) {
-            double bytes =
-                (double) source.getValue() * producer.encodedBytes() / producer.outputBytes();
             cluster.counters.remoteShuffleBytes += bytes;
             millis += source.getKey().serveTransfer(bytes);
           }

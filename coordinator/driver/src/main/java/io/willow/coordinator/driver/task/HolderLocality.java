@@ -10,8 +10,9 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.scheduler.WorkerSlots;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Places the tasks of one stage on the workers that hold their input. On a large cluster most
  * workers hold none of it, so a scan may wait for a slot on one that does, while later jobs take
- * the other slots. This is delay scheduling; see journal/placement.md.
+ * the other slots. This is delay scheduling; see journal/placement.md. The holder that starts a
+ * task reserves its other local ones, so that the stage's output is on few workers; see
+ * journal/shuffle-locality.md.
  */
 final class HolderLocality {
   /** Bounds the wait for workers that are down, or whose slots do not free up. */
@@ -33,6 +36,7 @@ final class HolderLocality {
   private final StageExecution stage;
   private final boolean hasRacks;
   private final LocalTasks tasks;
+  private final Set<String> reservingWorkerIds = new HashSet<>();
   private long delayEndMillis;
 
   HolderLocality(
@@ -83,11 +87,18 @@ final class HolderLocality {
         : task;
   }
 
+  /** Reserves a local task for each slot of {@code worker}, once. */
+  void reserveTasks(WorkerSlots worker) {
+    if (reservingWorkerIds.add(worker.getWorkerId())) {
+      tasks.reserveTasks(worker.getWorkerId(), worker.getSlotCount());
+    }
+  }
+
   /** Returns whether the stage waits for a slot on a worker that holds its pending input. */
   boolean isDelayed() {
     return tasks.hasHolders()
         && loop.getElapsedMillis() < delayEndMillis
-        && listFreeHolders(1).isEmpty();
+        && findFreeHolder(worker -> tasks.findPreferredTask(worker.getWorkerId()) != null) == null;
   }
 
   /**
@@ -97,47 +108,64 @@ final class HolderLocality {
   TaskLocality.@Nullable Choice chooseTask(Predicate<WorkerSlots> eligible) {
     tasks.extendIndex();
     WorkerSlots holder =
-        listFreeHolders(Integer.MAX_VALUE).stream()
-            .filter(eligible)
-            .min(Comparator.comparingDouble(WorkerSlots::getTasksPerCore))
-            .orElse(null);
-    if ((holder == null || !holder.hasIdleCore())
-        && workers
-                .getPlacement()
-                .chooseUnderloadedWorker(eligible, worker -> findNearTask(worker) != null)
-            instanceof WorkerSlots other
-        && (holder == null || other.hasIdleCore())) {
-      return new TaskLocality.Choice(
-          requireNonNullElseGet(findNearTask(other), stage::getNextPendingTask), other);
+        findFreeHolder(
+            worker ->
+                tasks.findPreferredTask(worker.getWorkerId()) != null && eligible.test(worker));
+    if (holder == null || !holder.hasIdleCore()) {
+      WorkerSlots other = chooseOtherWorker(eligible);
+      if (other != null && (holder == null || other.hasIdleCore())) {
+        return new TaskLocality.Choice(
+            requireNonNullElseGet(findNearTask(other), stage::getNextPendingTask), other);
+      }
     }
     if (holder == null) {
       return null;
     }
     delayEndMillis = loop.getElapsedMillis() + MAX_DELAY_MILLIS;
-    return new TaskLocality.Choice(requireNonNull(tasks.findTask(holder.getWorkerId())), holder);
+    return new TaskLocality.Choice(
+        requireNonNull(tasks.findPreferredTask(holder.getWorkerId())), holder);
   }
 
-  /** Returns at most {@code maxCount} workers with a free slot and a local task. */
-  private List<WorkerSlots> listFreeHolders(int maxCount) {
-    List<WorkerSlots> holders = new ArrayList<>();
+  /** Returns a holder despite the reservations of others, or else an underloaded worker. */
+  private @Nullable WorkerSlots chooseOtherWorker(Predicate<WorkerSlots> eligible) {
+    WorkerSlots holder =
+        findFreeHolder(
+            worker -> tasks.findTask(worker.getWorkerId()) != null && eligible.test(worker));
+    if (holder != null && holder.hasIdleCore()) {
+      return holder;
+    }
+    WorkerSlots underloaded =
+        workers
+            .getPlacement()
+            .chooseUnderloadedWorker(eligible, worker -> findNearTask(worker) != null);
+    return holder == null || (underloaded != null && underloaded.hasIdleCore())
+        ? underloaded
+        : holder;
+  }
+
+  /** Returns the least loaded worker with a free slot that {@code hasTask}, or null. */
+  private @Nullable WorkerSlots findFreeHolder(Predicate<WorkerSlots> hasTask) {
+    WorkerSlots best = null;
     // Every delayed job repeats this for each free slot, so it reads the smaller of the two sets.
     List<WorkerSlots> freeWorkers = workers.getPlacement().getFreeWorkers();
     if (freeWorkers.size() <= tasks.getHolderKeys().size()) {
       for (WorkerSlots worker : freeWorkers) {
-        if (holders.size() < maxCount && tasks.findTask(worker.getWorkerId()) != null) {
-          holders.add(worker);
-        }
+        best = isLessLoaded(worker, best) && hasTask.test(worker) ? worker : best;
       }
     } else {
       for (String key : tasks.getHolderKeys()) {
-        if (holders.size() < maxCount
-            && workers.findAvailable(key) instanceof WorkerSession worker
-            && worker.getSlots().hasFreeSlot()
-            && tasks.findTask(key) != null) {
-          holders.add(worker.getSlots());
+        if (workers.findAvailable(key) instanceof WorkerSession session) {
+          WorkerSlots worker = session.getSlots();
+          if (worker.hasFreeSlot() && isLessLoaded(worker, best) && hasTask.test(worker)) {
+            best = worker;
+          }
         }
       }
     }
-    return holders;
+    return best;
+  }
+
+  private static boolean isLessLoaded(WorkerSlots worker, @Nullable WorkerSlots other) {
+    return other == null || worker.getTasksPerCore() < other.getTasksPerCore();
   }
 }

@@ -42,8 +42,14 @@ public final class JobAffinity {
     int groupCount = workers.getTopology().getGroupCount();
     return groupCount > 1
         && mayWaitForWorker()
-        && state.getJobs().getRunningJobCount() >= MIN_JOBS_PER_GROUP * groupCount
+        && isClusterBusy()
         && scanBytes <= MAX_SCAN_BYTES_PER_CORE * workers.getCapacity().coreCount() / groupCount;
+  }
+
+  /** Returns whether other jobs can use the workers that this job leaves out. */
+  boolean isClusterBusy() {
+    return state.getJobs().getRunningJobCount()
+        >= MIN_JOBS_PER_GROUP * workers.getTopology().getGroupCount();
   }
 
   /** Returns about how many workers a wide stage of the job would use. */

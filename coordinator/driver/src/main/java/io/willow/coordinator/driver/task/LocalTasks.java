@@ -23,6 +23,11 @@ final class LocalTasks {
   private final StageExecution stage;
   private final Function<Task, List<String>> holderFinder;
   private final Map<String, ArrayDeque<Task>> tasksByHolder = new HashMap<>();
+
+  /** Like {@link #tasksByHolder}, but a task is dropped once another holder has reserved it. */
+  private final Map<String, ArrayDeque<Task>> preferredTasksByHolder = new HashMap<>();
+
+  private final Map<Task, String> reservingHolders = new HashMap<>();
   private @Nullable Task lastIndexed;
   private boolean hasHolders;
 
@@ -45,6 +50,7 @@ final class LocalTasks {
       lastIndexed = task;
       for (String key : holderFinder.apply(task)) {
         tasksByHolder.computeIfAbsent(key, _ -> new ArrayDeque<>()).add(task);
+        preferredTasksByHolder.computeIfAbsent(key, _ -> new ArrayDeque<>()).add(task);
         hasHolders = true;
       }
     }
@@ -54,11 +60,36 @@ final class LocalTasks {
   @Nullable Task findTask(String holderKey) {
     ArrayDeque<Task> queue = tasksByHolder.get(holderKey);
     for (Task task; queue != null && (task = queue.peek()) != null; queue.poll()) {
-      if (task.startCount == 0 && stage.getPendingTasks().contains(task)) {
+      if (isUnstarted(task)) {
         return task;
       }
     }
     return null;
+  }
+
+  /** Like {@link #findTask}, without the tasks that another worker has reserved. */
+  @Nullable Task findPreferredTask(String workerId) {
+    ArrayDeque<Task> queue = preferredTasksByHolder.get(workerId);
+    for (Task task; queue != null && (task = queue.peek()) != null; queue.poll()) {
+      if (isUnstarted(task) && reservingHolders.getOrDefault(task, workerId).equals(workerId)) {
+        return task;
+      }
+    }
+    return null;
+  }
+
+  /** Reserves the first {@code maxCount} local tasks of a worker that no other has reserved. */
+  void reserveTasks(String workerId, int maxCount) {
+    if (preferredTasksByHolder.get(workerId) instanceof ArrayDeque<Task> queue) {
+      queue.stream()
+          .filter(task -> isUnstarted(task) && !reservingHolders.containsKey(task))
+          .limit(maxCount)
+          .forEach(task -> reservingHolders.put(task, workerId));
+    }
+  }
+
+  private boolean isUnstarted(Task task) {
+    return task.startCount == 0 && stage.getPendingTasks().contains(task);
   }
 
   /** Returns a view of the keys of all indexed tasks, including those that have started. */

@@ -9,10 +9,13 @@ import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.QueueShares;
+import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkerSlots;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class TaskLocality {
   private static final int LAST_TASKS_PER_CORE = 6;
   private static final double LAST_ATTEMPTS_PER_CORE = 1.5;
+  private static final int MAX_RECENT_WORKER_COUNT = 8;
 
   record Choice(Task task, WorkerSlots worker) {}
 
@@ -33,6 +37,10 @@ final class TaskLocality {
   private final QueueShares.Share<?> share;
   private final CacheLocality caches;
   private final Map<StageExecution, HolderLocality> holdersByStage = new HashMap<>();
+  private final Map<StageExecution, List<String>> shuffleHolderIds = new HashMap<>();
+
+  /** The last workers that started a task of a delaying stage, the latest first. */
+  private final SequencedSet<WorkerSlots> recentWorkers = new LinkedHashSet<>();
 
   TaskLocality(
       EventLoop loop,
@@ -58,16 +66,32 @@ final class TaskLocality {
    * workers.
    */
   private boolean mayDelay(StageExecution stage) {
-    return stage.scansStoredFiles
+    return (stage.scansStoredFiles ? mayDelayScan(stage) : mayDelayReader(stage))
         && affinity.mayWaitForWorker()
         && !share.isNextTaskGuaranteed()
         && !state.getMembers().isSingleHost()
-        && workers.getCapacity().workerCount() > PlacementPolicy.MAX_COPY_COUNT
+        && !stage.sharing.isCopying()
+        && stage.getNextPendingTask().startCount == 0;
+  }
+
+  private boolean mayDelayScan(StageExecution stage) {
+    return workers.getCapacity().workerCount() > PlacementPolicy.MAX_COPY_COUNT
         && (stage.getTasks().size() < workers.getCapacity().coreCount()
             || state.getJobs().getRunningJobCount() > 1)
-        && !stage.sharing.isCopying()
-        && !caches.isDelaying(stage)
-        && stage.getNextPendingTask().startCount == 0;
+        && !caches.isDelaying(stage);
+  }
+
+  private boolean mayDelayReader(StageExecution stage) {
+    return affinity.isClusterBusy() && !getShuffleHolderIds(stage).isEmpty();
+  }
+
+  private List<String> getShuffleHolderIds(StageExecution stage) {
+    return shuffleHolderIds.computeIfAbsent(
+        stage,
+        _ ->
+            stage.plan.scans().isEmpty() && !stage.sharing.isCopying()
+                ? ShuffleHolders.findHolderIds(stage)
+                : List.of());
   }
 
   /** See {@link HolderLocality#isDelayed}. */
@@ -84,7 +108,15 @@ final class TaskLocality {
       Supplier<@Nullable WorkerSlots> workerChooser,
       Predicate<WorkerSlots> eligible) {
     if (mayDelay(stage)) {
-      return getHolders(stage).chooseTask(eligible);
+      Choice choice = getHolders(stage).chooseTask(eligible);
+      if (choice != null && affinity.isClusterBusy()) {
+        getHolders(stage).reserveTasks(choice.worker());
+        recentWorkers.addFirst(choice.worker());
+        if (recentWorkers.size() > MAX_RECENT_WORKER_COUNT) {
+          recentWorkers.removeLast();
+        }
+      }
+      return choice;
     }
     ClusterCapacity capacity = workers.getCapacity();
     // Two workers both hold every table file.
@@ -117,15 +149,21 @@ final class TaskLocality {
   }
 
   private HolderLocality getHolders(StageExecution stage) {
-    return holdersByStage.computeIfAbsent(
-        stage,
-        _ ->
-            new HolderLocality(
-                loop,
-                workers,
-                stage,
-                state.getMembers().hasSeveralRacks(),
-                task -> findHolders(stage, task)));
+    return holdersByStage.computeIfAbsent(stage, this::createHolders);
+  }
+
+  private HolderLocality createHolders(StageExecution stage) {
+    HolderLocality holders =
+        new HolderLocality(
+            loop,
+            workers,
+            stage,
+            state.getMembers().hasSeveralRacks(),
+            task -> findHolders(stage, task));
+    if (stage.scansStoredFiles) {
+      recentWorkers.forEach(holders::reserveTasks);
+    }
+    return holders;
   }
 
   /**
@@ -143,6 +181,9 @@ final class TaskLocality {
   }
 
   private List<String> findHolders(StageExecution stage, Task task) {
+    if (!(task.slice instanceof TaskSlice.Maps) && mayDelayReader(stage)) {
+      return getShuffleHolderIds(stage);
+    }
     String targetId = forwarding.findTargetId(stage, task.slice);
     return targetId != null
         ? List.of(targetId)

@@ -1,0 +1,33 @@
+# Shuffles that stay on a host
+
+## Problem
+
+In a night of 6,000 mostly small jobs, 25 hosts received 193 GB, of which the replicas explain 110. The night shuffled 80 GB, so nearly every shuffled byte crossed
+the network, at about 9 CPU seconds per GB. Scans were local already. But each scan took the least loaded of three replicas, and [job affinity](job-affinity.md) put the
+readers in a group of four hosts that had nothing to do with the maps.
+
+## Design
+
+Both rules extend the [delay scheduling of scans](placement.md), and apply only with two running jobs for each 16 cores. A worker with an idle core, or with under two tasks
+per core, still takes any task.
+
+1. **The first holder to start a scan reserves its other local ones,** one for each of its slots, also in the job's later scans. That is a greedy set cover in the order in which slots free up,
+   so it balances the load without any estimate of it.
+2. **Readers wait for the workers with most of their input:** as many as have a slot for each reader. A small job's table is then written on one host, whose readers are local too.
+
+No job is classified as small. One whose stages fit into a worker's slots, and whose files share a worker, runs there entirely.
+
+## Results
+
+**Simulated** by `TenantNight` on 25 hosts of 4 cores (`-Dhosts=25 -Dcores=4 -Dplan-millis=10`), second night, one run each. A stage start is a stage on one worker, which costs a plan's transfer and decoding.
+
+| Tenants, scale | Rules | Seconds | Remote shuffles, GB | Remote scans | Stage starts | Transfers |
+|---|---|---|---|---|---|---|
+| 64, 0.15 | Old | 68.4 | 118 of 124 | 3% | 30,600 | 114,000 |
+| 64, 0.15 | New | 64.0 | 72 of 124 | 3% | 22,400 | 77,000 |
+| 32, 0.6 | Old | 130.2 | 239 of 253 | 1% | 23,700 | 224,000 |
+| 32, 0.6 | New | 124.9 | 197 of 251 | 2% | 17,300 | 173,000 |
+
+93% of the readers' input was then read on a chosen holder. What remains is the shuffle of jobs over many days, whose files are on many hosts.
+
+Not built: a home worker that is chosen when the job starts. On a saturated cluster all workers have the same number of tasks, so the choice would be blind.

@@ -1,4 +1,5 @@
 package io.willow.coordinator.runtime;
+import java.util.function.IntSupplier;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
@@ -26,6 +27,9 @@ public final class Proposer {
   /** The size at which a batch is closed. A single larger command gets an entry of its own. */
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
 
+  private static final int RUNNING_JOBS_PER_INTERVAL_MILLI = 4;
+  private static final long MAX_INTERVAL_MILLIS = 40;
+
   private static final int MAX_UNCOMPRESSED_BYTES = 256 << 20;
 
   private static final RecordCodec<Command> CODEC = RecordCodec.of(Command.class);
@@ -39,15 +43,27 @@ public final class Proposer {
   private final EventLoop loop;
   private final ReplicatedLog log;
   private final long lazyDelayMillis;
+  private final IntSupplier runningJobCount;
   private final Deque<Proposal> queued = new ArrayDeque<>();
   private List<Proposal> batch = List.of();
   private @Nullable LogEntry entryInFlight;
   private boolean isEntryDue;
   private long lastSequence;
+  private long lastEntryMillis;
+
+  /** The {@link #lastSequence} after which a timer is to end the interval, or -1. */
+  private long timedSequence = -1;
+
   private long resendAtMillis;
   private long retryDelayMillis;
 
+  /** Creates a proposer that keeps no interval between entries. */
   public Proposer(long sessionId, EventLoop loop, ReplicatedLog log, long lazyDelayMillis) {
+    this(sessionId, loop, log, lazyDelayMillis, () -> 0);
+  }
+
+  public Proposer(long sessionId, EventLoop loop, ReplicatedLog log, long lazyDelayMillis, IntSupplier runningJobCount) {
+    this.runningJobCount = runningJobCount;
     this.lazyDelayMillis = lazyDelayMillis;
     this.sessionId = sessionId;
     this.loop = loop;
@@ -70,7 +86,39 @@ public final class Proposer {
   /** As above, for a command that was measured off the event loop. */
   public void propose(SizedCommand command, Runnable onApplied) {
     queueCommand(command, onApplied);
-    requestEntry();
+    switch (command.command()) {
+      case Command.AssignDriver _, Command.SaveProfiles _, Command.EndJob _ -> requestEntryAfterInterval();
+      default -> requestEntry();
+    }
+  }
+
+  /**
+   * An entry costs the coordinators more than planning a small job, so the commands that start and
+   * end jobs share entries. By Little's law, an interval in proportion to the running jobs is the
+   * same small part of any job's duration: 2.5% at 100 jobs a second. See journal/job-cost.md.
+   */
+  private void requestEntryAfterInterval() {
+    long intervalMillis =
+        Math.min(MAX_INTERVAL_MILLIS, runningJobCount.getAsInt() / RUNNING_JOBS_PER_INTERVAL_MILLI);
+    long delayMillis = lastEntryMillis + intervalMillis - loop.getElapsedMillis();
+    if (delayMillis <= 0) {
+      requestEntry();
+    } else if (timedSequence != lastSequence) {
+      timedSequence = lastSequence;
+      scheduleEntry(delayMillis);
+    }
+  }
+
+  /** An entry that is sent meanwhile takes the queued commands, or leaves the next one due. */
+  private void scheduleEntry(long delayMillis) {
+    long sequence = lastSequence;
+    loop.schedule(
+        delayMillis,
+        () -> {
+          if (sequence == lastSequence) {
+            requestEntry();
+          }
+        });
   }
 
   private void requestEntry() {
@@ -89,14 +137,7 @@ public final class Proposer {
     if (lazyDelayMillis == 0) {
       requestEntry();
     } else if (queued.size() == 1) {
-      long sequence = lastSequence;
-      loop.schedule(
-          lazyDelayMillis,
-          () -> {
-            if (sequence == lastSequence) {
-              requestEntry();
-            }
-          });
+      scheduleEntry(lazyDelayMillis);
     }
   }
 
@@ -140,6 +181,7 @@ public final class Proposer {
       return;
     }
     batch = new ArrayList<>();
+    lastEntryMillis = loop.getElapsedMillis();
     retryDelayMillis = RETRY_MILLIS;
     int entryBytes = 0;
     do {

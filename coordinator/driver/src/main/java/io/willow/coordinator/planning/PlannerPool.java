@@ -1,11 +1,15 @@
 package io.willow.coordinator.planning;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledFuture;
+import java.util.HashSet;
+import java.util.Set;
 
 import io.willow.plan.CancellableThread;
 import java.lang.management.ManagementFactory;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +28,10 @@ final class PlannerPool implements AutoCloseable {
   private static final long STALL_INTERVAL_MILLIS = 1000;
   private static final long MAX_STALLED_CPU_NANOS = 10_000_000;
 
+  /** The common pool can be busy parsing a large run. */
+  private static final ScheduledExecutorService STALL_TIMER =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("planner-monitor").factory());
+
   /** After a failover every running job is planned again, which must not delay a new statement. */
   private record QueuedPreparation(int priority, long round, long sequence, Runnable action)
       implements Runnable {
@@ -41,7 +49,20 @@ final class PlannerPool implements AutoCloseable {
     }
   }
 
+  /** Guarded by the pool. */
+  private static final class RunningPreparation {
+    final long threadId;
+    long cpuNanos = -1;
+    boolean isReplaced;
+
+    RunningPreparation(long threadId) {
+      this.threadId = threadId;
+    }
+  }
+
   private final ThreadPoolExecutor executor;
+  private final Set<RunningPreparation> running = new HashSet<>();
+  private final ScheduledFuture<?> stallCheck;
 
   /** Requests arrive in the order of admission, which has the small jobs first. */
   private final AtomicLong nextSequence = new AtomicLong();
@@ -61,6 +82,10 @@ final class PlannerPool implements AutoCloseable {
             TimeUnit.SECONDS,
             new PriorityBlockingQueue<>(THREAD_COUNT, QueuedPreparation.ORDER),
             action -> new CancellableThread(action, threadPrefix + threadIndex.getAndIncrement()));
+    stallCheck =
+        STALL_TIMER
+            .scheduleWithFixedDelay(
+                this::replaceStalledThreads, STALL_INTERVAL_MILLIS, STALL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   void execute(int priority, String queue, Runnable action) {
@@ -86,35 +111,38 @@ final class PlannerPool implements AutoCloseable {
     lastRoundsByQueue.values().removeIf(lastRound -> lastRound <= startedRound);
   }
 
-  /** A preparation that waits for unresponsive storage must not delay those of other jobs. */
   private void runMonitored(Runnable action) {
-    CountDownLatch finished = new CountDownLatch(1);
-    Thread planner = Thread.currentThread();
-    Thread.startVirtualThread(() -> replaceWhileStalled(planner, finished));
+    RunningPreparation preparation = new RunningPreparation(Thread.currentThread().threadId());
+    synchronized (this) {
+      running.add(preparation);
+    }
     try {
       action.run();
     } finally {
-      finished.countDown();
+      synchronized (this) {
+        running.remove(preparation);
+        setReplaced(preparation, false);
+      }
     }
   }
 
-  private void replaceWhileStalled(Thread planner, CountDownLatch finished) {
-    int spareCount = 0;
-    try {
-      long cpuNanos = -1;
-      while (!finished.await(STALL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
-        long previousNanos = cpuNanos;
-        cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(planner.threadId());
-        boolean isStalled = previousNanos >= 0 && cpuNanos - previousNanos < MAX_STALLED_CPU_NANOS;
-        int neededCount =
-            isStalled && executor.getCorePoolSize() - spareCount < MAX_THREAD_COUNT ? 1 : 0;
-        changeThreadCount(neededCount - spareCount);
-        spareCount = neededCount;
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } finally {
-      changeThreadCount(-spareCount);
+  /** A preparation that waits for unresponsive storage must not delay those of other jobs. */
+  private synchronized void replaceStalledThreads() {
+    for (RunningPreparation preparation : running) {
+      long previousNanos = preparation.cpuNanos;
+      preparation.cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(preparation.threadId);
+      setReplaced(
+          preparation,
+          previousNanos >= 0
+              && preparation.cpuNanos - previousNanos < MAX_STALLED_CPU_NANOS
+              && (preparation.isReplaced || executor.getCorePoolSize() < MAX_THREAD_COUNT));
+    }
+  }
+
+  private void setReplaced(RunningPreparation preparation, boolean isReplaced) {
+    if (preparation.isReplaced != isReplaced) {
+      preparation.isReplaced = isReplaced;
+      changeThreadCount(isReplaced ? 1 : -1);
     }
   }
 
@@ -136,6 +164,7 @@ final class PlannerPool implements AutoCloseable {
 
   @Override
   public void close() {
+    stallCheck.cancel(/* mayInterruptIfRunning= */ false);
     executor.shutdownNow();
   }
 }

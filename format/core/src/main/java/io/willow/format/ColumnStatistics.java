@@ -46,6 +46,9 @@ public record ColumnStatistics(
 
   /** Compares two bounds in SQL order: -0.0 equals 0.0, and NaN is the largest number. */
   public static int compareBounds(Object left, Object right) {
+    if (left instanceof Long leftNumber && right instanceof Long rightNumber) {
+      return Long.compare(leftNumber, rightNumber);
+    }
     if (left instanceof byte[] leftBytes) {
       return Arrays.compareUnsigned(leftBytes, (byte[]) right);
     }

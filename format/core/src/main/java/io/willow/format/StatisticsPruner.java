@@ -49,9 +49,12 @@ public final class StatisticsPruner {
   /** Returns false if no row with the statistics {@code columns} satisfies all conjuncts. */
   public static boolean mayMatch(List<Expression> conjuncts, List<ColumnStatistics> columns) {
     StatisticsPruner pruner = new StatisticsPruner(columns);
-    return conjuncts.stream()
-        .filter(StatisticsPruner::isAnalyzable)
-        .allMatch(conjunct -> pruner.evaluate(conjunct).mayBeTrue);
+    for (Expression conjunct : conjuncts) {
+      if (isAnalyzable(conjunct) && !pruner.evaluate(conjunct).mayBeTrue) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether every row with the statistics {@code columns} satisfies {@code conjunct}. */
@@ -72,7 +75,10 @@ public final class StatisticsPruner {
           case CAST -> isMonotonicCast(call.arguments().getFirst().type(), call.type());
           default -> false;
         };
-    return isInfallible && call.arguments().stream().allMatch(StatisticsPruner::isAnalyzable);
+    for (Expression argument : call.arguments()) {
+      isInfallible = isInfallible && isAnalyzable(argument);
+    }
+    return isInfallible;
   }
 
   private static boolean isMonotonicCast(DataType source, DataType target) {

@@ -1,4 +1,6 @@
 package io.willow.coordinator.planning;
+import io.willow.format.HivePartitions;
+import io.willow.sql.logical.Lists;
 
 import static java.util.Objects.requireNonNull;
 
@@ -133,8 +135,27 @@ final class ManagedTable implements TableSnapshot {
         request.targetSplitBytes());
   }
 
+  /** Returns the rows of the splits of {@code request}. The catalog has those of whole partitions. */
+  long countScannedRows(ScanRequest request) {
+    List<String> keys = Lists.map(definition.partitionColumns(), HivePartitions::toKey);
+    if (request.fileFilter().equals(ScanRequest.ALL_FILES)
+        && request.columns().fields().stream().allMatch(column -> keys.contains(HivePartitions.toKey(column.name())))) {
+      return version.segments().stream()
+          .filter(segment -> request.partitionFilter().test(segment.getPartitionValues()))
+          .mapToLong(Segment::getRowCount)
+          .sum();
+    }
+    try (Stream<ScanSplit> splits = openSplits(request)) {
+      return splits.mapToLong(ScanSplit::estimatedRowCount).sum();
+    }
+  }
+
   @Override
   public ColumnProfile getColumnProfile(Field column) {
+    return ColumnProfileCache.getProfile(version, column, () -> profileColumn(column));
+  }
+
+  private ColumnProfile profileColumn(Field column) {
     FileFormat format = getFormat(Schema.of(column));
     long fileCount = version.totals().fileCount();
     long sampleCount = Math.min(fileCount, SplitPlanner.MAX_PROFILED_FILES);

@@ -1,6 +1,5 @@
 package io.willow.format.table;
 
-import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -32,7 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -91,6 +90,8 @@ public final class FileCatalog {
                       key.file.version().isEmpty()
                           ? STORED_FOOTER_IDLE_TIMEOUT
                           : ATTACHED_FOOTER_IDLE_TIMEOUT))
+          // The default wakes a thread of the common pool for each new footer.
+          .executor(Runnable::run)
           .build();
 
   /** Jobs that are planned together often scan the same files. A failed read has no result. */
@@ -252,16 +253,21 @@ public final class FileCatalog {
     if (files.size() > MAX_SEQUENTIAL_FILES) {
       return ConcurrentIo.map(files.stream(), file -> mapper.apply(file, getFooter(file)));
     }
-    List<FooterKey> keys = files.stream().map(FooterKey::of).toList();
-    Map<FooterKey, FileMetadata> found = new HashMap<>(footers.getAllPresent(keys));
-    List<FooterKey> missing = keys.stream().filter(key -> !found.containsKey(key)).toList();
-    if (!missing.isEmpty()) {
-      ConcurrentIo.map(missing.stream(), key -> Map.entry(key, getFooter(key)))
-          .forEachOrdered(entry -> found.put(entry.getKey(), entry.getValue()));
+    FileMetadata[] found = new FileMetadata[files.size()];
+    Map<Integer, FooterKey> missing = new LinkedHashMap<>();
+    for (int index = 0; index < found.length; index++) {
+      FooterKey key = FooterKey.of(files.get(index));
+      if (footers.getIfPresent(key) instanceof FileMetadata footer) {
+        found[index] = footer;
+      } else {
+        missing.put(index, key);
+      }
     }
-    return IntStream.range(0, files.size())
-        .mapToObj(
-            index -> mapper.apply(files.get(index), requireNonNull(found.get(keys.get(index)))));
+    if (!missing.isEmpty()) {
+      ConcurrentIo.map(missing.entrySet().stream(), entry -> Map.entry(entry.getKey(), getFooter(entry.getValue())))
+          .forEachOrdered(entry -> found[entry.getKey()] = entry.getValue());
+    }
+    return IntStream.range(0, found.length).mapToObj(index -> mapper.apply(files.get(index), found[index]));
   }
 
   private FileMetadata getFooter(TableFile file) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SQL type. Every type is nullable. Compare with {@code equals}: deserialized types are not
@@ -174,6 +175,24 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
 
   public DataType childType(int index) {
     return children.get(index).type();
+  }
+
+  /** Types are compared constantly, and the generated method is slow until C2 has compiled it. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof DataType type
+            && kind == type.kind
+            && precision == type.precision
+            && scale == type.scale
+            && children.size() == type.children.size()
+            && (children.isEmpty() || children.equals(type.children)));
+  }
+
+  @Override
+  public int hashCode() {
+    return ((kind.hashCode() * 31 + precision) * 31 + scale) * 31
+        + (children.isEmpty() ? 1 : children.hashCode());
   }
 
   /** Returns the SQL spelling, such as {@code DECIMAL(12,2)} or {@code ARRAY<VARCHAR>}. */

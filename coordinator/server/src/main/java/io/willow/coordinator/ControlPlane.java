@@ -168,7 +168,12 @@ public final class ControlPlane {
     background = new BackgroundQueue(loop);
     cacheExpiry = new CacheExpiry(state);
     proposer =
-        new Proposer(self.sessionId(), loop, environment.log(), environment.lazyProposalMillis(), () -> state.getJobs().getRunningJobCount());
+        new Proposer(
+            self.sessionId(),
+            loop,
+            environment.log(),
+            environment.lazyProposalMillis(),
+            () -> state.getJobs().getRunningJobCount());
     workers = new WorkerRegistry(loop, environment.random(), state.getMembers(), router);
     locator = new BlockLocator(state, workers);
     admission =

@@ -204,7 +204,9 @@ public final class Expressions {
   }
 
   public static Set<ColumnReference> findColumns(Expression expression) {
-    return findColumns(Stream.of(expression));
+    Set<ColumnReference> columns = new LinkedHashSet<>();
+    collectColumns(expression, columns);
+    return columns;
   }
 
   public static Set<ColumnReference> findColumns(Stream<? extends Expression> expressions) {
@@ -214,10 +216,12 @@ public final class Expressions {
   }
 
   private static void collectColumns(Expression expression, Set<ColumnReference> columns) {
-    switch (expression) {
-      case ColumnReference column -> columns.add(column);
-      case Call call -> call.arguments().forEach(argument -> collectColumns(argument, columns));
-      case Literal _ -> {}
+    if (expression instanceof ColumnReference column) {
+      columns.add(column);
+    } else if (expression instanceof Call call) {
+      for (Expression argument : call.arguments()) {
+        collectColumns(argument, columns);
+      }
     }
   }
 

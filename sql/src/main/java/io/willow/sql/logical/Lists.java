@@ -2,25 +2,42 @@ package io.willow.sql.logical;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Operations that return immutable lists. */
+/**
+ * Operations that return immutable lists. The planner calls them thousands of times per statement,
+ * mostly on a few items, for which a stream costs far more than the work.
+ */
 public final class Lists {
   private Lists() {}
 
   public static <T> List<T> concat(Collection<? extends T> first, Collection<? extends T> second) {
-    return Stream.<T>concat(first.stream(), second.stream()).toList();
+    List<T> items = new ArrayList<>(first.size() + second.size());
+    items.addAll(first);
+    items.addAll(second);
+    return Collections.unmodifiableList(items);
   }
 
   public static <T, R> List<R> map(Collection<T> items, Function<? super T, ? extends R> function) {
-    return items.stream().<R>map(function).toList();
+    List<R> results = new ArrayList<>(items.size());
+    for (T item : items) {
+      results.add(function.apply(item));
+    }
+    return Collections.unmodifiableList(results);
   }
 
   public static <T> List<T> filter(Collection<T> items, Predicate<? super T> predicate) {
-    return items.stream().filter(predicate).toList();
+    List<T> kept = new ArrayList<>(items.size());
+    for (T item : items) {
+      if (predicate.test(item)) {
+        kept.add(item);
+      }
+    }
+    return Collections.unmodifiableList(kept);
   }
 
   public static <T> List<T> replace(List<T> items, int index, T item) {

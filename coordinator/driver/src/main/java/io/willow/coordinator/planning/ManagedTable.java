@@ -1,6 +1,4 @@
 package io.willow.coordinator.planning;
-import io.willow.format.HivePartitions;
-import io.willow.sql.logical.Lists;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +12,7 @@ import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.Segment;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.format.HivePartitions;
 import io.willow.format.TableFile;
 import io.willow.format.table.SplitPlanner;
 import io.willow.plan.file.ColumnProfile;
@@ -33,6 +32,7 @@ import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
+import io.willow.sql.logical.Lists;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -135,11 +135,14 @@ final class ManagedTable implements TableSnapshot {
         request.targetSplitBytes());
   }
 
-  /** Returns the rows of the splits of {@code request}. The catalog has those of whole partitions. */
+  /**
+   * Returns the rows of the splits of {@code request}. The catalog has those of whole partitions.
+   */
   long countScannedRows(ScanRequest request) {
     List<String> keys = Lists.map(definition.partitionColumns(), HivePartitions::toKey);
     if (request.fileFilter().equals(ScanRequest.ALL_FILES)
-        && request.columns().fields().stream().allMatch(column -> keys.contains(HivePartitions.toKey(column.name())))) {
+        && request.columns().fields().stream()
+            .allMatch(column -> keys.contains(HivePartitions.toKey(column.name())))) {
       return version.segments().stream()
           .filter(segment -> request.partitionFilter().test(segment.getPartitionValues()))
           .mapToLong(Segment::getRowCount)

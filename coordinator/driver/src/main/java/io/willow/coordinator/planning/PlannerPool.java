@@ -1,16 +1,16 @@
 package io.willow.coordinator.planning;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledFuture;
-import java.util.HashSet;
-import java.util.Set;
 
 import io.willow.plan.CancellableThread;
 import java.lang.management.ManagementFactory;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,7 +30,8 @@ final class PlannerPool implements AutoCloseable {
 
   /** The common pool can be busy parsing a large run. */
   private static final ScheduledExecutorService STALL_TIMER =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("planner-monitor").factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofVirtual().name("planner-monitor").factory());
 
   /** After a failover every running job is planned again, which must not delay a new statement. */
   private record QueuedPreparation(int priority, long round, long sequence, Runnable action)
@@ -83,9 +84,11 @@ final class PlannerPool implements AutoCloseable {
             new PriorityBlockingQueue<>(THREAD_COUNT, QueuedPreparation.ORDER),
             action -> new CancellableThread(action, threadPrefix + threadIndex.getAndIncrement()));
     stallCheck =
-        STALL_TIMER
-            .scheduleWithFixedDelay(
-                this::replaceStalledThreads, STALL_INTERVAL_MILLIS, STALL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        STALL_TIMER.scheduleWithFixedDelay(
+            this::replaceStalledThreads,
+            STALL_INTERVAL_MILLIS,
+            STALL_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   void execute(int priority, String queue, Runnable action) {
@@ -130,7 +133,8 @@ final class PlannerPool implements AutoCloseable {
   private synchronized void replaceStalledThreads() {
     for (RunningPreparation preparation : running) {
       long previousNanos = preparation.cpuNanos;
-      preparation.cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(preparation.threadId);
+      preparation.cpuNanos =
+          ManagementFactory.getThreadMXBean().getThreadCpuTime(preparation.threadId);
       setReplaced(
           preparation,
           previousNanos >= 0

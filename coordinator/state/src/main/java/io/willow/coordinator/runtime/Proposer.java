@@ -1,5 +1,4 @@
 package io.willow.coordinator.runtime;
-import java.util.function.IntSupplier;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
@@ -11,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,12 @@ public final class Proposer {
     this(sessionId, loop, log, lazyDelayMillis, () -> 0);
   }
 
-  public Proposer(long sessionId, EventLoop loop, ReplicatedLog log, long lazyDelayMillis, IntSupplier runningJobCount) {
+  public Proposer(
+      long sessionId,
+      EventLoop loop,
+      ReplicatedLog log,
+      long lazyDelayMillis,
+      IntSupplier runningJobCount) {
     this.runningJobCount = runningJobCount;
     this.lazyDelayMillis = lazyDelayMillis;
     this.sessionId = sessionId;
@@ -87,7 +92,8 @@ public final class Proposer {
   public void propose(SizedCommand command, Runnable onApplied) {
     queueCommand(command, onApplied);
     switch (command.command()) {
-      case Command.AssignDriver _, Command.SaveProfiles _, Command.EndJob _ -> requestEntryAfterInterval();
+      case Command.AssignDriver _, Command.SaveProfiles _, Command.EndJob _ ->
+          requestEntryAfterInterval();
       default -> requestEntry();
     }
   }

@@ -26,7 +26,8 @@ class ProposerTest implements EventLoop, ReplicatedLog {
     advanceTime(40);
 
     assertThat(entries).hasSizeLessThanOrEqualTo(26);
-    assertThat(entries.stream().flatMap(entry -> entry.commands().stream())).containsExactlyElementsOf(assignments);
+    assertThat(entries.stream().flatMap(entry -> entry.commands().stream()))
+        .containsExactlyElementsOf(assignments);
   }
 
   @Test
@@ -47,7 +48,8 @@ class ProposerTest implements EventLoop, ReplicatedLog {
     advanceTime(0);
 
     assertThat(entries).hasSize(2);
-    assertThat(entries.getLast().commands()).containsExactly(assignments.getLast(), new Command.Barrier());
+    assertThat(entries.getLast().commands())
+        .containsExactly(assignments.getLast(), new Command.Barrier());
   }
 
   /** Proposes one in each millisecond. */

@@ -1,6 +1,5 @@
 package io.willow.format.table;
 
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
@@ -264,10 +263,13 @@ public final class FileCatalog {
       }
     }
     if (!missing.isEmpty()) {
-      ConcurrentIo.map(missing.entrySet().stream(), entry -> Map.entry(entry.getKey(), getFooter(entry.getValue())))
+      ConcurrentIo.map(
+              missing.entrySet().stream(),
+              entry -> Map.entry(entry.getKey(), getFooter(entry.getValue())))
           .forEachOrdered(entry -> found[entry.getKey()] = entry.getValue());
     }
-    return IntStream.range(0, found.length).mapToObj(index -> mapper.apply(files.get(index), found[index]));
+    return IntStream.range(0, found.length)
+        .mapToObj(index -> mapper.apply(files.get(index), found[index]));
   }
 
   private FileMetadata getFooter(TableFile file) {

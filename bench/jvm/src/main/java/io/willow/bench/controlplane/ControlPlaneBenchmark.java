@@ -1,4 +1,7 @@
 package io.willow.bench.controlplane;
+import io.willow.memory.MemoryConfig;
+import java.util.concurrent.TimeUnit;
+import java.util.IntSummaryStatistics;
 
 import io.willow.api.JobState;
 import io.willow.api.JobStatus;
@@ -38,6 +41,7 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true)
 public final class ControlPlaneBenchmark implements Callable<Integer> {
   private static final int INTERVAL_SECONDS = 10;
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
   /** Until then the first jobs are being planned, so a free slot may have no runnable task. */
   private static final int WARM_UP_SECONDS = 20;
@@ -55,14 +59,15 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
       """;
 
   /**
-   * What is measured: task starts with all slots full, commits of small jobs, one wide shuffle, or
-   * copies of the nightly jobs on a host for each worker.
+   * What is measured: task starts with all slots full, commits of small jobs, one wide shuffle,
+   * copies of the nightly jobs on a host for each worker, or how many cores those jobs keep busy.
    */
   private enum Scenario {
     TASKS,
     COMMITS,
     WIDE,
-    NIGHT
+    NIGHT,
+    CORES
   }
 
   @Parameters(description = "${COMPLETION-CANDIDATES}")
@@ -95,6 +100,18 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
   @Option(names = "--seconds", defaultValue = "70")
   private int durationSeconds;
 
+  @Option(names = "--worker-cores", defaultValue = "48", description = "For CORES")
+  private int workerCoreCount;
+
+  @Option(names = "--task-millis", defaultValue = "1000", description = "For CORES: the mean")
+  private int meanTaskMillis;
+
+  @Option(
+      names = "--kill-leader-after",
+      paramLabel = "SECONDS",
+      description = "For CORES. The leader must run on this host")
+  private int failoverSeconds;
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new ControlPlaneBenchmark())
@@ -120,20 +137,31 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
     // Each coordinator fills every slot, and a stub runs all the tasks that it is sent.
     int slotCount = Math.ceilDiv(runningTaskCount, workerCount * config.coordinators().size());
     long taskMillis =
-        scenario == Scenario.COMMITS ? 0 : 1_000L * runningTaskCount / startsPerSecond;
+        switch (scenario) {
+          case COMMITS -> 0;
+          case CORES -> meanTaskMillis;
+          case TASKS, WIDE, NIGHT -> 1_000L * runningTaskCount / startsPerSecond;
+        };
     StubFleet.WorkerSize size =
         switch (scenario) {
           case WIDE -> new StubFleet.WorkerSize(48, slotCount, 120L << 30);
           case NIGHT -> new StubFleet.WorkerSize(4, slotCount, 10L << 30);
+          case CORES ->
+              new StubFleet.WorkerSize(
+                  workerCoreCount,
+                  MemoryConfig.DEFAULT_SLOTS_PER_CORE * workerCoreCount,
+                  workerCoreCount * (5L << 29),
+                  workerCoreCount);
           case TASKS, COMMITS -> new StubFleet.WorkerSize(4, slotCount, 1L << 30);
         };
-    int rackCount = scenario == Scenario.NIGHT ? NIGHT_RACK_COUNT : 0;
+    int rackCount = scenario == Scenario.NIGHT || scenario == Scenario.CORES ? NIGHT_RACK_COUNT : 0;
     try (StubFleet fleet = new StubFleet(config, workerCount, rackCount, size, taskMillis)) {
       switch (scenario) {
         case TASKS -> measureTaskStarts(client, fleet);
         case COMMITS -> measureCommits(client);
         case WIDE -> measureWideShuffle(client);
         case NIGHT -> measureNight(client);
+        case CORES -> measureBusyCores(client, fleet);
       }
     }
     return 0;
@@ -177,21 +205,71 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
         .toList();
   }
 
-  private void measureNight(WillowClient client) throws IOException {
+  private RunRequest createNight() throws IOException {
     List<String> queries = readIndependentQueries();
     List<RunRequest.JobSource> jobs = new ArrayList<>();
     for (int index = 0; index < jobCount; index++) {
       String query = queries.get(index % queries.size());
       jobs.add(new RunRequest.JobSource("n" + index, "CREATE OR REPLACE TABLE n" + index + query));
     }
-    Map<String, Long> startMillis = readCoordinatorCpuMillis(client);
-    String runId = UUID.randomUUID().toString();
-    client.submitRun(new RunRequest(runId, jobs, 0, 0, Map.of()));
+    return new RunRequest(UUID.randomUUID().toString(), jobs, 0, 0, Map.of());
+  }
+
+  /** Prints, for each interval, the fraction of the cores that ran a task, and its cost. */
+  private void measureBusyCores(WillowClient client, StubFleet fleet)
+      throws IOException, InterruptedException {
+    List<NodeStatus> coordinators = listCoordinators(client);
+    RunRequest night = createNight();
+    client.submitRun(night);
+    for (int seconds = 0; seconds < durationSeconds; seconds += INTERVAL_SECONDS) {
+      if (failoverSeconds > 0 && seconds >= failoverSeconds) {
+        failoverSeconds = 0;
+        listCoordinators(client).stream()
+            .filter(NodeStatus::leader)
+            .flatMap(leader -> ProcessHandle.of(leader.pid()).stream())
+            .forEach(ProcessHandle::destroyForcibly);
+      }
+      Map<String, Long> startMillis = readCpuMillis(coordinators);
+      long startNanos = System.nanoTime();
+      fleet.endInterval();
+      IntSummaryStatistics busyCoreCounts = new IntSummaryStatistics();
+      while (System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(INTERVAL_SECONDS)) {
+        Thread.sleep(SAMPLE_INTERVAL);
+        busyCoreCounts.accept(fleet.countExecutingTasks());
+      }
+      double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
+      long startCount = fleet.endInterval().startCount();
+      Map<String, Long> cpuMillis = readCpuMillis(coordinators);
+      cpuMillis.replaceAll((id, millis) -> millis - startMillis.getOrDefault(id, 0L));
+      long totalMillis = cpuMillis.values().stream().mapToLong(Long::longValue).sum();
+      printLine(
+          Map.of(
+              "seconds", seconds + INTERVAL_SECONDS,
+              "busy_percent", Math.round(100 * busyCoreCounts.getAverage() / workerCount / workerCoreCount),
+              "starts_per_second", Math.round(startCount / elapsedSeconds),
+              "cpu_micros_per_task", 1_000 * totalMillis / Math.max(1, startCount),
+              "cpu_millis", cpuMillis.values()));
+    }
+    List<JobStatus> committedJobs =
+        client.getRun(night.id(), 0).jobs().stream()
+            .filter(job -> job.state() == JobState.COMMITTED)
+            .toList();
+    printLine(
+        Map.of(
+            "committed_jobs", committedJobs.size(),
+            "their_tasks", committedJobs.stream().mapToLong(JobStatus::startedTaskCount).sum()));
+  }
+
+  private void measureNight(WillowClient client) throws IOException {
+    RunRequest night = createNight();
+    String runId = night.id();
+    Map<String, Long> startMillis = readCpuMillis(listCoordinators(client));
+    client.submitRun(night);
     RunReport report;
     do {
       report = client.getRun(runId, 10_000);
     } while (!report.finished());
-    Map<String, Long> cpuMillis = readCoordinatorCpuMillis(client);
+    Map<String, Long> cpuMillis = readCpuMillis(listCoordinators(client));
     cpuMillis.replaceAll((id, millis) -> millis - startMillis.getOrDefault(id, 0L));
     printLine(
         Map.of(
@@ -205,15 +283,19 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
             cpuMillis));
   }
 
-  /** Returns the CPU time of each coordinator that runs on this host, by its id. */
-  private static Map<String, Long> readCoordinatorCpuMillis(WillowClient client) {
+  private static List<NodeStatus> listCoordinators(WillowClient client) {
+    return client.getClusterStatus().nodes().stream()
+        .filter(node -> node.role() == NodeStatus.Role.COORDINATOR)
+        .toList();
+  }
+
+  /** Returns the CPU time of each node that runs on this host, by its id. */
+  private static Map<String, Long> readCpuMillis(List<NodeStatus> nodes) {
     Map<String, Long> cpuMillis = new TreeMap<>();
-    for (NodeStatus node : client.getClusterStatus().nodes()) {
-      if (node.role() == NodeStatus.Role.COORDINATOR) {
-        ProcessHandle.of(node.pid())
-            .flatMap(process -> process.info().totalCpuDuration())
-            .ifPresent(duration -> cpuMillis.put(node.id(), duration.toMillis()));
-      }
+    for (NodeStatus node : nodes) {
+      ProcessHandle.of(node.pid())
+          .flatMap(process -> process.info().totalCpuDuration())
+          .ifPresent(duration -> cpuMillis.put(node.id(), duration.toMillis()));
     }
     return cpuMillis;
   }

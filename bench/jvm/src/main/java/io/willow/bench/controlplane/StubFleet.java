@@ -40,7 +40,12 @@ final class StubFleet implements AutoCloseable {
     }
   }
 
-  record WorkerSize(int coreCount, int slotCount, long poolBytes) {}
+  /** Tasks beyond {@code maxExecutingTaskCount} wait in the worker's queue. */
+  record WorkerSize(int coreCount, int slotCount, long poolBytes, int maxExecutingTaskCount) {
+    WorkerSize(int coreCount, int slotCount, long poolBytes) {
+      this(coreCount, slotCount, poolBytes, Integer.MAX_VALUE);
+    }
+  }
 
   /** Tasks share this many samples of their partition sizes, which take a while to compute. */
   private static final int SAMPLE_COUNT = 997;
@@ -97,6 +102,10 @@ final class StubFleet implements AutoCloseable {
 
   int countRunningTasks() {
     return workers.values().stream().mapToInt(StubWorker::getTaskCount).sum();
+  }
+
+  int countExecutingTasks() {
+    return workers.values().stream().mapToInt(StubWorker::getExecutingTaskCount).sum();
   }
 
   synchronized void recordStart(@Nullable Long slotFreedNanos) {

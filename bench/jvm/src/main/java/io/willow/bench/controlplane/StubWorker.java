@@ -1,4 +1,8 @@
 package io.willow.bench.controlplane;
+import io.willow.plan.node.InputRange;
+import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.ArrayDeque;
 
 import static java.util.Objects.requireNonNull;
 
@@ -28,7 +32,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +39,20 @@ import org.jspecify.annotations.Nullable;
 final class StubWorker {
   private static final long DISK_BYTES = 1L << 40;
   private static final long MAP_OUTPUT_BYTES = 1 << 20;
-  private static final TaskStatistics TASK_STATISTICS =
-      new TaskStatistics(
-          "", TaskState.FINISHED, 0, 0, 1 << 20, MemoryCurve.ZERO, 1_000_000, 0, 0, 0, 0, 0, 0, 0);
+
+  private static final class HeldJob {
+    final Map<Integer, WorkerCommand.DefineStage> stages = new TreeMap<>();
+    final Map<TaskAttemptId, InputRange> unfinishedAttempts = new HashMap<>();
+    final List<WorkerEvent.TaskSucceeded> results = new ArrayList<>();
+    long epoch;
+    Session driver;
+
+    HeldJob(Session driver) {
+      this.driver = driver;
+    }
+  }
+
+  private record QueuedTask(HeldJob job, TaskAssignment task) {}
 
   private record Merge(AtomicInteger missingPushCount, Session driver) {}
 
@@ -47,11 +61,16 @@ final class StubWorker {
   private final AtomicInteger taskCount = new AtomicInteger();
   private final Set<BlockId> blocks = ConcurrentHashMap.newKeySet();
   private final Map<TaskAttemptId, Merge> merges = new ConcurrentHashMap<>();
+  private final Map<Long, HeldJob> jobs = new HashMap<>();
+  private final Queue<QueuedTask> queuedTasks = new ArrayDeque<>();
+  private final int maxExecutingTaskCount;
+  private int executingTaskCount;
   private volatile int busyHeartbeatMillis = WorkerCommand.SetHeartbeatInterval.INITIAL_MILLIS;
 
   StubWorker(
       StubFleet fleet, WorkerAddress address, @Nullable String rack, StubFleet.WorkerSize size) {
     this.fleet = fleet;
+    maxExecutingTaskCount = size.maxExecutingTaskCount();
     info =
         new WorkerInfo(
             address,
@@ -92,10 +111,9 @@ final class StubWorker {
 
   private final class Session {
     private final MessageChannel<WorkerCommand, WorkerEvent> channel;
-    private final Map<Long, Map<Integer, Integer>> partitionCounts = new HashMap<>();
 
     /** The end times of the tasks whose slots this coordinator has not yet refilled. */
-    private final Queue<Long> freedSlotNanos = new ConcurrentLinkedQueue<>();
+    private final Queue<Long> freedSlotNanos = new ArrayDeque<>();
 
     Session(MessageChannel<WorkerCommand, WorkerEvent> channel) {
       this.channel = channel;
@@ -103,27 +121,12 @@ final class StubWorker {
 
     void sendHeartbeat() {
       channel.send(createHeartbeat());
-      fleet.schedule(taskCount.get() > 0 ? busyHeartbeatMillis : 1_000, this::sendHeartbeat);
+      fleet.schedule(getTaskCount() > 0 ? busyHeartbeatMillis : 1_000, this::sendHeartbeat);
     }
 
     void handleCommand(WorkerCommand command) {
       switch (command) {
-        case WorkerCommand.DefineStage stage ->
-            partitionCounts
-                .computeIfAbsent(stage.jobId(), _ -> new HashMap<>())
-                .put(stage.stageId(), stage.partitionCount());
-        case WorkerCommand.StartTasks start -> start.tasks().forEach(this::startTask);
-        case WorkerCommand.StartMerge merge -> {
-          merges.put(merge.outputId(), new Merge(new AtomicInteger(merge.sourceCount()), this));
-          channel.send(new WorkerEvent.MergeStarted(merge.outputId()));
-        }
-        case WorkerCommand.PushOutputs push ->
-            push.targets()
-                .forEach(
-                    target -> fleet.getWorker(target.worker().id()).receivePush(target.outputId()));
-        case WorkerCommand.EndJob end -> partitionCounts.remove(end.jobId());
-        case WorkerCommand.AdoptJob adopt ->
-            channel.send(new WorkerEvent.JobAdopted(adopt.jobId(), adopt.epoch(), Map.of()));
+        case WorkerCommand.JobCommand jobCommand -> handleJobCommand(jobCommand, this);
         case WorkerCommand.ListBlocks list ->
             channel.send(
                 new WorkerEvent.BlockList(list.requestId(), null, List.copyOf(blocks), true));
@@ -133,33 +136,108 @@ final class StubWorker {
         default -> {}
       }
     }
+  }
 
-    private void startTask(TaskAssignment task) {
-      TaskAttemptId id = task.attemptId();
-      int partitionCount =
-          partitionCounts.getOrDefault(id.jobId(), Map.of()).getOrDefault(id.stageId(), 1);
-      taskCount.incrementAndGet();
-      fleet.recordStart(freedSlotNanos.poll());
-      fleet.schedule(
-          fleet.drawTaskMillis(),
-          () -> {
-            PartitionSizes sizes =
-                fleet.getUniformSizes(partitionCount, MAP_OUTPUT_BYTES, id.taskIndex());
-            taskCount.decrementAndGet();
-            freedSlotNanos.add(System.nanoTime());
-            channel.send(
-                new WorkerEvent.TaskSucceeded(
-                    id,
-                    1,
-                    sizes,
-                    0,
-                    0,
-                    writeBlocks(task),
-                    TASK_STATISTICS,
-                    InputCoverage.ALL,
-                    null));
-          });
+  private synchronized void handleJobCommand(WorkerCommand.JobCommand command, Session sender) {
+    HeldJob job = jobs.computeIfAbsent(command.jobId(), _ -> new HeldJob(sender));
+    if (command.epoch() < job.epoch) {
+      return;
     }
+    job.epoch = command.epoch();
+    job.driver = sender;
+    switch (command) {
+      case WorkerCommand.DefineStage stage -> job.stages.put(stage.stageId(), stage);
+      case WorkerCommand.StartTasks start -> start.tasks().forEach(task -> queueTask(job, task));
+      case WorkerCommand.CancelTasks cancel -> dropAttempts(job, cancel.attempts()::contains);
+      case WorkerCommand.ReleaseStage release -> {
+        job.stages.remove(release.stageId());
+        dropAttempts(job, id -> id.stageId() == release.stageId());
+      }
+      case WorkerCommand.EndJob _ -> {
+        jobs.remove(command.jobId());
+        dropAttempts(job, _ -> true);
+      }
+      case WorkerCommand.AdoptJob adopt -> reportJob(job, adopt.jobId());
+      case WorkerCommand.StartMerge merge -> {
+        merges.put(merge.outputId(), new Merge(new AtomicInteger(merge.sourceCount()), sender));
+        sender.channel.send(new WorkerEvent.MergeStarted(merge.outputId()));
+      }
+      case WorkerCommand.PushOutputs push ->
+          push.targets()
+              .forEach(
+                  target -> fleet.getWorker(target.worker().id()).receivePush(target.outputId()));
+      default -> {}
+    }
+  }
+
+  private static void reportJob(HeldJob job, long jobId) {
+    var channel = job.driver.channel;
+    for (WorkerCommand.DefineStage stage : job.stages.values()) {
+      channel.send(
+          new WorkerEvent.StageHeld(
+              jobId, job.epoch, stage.stageId(), stage.partitionCount(), stage.driverState()));
+      job.results.stream()
+          .filter(result -> result.attemptId().stageId() == stage.stageId())
+          .forEach(channel::send);
+    }
+    channel.send(new WorkerEvent.JobAdopted(jobId, job.epoch, job.unfinishedAttempts));
+  }
+
+  private void dropAttempts(HeldJob job, Predicate<TaskAttemptId> filter) {
+    job.results.removeIf(result -> filter.test(result.attemptId()));
+    int previousCount = job.unfinishedAttempts.size();
+    job.unfinishedAttempts.keySet().removeIf(filter);
+    taskCount.addAndGet(job.unfinishedAttempts.size() - previousCount);
+  }
+
+  private void queueTask(HeldJob job, TaskAssignment task) {
+    job.unfinishedAttempts.put(task.attemptId(), task.range());
+    taskCount.incrementAndGet();
+    fleet.recordStart(job.driver.freedSlotNanos.poll());
+    queuedTasks.add(new QueuedTask(job, task));
+    startQueuedTasks();
+  }
+
+  private void startQueuedTasks() {
+    while (executingTaskCount < maxExecutingTaskCount
+        && queuedTasks.poll() instanceof QueuedTask(HeldJob job, TaskAssignment task)) {
+      if (job.unfinishedAttempts.containsKey(task.attemptId())) {
+        executingTaskCount++;
+        long millis = fleet.drawTaskMillis();
+        fleet.schedule(millis, () -> finishTask(job, task, millis));
+      }
+    }
+  }
+
+  private synchronized void finishTask(HeldJob job, TaskAssignment task, long millis) {
+    TaskAttemptId id = task.attemptId();
+    executingTaskCount--;
+    if (job.unfinishedAttempts.remove(id) != null) {
+      int partitionCount = requireNonNull(job.stages.get(id.stageId())).partitionCount();
+      // A task that shares its core with any number of others uses little of it.
+      long cpuNanos = 1_000_000 * (maxExecutingTaskCount == info.cores() ? millis : 1);
+      var result =
+          new WorkerEvent.TaskSucceeded(
+              id,
+              1,
+              fleet.getUniformSizes(partitionCount, MAP_OUTPUT_BYTES, id.taskIndex()),
+              0,
+              0,
+              writeBlocks(task),
+              new TaskStatistics(
+                  "", TaskState.FINISHED, 0, 0, 1 << 20, MemoryCurve.ZERO, cpuNanos, 0, 0, 0, 0, 0, 0, 0),
+              InputCoverage.ALL,
+              null);
+      taskCount.decrementAndGet();
+      job.results.add(result);
+      job.driver.freedSlotNanos.add(System.nanoTime());
+      job.driver.channel.send(result);
+    }
+    startQueuedTasks();
+  }
+
+  synchronized int getExecutingTaskCount() {
+    return executingTaskCount;
   }
 
   private List<WrittenBlock> writeBlocks(TaskAssignment task) {

@@ -67,9 +67,8 @@ import io.willow.rpc.codec.FeatureLevels;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.data.DataClient;
-import io.willow.rpc.transport.BatchingSender;
+import io.willow.rpc.transport.ChannelMultiplexer;
 import io.willow.rpc.transport.Connection;
-import io.willow.rpc.transport.MessageChannel;
 import io.willow.rpc.transport.TlsContexts;
 import io.willow.rpc.transport.Transport;
 import io.willow.scheduler.DemandPredictor;
@@ -88,7 +87,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -111,9 +109,6 @@ public final class CoordinatorNode implements AutoCloseable {
 
   /** A layout of this many splits or partitions takes a few milliseconds. */
   private static final long MAX_INLINE_SIZE = 2_048;
-
-  /** A worker's reader blocks beyond this backlog, which pushes back through TCP. */
-  private static final int MAX_QUEUED_EVENTS_PER_WORKER = 256;
 
   private final long sessionId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final NodeConfig config;
@@ -141,7 +136,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final CatalogManager catalogs;
 
   private final SqlJobPreparer preparer;
-  private final BatchingSender commandSender = new BatchingSender();
+  private final ChannelMultiplexer workerChannels;
   private final Deque<AutoCloseable> servers = new ArrayDeque<>();
   private volatile boolean isServing;
 
@@ -150,6 +145,7 @@ public final class CoordinatorNode implements AutoCloseable {
     this.config = config;
     loop = new ThreadEventLoop(failureHandler);
     transport = Transport.create(config);
+    workerChannels = new ChannelMultiplexer(loop, failureHandler);
     dataClient = new DataClient(transport);
     storage = new ExternalStorage(config.toProperties());
     credentials = new CredentialRefresher(config.toProperties(), storage);
@@ -428,9 +424,9 @@ public final class CoordinatorNode implements AutoCloseable {
         : new BlockFile(access, controlPlane.getLocator(), dataClient, blockId, file.length());
   }
 
-  private void serveWorker(Connection connection) {
-    var channel = new MessageChannel<>(connection, WorkerEvent.class, WorkerCommand.class);
-    Consumer<WorkerCommand> sender = command -> commandSender.send(channel, command);
+  private void serveWorker(Connection connection) throws IOException {
+    var channel = workerChannels.openChannel(connection, WorkerEvent.class, WorkerCommand.class);
+    Consumer<WorkerCommand> sender = channel::send;
     WorkerConnection worker = new WorkerConnection(controlPlane, sender, channel::close);
     Consumer<StoreCredentials> credentialSender =
         keys ->
@@ -441,17 +437,8 @@ public final class CoordinatorNode implements AutoCloseable {
     Consumer<CoordinatorSet> coordinatorSender =
         known -> sender.accept(new WorkerCommand.UpdateCoordinators(known.members()));
     coordinators.addSubscriber(coordinatorSender);
-    Semaphore backlog = new Semaphore(MAX_QUEUED_EVENTS_PER_WORKER);
     try {
-      channel.receiveUntilClosed(
-          event -> {
-            backlog.acquireUninterruptibly();
-            loop.execute(
-                () -> {
-                  backlog.release();
-                  worker.onEvent(event);
-                });
-          });
+      channel.receiveUntilClosed(worker::onEvent);
     } finally {
       credentials.removeSubscriber(credentialSender);
       coordinators.removeSubscriber(coordinatorSender);
@@ -518,7 +505,7 @@ public final class CoordinatorNode implements AutoCloseable {
     monitor.close();
     transport.close();
     credentials.close();
-    commandSender.close();
+    workerChannels.close();
     preparer.close();
     loop.close();
   }

@@ -8,6 +8,8 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -166,6 +168,62 @@ public final class Connection implements AutoCloseable {
     socket.configureBlocking(true);
   }
 
+  /** From now on, only {@link #pollInput} and {@link #offerOutput} may transfer bytes. */
+  SelectionKey registerSelector(Selector selector, Object attachment) throws IOException {
+    return socket.configureBlocking(false).register(selector, 0, attachment);
+  }
+
+  /**
+   * Returns the number of bytes read into {@code target}. The timeout runs from the first call, and
+   * starts again with each call that reads any.
+   */
+  int pollInput(ByteBuffer target) throws IOException {
+    int count = readOnce(target);
+    if (count < 0) {
+      throw new EOFException(peerName + " closed the connection");
+    }
+    if (count > 0 || readStartNanos == NOT_BLOCKED) {
+      readStartNanos = System.nanoTime();
+    }
+    return count;
+  }
+
+  /** Lasts until the next {@link #pollInput}. */
+  void suspendReadTimeout() {
+    readStartNanos = NOT_BLOCKED;
+  }
+
+  /** Returns whether bytes have left the socket, but not {@link #pollInput}. */
+  boolean hasBufferedInput() {
+    return tls != null && tls.hasBufferedInput();
+  }
+
+  /**
+   * Returns whether the socket has accepted all of {@code source}. Until it has, the timeout runs
+   * from the last call that made progress.
+   */
+  boolean offerOutput(ByteBuffer source) throws IOException {
+    int position;
+    do {
+      position = source.position();
+      int limit = limitTransfer(source);
+      if (tls == null) {
+        socket.write(source);
+      } else {
+        tls.write(source);
+      }
+      source.limit(limit);
+      if (!source.hasRemaining() && (tls == null || !tls.hasBufferedOutput())) {
+        writeStartNanos = NOT_BLOCKED;
+        return true;
+      }
+      if (source.position() > position || writeStartNanos == NOT_BLOCKED) {
+        writeStartNanos = System.nanoTime();
+      }
+    } while (source.position() > position);
+    return false;
+  }
+
   /** Sends what {@link #tryWrite} has left buffered. */
   public void flushBuffers() throws IOException {
     if (tls != null) {
@@ -223,7 +281,7 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  private int checkFrameLength(int length) throws IOException {
+  int checkFrameLength(int length) throws IOException {
     if (length < 0 || length > MAX_FRAME_BYTES) {
       throw new IOException(
           "Frame length %d on the connection to %s is outside 0 to %d"

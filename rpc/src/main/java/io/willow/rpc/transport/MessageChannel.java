@@ -3,6 +3,7 @@ package io.willow.rpc.transport;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.willow.rpc.codec.RecordCodec;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ordered one-way messages in both directions over one connection.
@@ -57,10 +59,22 @@ public final class MessageChannel<I, O> implements AutoCloseable {
       Class<I> incomingType,
       Class<O> outgoingType,
       Thread.Builder writerThreads) {
-    this.connection = connection;
-    this.incomingCodec = RecordCodec.of(incomingType);
-    this.outgoingCodec = RecordCodec.of(outgoingType);
+    this(connection, RecordCodec.of(incomingType), RecordCodec.of(outgoingType));
     writerThreads.name("rpc-send").start(this::writeFrames);
+  }
+
+  private MessageChannel(
+      Connection connection, RecordCodec<I> incomingCodec, RecordCodec<O> outgoingCodec) {
+    this.connection = connection;
+    this.incomingCodec = incomingCodec;
+    this.outgoingCodec = outgoingCodec;
+  }
+
+  /** The caller transfers the frames, with {@link #pollFrame} and {@link #decodeFrame}. */
+  static <I, O> MessageChannel<I, O> createWithoutWriter(
+      Connection connection, Class<I> incomingType, Class<O> outgoingType) {
+    return new MessageChannel<>(
+        connection, RecordCodec.of(incomingType), RecordCodec.of(outgoingType));
   }
 
   /**
@@ -69,12 +83,6 @@ public final class MessageChannel<I, O> implements AutoCloseable {
    * @throws IllegalArgumentException if the encoded message exceeds the frame limit
    */
   public void send(O message) {
-    enqueue(message);
-    flush();
-  }
-
-  /** Queues a message without waking the writer. */
-  void enqueue(O message) {
     byte[] bytes = outgoingCodec.encode(message, connection.getFeatureLevel());
     if (bytes.length > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
@@ -88,17 +96,6 @@ public final class MessageChannel<I, O> implements AutoCloseable {
       } else if (isOpen()) {
         queue.add(bytes);
         queuedBytes += bytes.length;
-      }
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /** Wakes the writer if a message is queued. */
-  void flush() {
-    lock.lock();
-    try {
-      if (!queue.isEmpty()) {
         queueChanged.signalAll();
       }
     } finally {
@@ -122,15 +119,43 @@ public final class MessageChannel<I, O> implements AutoCloseable {
   public void receiveUntilClosed(Consumer<I> handler) {
     try {
       while (true) {
-        for (byte[] message : connection.readMessage(FRAME_CODEC).messages()) {
-          handler.accept(incomingCodec.decode(message, connection.getFeatureLevel()));
-        }
+        decodeMessages(connection.readMessage(FRAME_CODEC), handler);
       }
     } catch (IOException _) {
       // Returning reports the disconnection; its cause does not change the recovery.
     } finally {
       close();
     }
+  }
+
+  /** Passes each message in the {@code body} of a frame to {@code handler}. */
+  void decodeFrame(byte[] body, Consumer<I> handler) {
+    decodeMessages(FRAME_CODEC.decode(body, connection.getFeatureLevel()), handler);
+  }
+
+  private void decodeMessages(Frame frame, Consumer<I> handler) {
+    for (byte[] message : frame.messages()) {
+      handler.accept(incomingCodec.decode(message, connection.getFeatureLevel()));
+    }
+  }
+
+  /**
+   * Returns the next frame with its header, or null if no message is queued, and {@code idleNanos}
+   * since the last frame call for no keepalive.
+   */
+  @Nullable ByteBuffer pollFrame(long idleNanos) {
+    Frame frame;
+    lock.lock();
+    try {
+      if (queue.isEmpty() && idleNanos < KEEPALIVE_INTERVAL.toNanos()) {
+        return null;
+      }
+      frame = dequeueFrame();
+    } finally {
+      lock.unlock();
+    }
+    byte[] body = FRAME_CODEC.encode(frame, connection.getFeatureLevel());
+    return ByteBuffer.allocate(Integer.BYTES + body.length).putInt(body.length).put(body).flip();
   }
 
   private void writeFrames() {
@@ -150,18 +175,23 @@ public final class MessageChannel<I, O> implements AutoCloseable {
       if (queue.isEmpty() && isOpen()) {
         var _ = queueChanged.awaitNanos(KEEPALIVE_INTERVAL.toNanos());
       }
-      List<byte[]> messages = new ArrayList<>();
-      int frameBytes = 0;
-      while (!queue.isEmpty() && frameBytes < TARGET_FRAME_BYTES) {
-        messages.add(queue.remove());
-        frameBytes += messages.getLast().length;
-      }
-      queuedBytes -= frameBytes;
-      queueChanged.signalAll();
-      return new Frame(messages);
+      return dequeueFrame();
     } finally {
       lock.unlock();
     }
+  }
+
+  @GuardedBy("lock")
+  private Frame dequeueFrame() {
+    List<byte[]> messages = new ArrayList<>();
+    int frameBytes = 0;
+    while (!queue.isEmpty() && frameBytes < TARGET_FRAME_BYTES) {
+      messages.add(queue.remove());
+      frameBytes += messages.getLast().length;
+    }
+    queuedBytes -= frameBytes;
+    queueChanged.signalAll();
+    return new Frame(messages);
   }
 
   public boolean isOpen() {

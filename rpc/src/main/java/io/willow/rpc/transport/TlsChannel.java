@@ -81,6 +81,14 @@ final class TlsChannel {
     }
   }
 
+  boolean hasBufferedInput() {
+    return input != null;
+  }
+
+  boolean hasBufferedOutput() {
+    return unsentRecords != null;
+  }
+
   private void copyPlaintext(ByteBuffer target) {
     if (input != null) {
       ByteBuffer plaintext = input.plaintext;

@@ -30,8 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TransportTest {
-  private static final String HOST = "127.0.0.1";
-  private static final String TOKEN = "test-token";
+  static final String HOST = "127.0.0.1";
+  static final String TOKEN = "test-token";
 
   record Message(int sequence, byte[] payload) {}
 
@@ -41,7 +41,7 @@ class TransportTest {
     channel.receiveUntilClosed(channel::send);
   }
 
-  private static void assertEchoes(Transport transport, int port) throws Exception {
+  static void assertEchoes(Transport transport, int port) throws Exception {
     BlockingQueue<Message> received = new LinkedBlockingQueue<>();
     try (var channel =
         new MessageChannel<>(transport.connect(HOST, port), Message.class, Message.class)) {
@@ -59,23 +59,6 @@ class TransportTest {
         assertThat(actual.sequence()).isEqualTo(expected.sequence());
         assertThat(actual.payload()).isEqualTo(expected.payload());
       }
-    }
-  }
-
-  @Test
-  void batchingSenderKeepsEachChannelsOrder() throws Exception {
-    try (Transport transport = new Transport(TOKEN, null);
-        BatchingSender sender = new BatchingSender();
-        RpcServer server =
-            transport.listen(
-                HOST,
-                0,
-                connection -> {
-                  var channel = new MessageChannel<>(connection, Message.class, Message.class);
-                  channel.receiveUntilClosed(message -> sender.send(channel, message));
-                })) {
-      assertEchoes(transport, server.getPort());
-      assertEchoes(transport, server.getPort());
     }
   }
 
@@ -218,7 +201,7 @@ class TransportTest {
     }
   }
 
-  private static SSLContext createTlsContext(Path keystore) throws Exception {
+  static SSLContext createTlsContext(Path keystore) throws Exception {
     Process keytool =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),

@@ -1,7 +1,4 @@
 package io.willow.bench.controlplane;
-import io.willow.memory.MemoryConfig;
-import java.util.concurrent.TimeUnit;
-import java.util.IntSummaryStatistics;
 
 import io.willow.api.JobState;
 import io.willow.api.JobStatus;
@@ -13,6 +10,7 @@ import io.willow.api.StageStatus;
 import io.willow.api.TableSource;
 import io.willow.client.ClusterAddress;
 import io.willow.client.WillowClient;
+import io.willow.memory.MemoryConfig;
 import io.willow.rpc.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,12 +19,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -245,7 +245,8 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
       printLine(
           Map.of(
               "seconds", seconds + INTERVAL_SECONDS,
-              "busy_percent", Math.round(100 * busyCoreCounts.getAverage() / workerCount / workerCoreCount),
+              "busy_percent",
+                  Math.round(100 * busyCoreCounts.getAverage() / workerCount / workerCoreCount),
               "starts_per_second", Math.round(startCount / elapsedSeconds),
               "cpu_micros_per_task", 1_000 * totalMillis / Math.max(1, startCount),
               "cpu_millis", cpuMillis.values()));

@@ -1,8 +1,4 @@
 package io.willow.bench.controlplane;
-import io.willow.plan.node.InputRange;
-import java.util.function.Predicate;
-import java.util.TreeMap;
-import java.util.ArrayDeque;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,11 +9,11 @@ import io.willow.memory.MemoryStatistics;
 import io.willow.memory.TaskState;
 import io.willow.memory.TaskStatistics;
 import io.willow.plan.node.InputCoverage;
+import io.willow.plan.node.InputRange;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.codec.FeatureLevels;
-import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
@@ -25,14 +21,17 @@ import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.MessageChannel;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Speaks the control protocol over real sockets, but its tasks only wait and process no data. */
@@ -225,7 +224,20 @@ final class StubWorker {
               0,
               writeBlocks(task),
               new TaskStatistics(
-                  "", TaskState.FINISHED, 0, 0, 1 << 20, MemoryCurve.ZERO, cpuNanos, 0, 0, 0, 0, 0, 0, 0),
+                  "",
+                  TaskState.FINISHED,
+                  0,
+                  0,
+                  1 << 20,
+                  MemoryCurve.ZERO,
+                  cpuNanos,
+                  0,
+                  0,
+                  0,
+                  0,
+                  0,
+                  0,
+                  0),
               InputCoverage.ALL,
               null);
       taskCount.decrementAndGet();

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param warehouseLocation the directory that it would get in a new database without a LOCATION
  * @param partitionFinder null unless the name is a table with partitions
  * @param lacksDatabase whether the name needs a CREATE DATABASE first
+ * @param ownership who owns the files at {@code locations}
  */
 public record ExternalEntry(
     @Nullable ExternalView view,
@@ -18,7 +19,18 @@ public record ExternalEntry(
     String managedLocation,
     String warehouseLocation,
     @Nullable PartitionFinder partitionFinder,
-    boolean lacksDatabase) {
+    boolean lacksDatabase,
+    Ownership ownership) {
+  /** What a rename or a drop of a table does with its files. */
+  public enum Ownership {
+    /** A rename moves them, and a drop deletes them. */
+    MANAGED,
+    /** A rename keeps them, but a drop may delete them. */
+    PURGED,
+    /** Both keep them, or the name has none. */
+    EXTERNAL
+  }
+
   /** A partition that is not in its default directory. */
   public record RelocatedPartition(RowScope rows, String location) {}
 

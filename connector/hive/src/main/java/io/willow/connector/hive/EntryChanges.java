@@ -2,6 +2,7 @@ package io.willow.connector.hive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.spi.ExternalEntry.Ownership;
 import io.trino.hive.thrift.metastore.Database;
 import io.trino.hive.thrift.metastore.PrincipalType;
 import io.trino.hive.thrift.metastore.Table;
@@ -231,8 +232,8 @@ record EntryChanges(Metastore metastore, JobContext job) {
   }
 
   private boolean deletesFiles(Table table) {
-    return FileOwnership.mayDropFiles(
-        metastore, table, () -> metastore.getDefaultLocation(TableKey.fromTable(table)));
+    return FileOwnership.getOwnership(
+        metastore, table, () -> metastore.getDefaultLocation(TableKey.fromTable(table))) != Ownership.EXTERNAL;
   }
 
   private void dropTable(TableKey key, String identity, MetastoreUpdates updates) {

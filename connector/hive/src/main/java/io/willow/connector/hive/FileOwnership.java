@@ -1,5 +1,6 @@
 package io.willow.connector.hive;
 
+import io.willow.spi.ExternalEntry.Ownership;
 import io.trino.hive.thrift.metastore.Table;
 import java.util.function.Supplier;
 
@@ -32,9 +33,13 @@ final class FileOwnership {
   /**
    * Metastore 4 also deletes the files of a dropped table that asks for it; earlier ones do not.
    */
-  static boolean mayDropFiles(Metastore metastore, Table table, Supplier<String> defaultLocation) {
-    return ownsFiles(metastore, table, defaultLocation)
-        || (isSet(table, PURGE) && !isTranslated(table) && !IcebergEntry.isIceberg(table));
+  static Ownership getOwnership(Metastore metastore, Table table, Supplier<String> defaultLocation) {
+    if (ownsFiles(metastore, table, defaultLocation)) {
+      return Ownership.MANAGED;
+    }
+    return isSet(table, PURGE) && !isTranslated(table) && !IcebergEntry.isIceberg(table)
+        ? Ownership.PURGED
+        : Ownership.EXTERNAL;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.willow.connector.hive;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.willow.spi.ExternalEntry.Ownership;
 import io.trino.hive.thrift.metastore.Database;
 import io.trino.hive.thrift.metastore.Table;
 import io.trino.hive.thrift.metastore.ThriftHiveMetastore;
@@ -223,30 +224,30 @@ record HiveCatalog(
     try {
       if (table != null && ViewEntries.isView(table)) {
         return new ExternalEntry(
-            readView(table), List.of(), defaultLocation, warehouseLocation, null, false);
+            readView(table), List.of(), defaultLocation, warehouseLocation, null, false, Ownership.EXTERNAL);
       }
       if (table != null
           && !IcebergEntry.isIceberg(table)
           && TableLayout.findUri(table) instanceof String uri) {
         String location = metastore.toStoreLocation(uri);
         TablePartitions partitions = new TablePartitions(metastore, table);
+        Ownership ownership = FileOwnership.getOwnership(metastore, table, () -> defaultLocation);
         return new ExternalEntry(
             null,
             List.of(location),
-            FileOwnership.mayDropFiles(metastore, table, () -> defaultLocation)
-                ? location
-                : defaultLocation,
+            ownership == Ownership.MANAGED ? location : defaultLocation,
             warehouseLocation,
             table.getPartitionKeysSize() == 0
                 ? null
                 : scopes -> partitions.listRelocatedPartitions(location, scopes),
-            false);
+            false,
+            ownership);
       }
     } catch (WillowException reportedByItsJob) {
       // A later job may still replace the entry.
     }
     return new ExternalEntry(
-        null, List.of(), defaultLocation, warehouseLocation, null, lacksDatabase);
+        null, List.of(), defaultLocation, warehouseLocation, null, lacksDatabase, Ownership.EXTERNAL);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.willow.coordinator.planning;
 
+import io.willow.spi.ExternalEntry.Ownership;
 import io.willow.columnar.DataType;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.state.JobSpec;
@@ -36,6 +37,12 @@ public final class NameDefinitions {
 
   /** See {@link ExternalEntry}. These have only names in external catalogs. */
   private final Map<String, String> managedLocations = new HashMap<>();
+
+  /** The directories of existing external tables, which stay with their table after a rename. */
+  private final Set<String> unmovedLocations = new HashSet<>();
+
+  /** Those of {@link #unmovedLocations} that a drop of their table may delete. */
+  private final Set<String> purgedLocations = new HashSet<>();
 
   private final Map<String, String> warehouseLocations = new HashMap<>();
   private final Map<String, PartitionFinder> partitionFinders = new HashMap<>();
@@ -75,6 +82,8 @@ public final class NameDefinitions {
             linkFinder,
             keepsSubdirectories);
     copy.managedLocations.putAll(managedLocations);
+    copy.unmovedLocations.addAll(unmovedLocations);
+    copy.purgedLocations.addAll(purgedLocations);
     copy.partitionFinders.putAll(partitionFinders);
     copy.warehouseLocations.putAll(warehouseLocations);
     copy.missingDatabases.addAll(missingDatabases);
@@ -85,6 +94,12 @@ public final class NameDefinitions {
   public void defineExternalName(String name, ExternalEntry entry) {
     managedLocations.put(name, entry.managedLocation());
     warehouseLocations.put(name, entry.warehouseLocation());
+    if (entry.ownership() != Ownership.MANAGED) {
+      unmovedLocations.addAll(entry.locations());
+    }
+    if (entry.ownership() == Ownership.PURGED) {
+      purgedLocations.addAll(entry.locations());
+    }
     if (entry.lacksDatabase()) {
       missingDatabases.add(DatabaseTargets.findCreateTarget(name));
     }
@@ -226,10 +241,21 @@ public final class NameDefinitions {
     return Stream.ofNullable(managedLocations.get(name)).toList();
   }
 
-  /** Returns the locations that earlier jobs give partitions of the managed table {@code name}. */
+  /**
+   * Returns the locations of {@code name} that a rename may leave in place: those of an external
+   * table, and those that earlier jobs give partitions.
+   */
   private Stream<String> streamAddedLocations(@Nullable String name) {
     return locations.getOrDefault(name, List.of()).stream()
-        .filter(location -> !location.equals(managedLocations.get(name)));
+        .filter(location -> !location.equals(managedLocations.get(name)) || unmovedLocations.contains(location));
+  }
+
+  /** Returns whether {@code job} may delete the files of an external table. */
+  private boolean purgesFiles(JobSpec job, TargetFiles files) {
+    return files.managedEffect() == ManagedEffect.DELETE
+        && !files.keepsLocations()
+        && locations.getOrDefault(job.target(), List.of()).stream()
+            .anyMatch(purgedLocations::contains);
   }
 
   /** Returns whether {@code job} deletes or moves the files of a managed table. */
@@ -261,7 +287,7 @@ public final class NameDefinitions {
       }
       if (mayWriteRelocatedPartition && files.equals(TargetFiles.OF_INSERT)) {
         locks.addAll(addAliasLocks(createPartitionLocks(target, writtenRows, true).exactLocks()));
-      } else if (changesManagedFiles && files.managedEffect() == ManagedEffect.DELETE) {
+      } else if ((changesManagedFiles && files.managedEffect() == ManagedEffect.DELETE) || purgesFiles(job, files)) {
         locks.addAll(createPartitionLocks(target, writtenRows, true).exactLocks());
         streamAddedLocations(target)
             .forEach(location -> locks.addAll(createLocks(target, location, writtenRows, true)));

@@ -225,7 +225,7 @@ final class TableStatements {
     context.getAuthorizer().claimLocations(context.getTable(name).listDirectories());
     Map<String, ExternalEntry> entries = catalog.describeEntries(List.of(name, newName));
     if (entries.get(name) instanceof ExternalEntry current
-        && current.locations().contains(current.managedLocation())
+        && current.ownership() == ExternalEntry.Ownership.MANAGED
         && entries.get(newName) instanceof ExternalEntry renamed) {
       assignLocations(List.of(renamed.managedLocation()));
     }

@@ -151,7 +151,8 @@ public final class DefinitionLoader {
                     entry.partitionFinder() instanceof ExternalEntry.PartitionFinder finder
                         ? scopes -> listRelocatedPartitions(finder, scopes)
                         : null,
-                    entry.lacksDatabase())));
+                    entry.lacksDatabase(),
+ entry.ownership())));
     return definitions;
   }
 

@@ -1,5 +1,6 @@
 package io.willow.filesystem;
 
+import java.util.stream.Collectors;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import java.io.IOException;
@@ -23,14 +24,27 @@ public final class BackupLocations {
 
   /**
    * The file in a backup's catalog directory that has one line for each metadata file that its
-   * tables need outside the backup. Jobs delete neither those nor the files that they name.
+   * tables need outside the backup. Jobs delete neither those nor the files that they name. After
+   * the file, a line has its table's directories, each preceded by a tab.
    */
   public static final String METADATA_FILES = "metadata-files";
+
+  /** A version of a table, which may name files in any of {@code directories}. */
+  public record MetadataFile(String location, List<String> directories) {
+    private static MetadataFile parseLine(String line) {
+      List<String> fields = List.of(line.split("\t"));
+      return new MetadataFile(fields.getFirst(), fields.subList(1, fields.size()));
+    }
+
+    public String formatLine() {
+      return Stream.concat(Stream.of(location), directories.stream()).collect(Collectors.joining("\t"));
+    }
+  }
 
   private BackupLocations() {}
 
   /** Returns the lines of {@link #METADATA_FILES} of all backups at {@code location}. */
-  public static List<String> listMetadataFiles(FileStore store, String location)
+  public static List<MetadataFile> listMetadataFiles(FileStore store, String location)
       throws IOException {
     try {
       if (store.findEntry(location + "/" + MARKER) == null) {
@@ -55,6 +69,7 @@ public final class BackupLocations {
                 Optional.ofNullable(store.findContent(backup.location() + "/" + METADATA_FILES)))
         .flatMap(Optional::stream)
         .flatMap(content -> new String(content, StandardCharsets.UTF_8).lines())
+.map(MetadataFile::parseLine)
         .toList();
   }
 

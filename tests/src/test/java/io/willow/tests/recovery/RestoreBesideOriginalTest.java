@@ -116,7 +116,6 @@ class RestoreBesideOriginalTest {
   }
 
   @Test
-  @ExpectedToFail("Only the backups' metadata files in the table's directories are read")
   void orphanRemovalSparesTheBackupOfAnEarlierTableWithItsMetadataElsewhere() throws IOException {
     Path lake = directory.resolve("lake");
     try (TestCluster cluster = startCluster("--workers=1", "--allow-path=" + directory)) {

@@ -1,5 +1,6 @@
 package io.willow.connector.iceberg;
 
+import java.util.stream.Collectors;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.BackupLocations;
@@ -134,7 +135,7 @@ record FileCleanup(StoreFileIo io, CommitLog log) {
         Thread.startVirtualThread(
             () -> {
               try {
-                files.complete(BackupReferences.listMetadataFiles(io, log));
+                files.complete(BackupReferences.listMetadataFiles(io, log).stream().map(BackupLocations.MetadataFile::location).collect(Collectors.toSet()));
               } catch (IOException | RuntimeException e) {
                 files.completeExceptionally(e);
               }

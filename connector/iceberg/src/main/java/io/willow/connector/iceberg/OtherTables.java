@@ -1,5 +1,6 @@
 package io.willow.connector.iceberg;
 
+import io.willow.filesystem.BackupLocations.MetadataFile;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStores;
@@ -61,7 +62,16 @@ final class OtherTables {
         Stream.concat(
             listRecordedVersions(),
             BackupReferences.listMetadataFiles(io, log).stream()
-                .filter(file -> ownDirectories.stream().anyMatch(resolvePath(file)::startsWith))));
+                .filter(file -> isInDirectories(file, ownDirectories))
+                .map(MetadataFile::location)
+                .distinct()));
+  }
+
+  /** A dropped table may have had its data in {@code parents}, and its metadata elsewhere. */
+  private boolean isInDirectories(MetadataFile file, List<String> parents) {
+    return Stream.concat(Stream.of(file.location()), file.directories().stream())
+        .map(path -> resolvePath(path) + "/")
+        .anyMatch(path -> parents.stream().anyMatch(parent -> path.startsWith(parent) || parent.startsWith(path)));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.willow.coordinator.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.willow.filesystem.BackupLocations.MetadataFile;
 import io.willow.api.BackupInfo;
 import io.willow.coordinator.runtime.StateCodec;
 import io.willow.coordinator.state.BackupPart;
@@ -314,11 +315,11 @@ final class BackupRepository {
   }
 
   /** See {@link BackupLocations#METADATA_FILES}. */
-  void writeMetadataFiles(long backupId, List<String> locations) throws IOException {
-    if (!locations.isEmpty()) {
+  void writeMetadataFiles(long backupId, List<MetadataFile> files) throws IOException {
+    if (!files.isEmpty()) {
       writeFile(
           getCatalogDirectory(backupId) + "/" + BackupLocations.METADATA_FILES,
-          String.join("\n", locations).getBytes(UTF_8));
+          String.join("\n", files.stream().map(MetadataFile::formatLine).toList()).getBytes(UTF_8));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.willow.coordinator.backup;
 
+import io.willow.filesystem.BackupLocations.MetadataFile;
 import io.willow.api.BackupInfo;
 import io.willow.api.BackupOperation;
 import io.willow.api.BackupRequest;
@@ -124,8 +125,8 @@ final class BackupWriter {
         backupId,
         snapshot.catalog().versions().stream()
             .flatMap(version -> Stream.ofNullable(version.definition().findRecord()))
-            .flatMap(
-                record -> Stream.ofNullable(record.properties().get(TableRecord.METADATA_LOCATION)))
+            .flatMap(record -> Stream.ofNullable(record.properties().get(TableRecord.METADATA_LOCATION))
+               .map(file -> new MetadataFile(file, TableRecord.listDirectories(record.properties()))))
             .toList());
     BackupPart.Summary summary =
         new BackupPart.Summary(

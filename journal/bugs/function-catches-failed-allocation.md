@@ -6,7 +6,12 @@ Found by a model that did not write the code.
 - **Cause:** The limit made allocations fail, and only some failures were recognized: the JVM's heap and metaspace, and a list of Python exceptions. A library may turn a failed `malloc` into anything.
 - **Fix:** No allocation fails without a trace. The seccomp filter ends a process that asks for more than its whole size at once. `RLIMIT_DATA` is one such size above the limit, so the kernel refuses only a process that has already passed the limit. `MemoryLimit` reads the kernel's peak sizes before any reply counts, and the batch is repeated in a larger process. The JVM counts direct buffers itself, so it aborts at every `OutOfMemoryError`.
 - **Test:** `FunctionFaultTest.caughtLackOfNativeMemoryGivesNoWrongResult`; `test_caught_native_failure_gives_no_wrong_result` in `test_functions.py`.
-- **Cost:** Between two samples a child can touch memory above its limit, at most its size again, so a busy child is sampled every 2 ms instead of 10. Each reply costs one read of `/proc/PID/status`. The kernel keeps no peak of private data, so a file that was mapped and unmapped counts as data and can cause a larger process. A Python function that allocates without end passed its size by at most 5 MB in 18 processes, on a machine with three times as much load as cores. [Timings](function-sandbox.md#cost).
+- **Cost:** Between two samples a child can touch memory above its limit, at most its size again, so a busy child is sampled every 2 ms instead of 10. Each reply costs one read of `/proc/PID/status`. A Python function that allocates without end passed its size by at most 5 MB in 18 processes, on a machine with three times as much load as cores. [Timings](function-sandbox.md#cost).
+- **Found by a tester of the fix:** Closing a mapped file of 600 MB failed the job, and so did mimalloc's first reservation of 1 GB (v-sandbox-2, 3).
+  - The kernel keeps no peak of private data, so whatever was unmapped may have been data, and an allocation may have failed. If only that exceeds the limit, the batch is repeated in a child of the same size whose `RLIMIT_DATA` is higher by twice the amount plus its size. There the same mappings cannot have caused a refusal.
+  - The resident size and the current data keep their limits, but for such a function only the sampler enforces them up to that allowance. A brief reservation that touches no page now succeeds instead of failing the job.
+  - Two environment variables make mimalloc reserve its address space without access.
+  - The tests are `test_unmapped_file_needs_no_memory` and `test_mimalloc_reserves_only_what_it_uses`.
 
 | Rejected without a trial | Why |
 |---|---|

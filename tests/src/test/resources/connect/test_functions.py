@@ -9,6 +9,7 @@ import fcntl
 import hashlib
 import io
 import json
+import mmap
 import os
 import random
 import re
@@ -23,6 +24,7 @@ import unittest
 from typing import Any
 
 import pandas as pd
+import pyarrow as pa
 from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
 
@@ -202,8 +204,23 @@ class FaultTest(unittest.TestCase):
             return all(addresses)
 
         self.assertEqual(call_in_child(derive_key), "64")
-        with self.assertRaisesRegex(Exception, "raise --worker-memory"):
-            call_in_child(reserve_briefly)
+        self.assertEqual(call_in_child(reserve_briefly), "True")
+
+    def test_unmapped_file_needs_no_memory(self) -> None:
+        def read_mapped_byte() -> int:
+            with tempfile.TemporaryFile() as file:
+                file.write(b"*")
+                file.truncate(900 << 20)
+                with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as mapped:
+                    return mapped[0]
+
+        self.assertEqual(call_in_child(read_mapped_byte), "42")
+
+    def test_mimalloc_reserves_only_what_it_uses(self) -> None:
+        def count_values() -> int:
+            return len(pa.array(range(100_000), memory_pool=pa.mimalloc_memory_pool()))
+
+        self.assertEqual(call_in_child(count_values), "100000")
 
     def test_process_ends_with_its_main_thread(self) -> None:
         """The kernel then reports no sizes."""

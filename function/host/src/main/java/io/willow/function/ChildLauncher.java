@@ -76,12 +76,14 @@ final class ChildLauncher {
           "sun.nio.cs",
           "sun.util.calendar");
 
-  /** Without these, pyarrow and OpenBLAS reserve far more memory than they use. */
+  /** Without these, pyarrow, mimalloc and OpenBLAS reserve far more memory than they use. */
   private static final Map<String, String> ENVIRONMENT =
       Map.of(
           "LC_ALL", "C.UTF-8",
           "MALLOC_ARENA_MAX", "1",
           "ARROW_DEFAULT_MEMORY_POOL", "system",
+          "MIMALLOC_ARENA_EAGER_COMMIT", "0",
+          "MIMALLOC_EAGER_COMMIT", "0",
           "OPENBLAS_NUM_THREADS", "1",
           "OMP_NUM_THREADS", "1",
           "PYTHONHASHSEED", "0");

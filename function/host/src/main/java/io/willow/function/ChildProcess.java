@@ -113,7 +113,7 @@ final class ChildProcess {
   private volatile @Nullable Long deadlineNanos;
 
   private volatile boolean hasTimedOut;
-  private volatile boolean hasExceededMemory;
+  private volatile MemoryLimit.@Nullable Excess memoryExcess;
   private volatile boolean hasExceededDisk;
   private volatile boolean isKilled;
   private volatile boolean isIsolated;
@@ -148,6 +148,11 @@ final class ChildProcess {
 
   long getMemoryBytes() {
     return memoryBytes;
+  }
+
+  /** See {@link MemoryLimit.Excess}. Returns 0 if the process was not ended for an excess. */
+  long getExcessUnmappedBytes() {
+    return memoryExcess instanceof MemoryLimit.Excess excess ? excess.unmappedBytes() : 0;
   }
 
   void runAfterExit(Runnable action) {
@@ -185,10 +190,12 @@ final class ChildProcess {
   private boolean enforceMemoryLimit() {
     boolean wasIsolated = isIsolated;
     try {
-      if (!memoryLimit.wasExceeded()) {
+      if (!(memoryLimit.findExcess() instanceof MemoryLimit.Excess excess)) {
         return true;
       }
-      hasExceededMemory = true;
+      if (!isKilled) {
+        memoryExcess = excess;
+      }
       kill();
     } catch (IOException hasNoMainThread) {
       if (!wasIsolated) {
@@ -236,7 +243,7 @@ final class ChildProcess {
   /**
    * Waits for the runtime and its own libraries, and then limits the memory that user code can add.
    */
-  void prepare(boolean needsPandas, long timeoutSeconds) {
+  void prepare(boolean needsPandas, long unmappingAllowanceBytes, long timeoutSeconds) {
     try {
       memoryLimit.liftDataLimit();
       var _ =
@@ -244,7 +251,7 @@ final class ChildProcess {
               new Request(Protocol.PREPARE, 0, needsPandas ? 1 : 0, 0, timeoutSeconds),
               new byte[0]);
       isIsolated = true;
-      memoryLimit.applyDataLimit();
+      memoryLimit.applyDataLimit(unmappingAllowanceBytes);
     } catch (IOException e) {
       throw describeEnd(timeoutSeconds);
     }
@@ -381,7 +388,7 @@ final class ChildProcess {
           "was killed in a process of %d MB, as the kernel does for lack of memory.%n%s"
               .formatted(memoryBytes >> 20, output));
     }
-    return hasExceededMemory || status == SIGSYS_STATUS || OUT_OF_MEMORY.matcher(output).find()
+    return memoryExcess != null || status == SIGSYS_STATUS || OUT_OF_MEMORY.matcher(output).find()
         ? new ChildException(
             ChildException.Reason.OUT_OF_MEMORY,
             "ran out of memory in a process of %d MB.%n%s".formatted(memoryBytes >> 20, output))

@@ -8,10 +8,10 @@ Found by a model that did not write the code (formats-4 to 8, 10).
 | A reused field name returned the renamed field | Only scanned fields were resolved, and names before aliases | An alias claims its field first | `AvroScanTest.appliesAnAliasBeforeAReusedName` |
 | Valid changes of unions failed | No aliases, few promotions, and an eager check | Avro's rules; a missing member fails only its rows | `AvroScanTest.resolvesUnionMembersByAliasAndPromotion` |
 | An unused invalid default was an internal error | Copying a field validates it | It is copied without validation | `AvroScanTest.ignoresAnInvalidDefaultThatNoFileNeeds` |
-| Hive truncated a value that Willow had written | `char` and `varchar` were taken for STRING | They give the column its length. Nested ones are not written, and a nested ORC CHAR is not inferred | `OrcAvroTableTest.appliesTheStringLengthsOfAHiveTablesAvroSchema` |
+| Hive truncated a value that Willow had written | `char` and `varchar` were taken for STRING | They give the column its length. Nested ones are not written | `OrcAvroTableTest.appliesTheStringLengthsOfAHiveTablesAvroSchema` |
 | Files with `_col0` were NULL | The placeholders were merged as names | They are merged last, by position. A stored table with both kinds is refused | `OrcAvroTableTest.matchesTheUnnamedColumnsOfOlderOrcFilesByPosition` |
 | A time in 1883 was 7 minutes early | The earlier instant of an overlap | The later one, as in Spark | `OrcAvroTableTest.keepsAnOrcTimestampBesideATransitionBefore1900` |
 
 - **Cost:** A scan of a union's struct reads each file's header on the coordinator.
-- **Open:** A nested CHAR that a Hive table declares is read without padding (`OrcAvroTableTest.padsANestedCharOfAHiveTablesAvroSchema`). Padding alone would break its comparisons, which know only the lengths of columns.
+- **Nested CHAR:** See [its own entry](nested-char-not-padded.md).
 - **Rejected:** Storing the members' names with the table would not cover declared tables, existing tables or unsampled files.

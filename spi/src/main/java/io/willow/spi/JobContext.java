@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -15,6 +16,8 @@ import java.util.function.Supplier;
  * @param timeZone finds the session time zone of the job's statement, which takes a parse
  * @param readsHiveSubdirectories finds whether its settings ask for the subdirectories of a Hive
  *     table of a format
+ * @param matchesOrcColumnsByPosition finds whether its settings make ORC tables ignore the column
+ *     names in their files
  */
 public record JobContext(
     String id,
@@ -22,9 +25,10 @@ public record JobContext(
     Instant startTime,
     boolean isRestored,
     Supplier<ZoneId> timeZone,
-    Predicate<String> readsHiveSubdirectories) {
+    Predicate<String> readsHiveSubdirectories,
+    BooleanSupplier matchesOrcColumnsByPosition) {
   public JobContext(String id, Instant startTime) {
-    this(id, startTime, startTime, false, () -> ZoneOffset.UTC, _ -> false);
+    this(id, startTime, startTime, false, () -> ZoneOffset.UTC, _ -> false, () -> false);
   }
 
   /**

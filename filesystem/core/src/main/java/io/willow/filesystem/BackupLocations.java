@@ -1,6 +1,5 @@
 package io.willow.filesystem;
 
-import java.util.stream.Collectors;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,8 @@ public final class BackupLocations {
     }
 
     public String formatLine() {
-      return Stream.concat(Stream.of(location), directories.stream()).collect(Collectors.joining("\t"));
+      return Stream.concat(Stream.of(location), directories.stream())
+          .collect(Collectors.joining("\t"));
     }
   }
 
@@ -69,7 +70,7 @@ public final class BackupLocations {
                 Optional.ofNullable(store.findContent(backup.location() + "/" + METADATA_FILES)))
         .flatMap(Optional::stream)
         .flatMap(content -> new String(content, StandardCharsets.UTF_8).lines())
-.map(MetadataFile::parseLine)
+        .map(MetadataFile::parseLine)
         .toList();
   }
 

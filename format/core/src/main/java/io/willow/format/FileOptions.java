@@ -8,6 +8,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.plan.file.DataFile;
 import io.willow.plan.file.FormatSettings;
+import io.willow.plan.file.NestedChars;
 import io.willow.plan.file.TableOptions;
 import java.nio.charset.Charset;
 import java.util.Collections;
@@ -57,6 +58,9 @@ public record FileOptions(SortedMap<String, String> values) {
 
   /** The start of the options that give the CHAR type that Spark has recorded for a column. */
   public static final String STRING_TYPE_PREFIX = "string-type.";
+
+  /** Precedes the name of a column with {@link NestedChars}. */
+  public static final String NESTED_CHARS_PREFIX = "nested-chars.";
 
   private static final String TIMESTAMP_TYPE = "spark.sql.timestamptype";
   private static final String FLAG = "(?i)true|false";
@@ -321,6 +325,11 @@ public record FileOptions(SortedMap<String, String> values) {
     Map<String, String> defaults = new HashMap<>();
     types.forEach((column, type) -> defaults.put(STRING_TYPE_PREFIX + column, type));
     return defaults.isEmpty() ? this : withDefaults(defaults);
+  }
+
+  public FileOptions withNestedChars(String column, NestedChars chars) {
+    String text = chars.formatLengths();
+    return text.isEmpty() ? this : withDefaults(Map.of(NESTED_CHARS_PREFIX + column, text));
   }
 
   public FileOptions without(String name) {

@@ -130,7 +130,8 @@ final class FunctionProcess {
       long unmappedBytes = Objects.requireNonNull(current.process).getExcessUnmappedBytes();
       if (unmappedBytes > 0) {
         // A new child exceeds only a smaller allowance, so each repetition at least doubles it.
-        unmappingAllowanceBytes = Math.max(unmappingAllowanceBytes, 2 * unmappedBytes + memoryBytes);
+        unmappingAllowanceBytes =
+            Math.max(unmappingAllowanceBytes, 2 * unmappedBytes + memoryBytes);
       } else if (isRevoked) {
         // Growing again could be revoked again, without end.
         if (requiredBytes > reservation.minimumBytes()) {

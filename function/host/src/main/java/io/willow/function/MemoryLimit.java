@@ -1,11 +1,11 @@
 package io.willow.function;
 
-import org.jspecify.annotations.Nullable;
 import io.willow.function.sandbox.SystemCalls;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a child process has ever exceeded its memory. Thread-safe.
@@ -16,8 +16,8 @@ import java.nio.charset.StandardCharsets;
  * its limit, which its peak sizes show even after it has freed the memory.
  *
  * <p>Those sizes cannot tell freed memory from an unmapped file. A process that is over its limit
- * only by what it has unmapped is therefore replaced by one with an allowance for that, which raises
- * RLIMIT_DATA too. Its resident size and its current data have the same limits.
+ * only by what it has unmapped is therefore replaced by one with an allowance for that, which
+ * raises RLIMIT_DATA too. Its resident size and its current data have the same limits.
  */
 final class MemoryLimit {
   /** Covers the growth between two samples. */
@@ -30,7 +30,9 @@ final class MemoryLimit {
   private record Usage(
       long residentBytes, long peakResidentBytes, long dataBytes, long unmappedBytes) {}
 
-  /** @param unmappedBytes 0, unless an allowance of that size would have avoided the excess */
+  /**
+   * @param unmappedBytes 0, unless an allowance of that size would have avoided the excess
+   */
   record Excess(long unmappedBytes) {}
 
   private final long pid;

@@ -93,9 +93,8 @@ public final class FormatSettings {
     if (RESTRICTED.get(key) instanceof String pattern) {
       return pattern;
     }
-    // Only a table's option can turn this on.
-    if (key.equals("orc.force.positional.evolution")) {
-      return OFF;
+    if (key.equals(TableOptions.ORC_POSITIONAL)) {
+      return OFF + "|" + ON;
     }
     return !NAMESPACE.matcher(key).matches()
             || APPLIED.matcher(key).matches()

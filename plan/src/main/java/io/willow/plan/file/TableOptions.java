@@ -26,6 +26,9 @@ public final class TableOptions {
   /** Marks a Hive table of Parquet files, whose timestamps Hive before 3.1 reads only as INT96. */
   public static final String HIVE_PARQUET = "parquet.hive-serde";
 
+  /** Matches ORC columns by position. As a session's setting, it is the default of each table. */
+  public static final String ORC_POSITIONAL = "orc.force.positional.evolution";
+
   private static final Map<String, String> ALIASES =
       Map.of(
           "codec", "compression",

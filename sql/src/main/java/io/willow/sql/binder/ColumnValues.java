@@ -10,8 +10,10 @@ import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.Call;
 import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.plan.expression.Expression.Literal;
+import io.willow.plan.file.NestedChars;
 import io.willow.plan.function.ScalarFunction;
 import io.willow.plan.function.TypeCoercion;
+import io.willow.spi.TableSpec;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.ColumnDefault;
 import io.willow.sql.logical.Dialect;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the declaration of a table's column to the values that are written to it or read. */
@@ -122,26 +125,73 @@ public final class ColumnValues {
       ColumnRules rules = ColumnRules.readProperties(properties, column.name());
       ColumnDefault defaultValue = ColumnDefault.readProperties(properties, column.name());
       allocator.setDefaultValue((ColumnReference) column.value(), defaultValue);
-      if (!(rules.length() instanceof StringLength length)) {
+      boolean isHiveText = "textfile".equals(properties.get("provider"));
+      ColumnReference value;
+      if (rules.length() instanceof StringLength length) {
+        value = allocator.assignColumn(readString(column.value(), length, isHiveText), paddings);
+        allocator.setStringLength(value, length);
+      } else if (properties.get(TableSpec.formatColumnProperty(column.name(), NestedChars.PROPERTY))
+          instanceof String text) {
+        value =
+            allocator.assignColumn(
+                padNestedChars(column.value(), NestedChars.parseLengths(text), isHiveText),
+                paddings);
+      } else {
         columns.add(column);
         continue;
       }
-      // Hive's text reader decodes the value, and cuts off a longer one.
-      Expression stored =
-          "textfile".equals(properties.get("provider"))
-              ? createCall(
-                  ScalarFunction.LEFT,
-                  createCall(ScalarFunction.MAKE_VALID_UTF8, column.value()),
-                  createInteger(length.characterCount()))
-              : column.value();
-      ColumnReference value =
-          allocator.assignColumn(
-              length.isPadded() ? padValue(stored, length.characterCount()) : stored, paddings);
-      allocator.setStringLength(value, length);
       allocator.setDefaultValue(value, defaultValue);
       columns.add(new NamedColumn(column.qualifier(), column.name(), value));
     }
     return new BoundQuery(Relation.Project.appendColumns(table.relation(), paddings), columns);
+  }
+
+  private static Expression readString(Expression value, StringLength length, boolean isHiveText) {
+    // Hive's text reader decodes the value, and cuts off a longer one.
+    Expression stored =
+        isHiveText
+            ? createCall(
+                ScalarFunction.LEFT,
+                createCall(ScalarFunction.MAKE_VALID_UTF8, value),
+                createInteger(length.characterCount()))
+            : value;
+    return length.isPadded() ? padValue(stored, length.characterCount()) : stored;
+  }
+
+  /** As in Spark, the padded values are then compared as plain strings. */
+  private static Expression padNestedChars(
+      Expression value, NestedChars chars, boolean isHiveText) {
+    DataType type = value.type();
+    if (chars.lengths().isEmpty()) {
+      return value;
+    }
+    IntFunction<Expression> padElements =
+        child ->
+            HigherOrderFunctions.createTransform(
+                value,
+                0,
+                parameters ->
+                    padNestedChars(
+                        parameters.get(child + 1), chars.selectChild(type, child), isHiveText));
+    return switch (type.kind()) {
+      case VARCHAR ->
+          chars.lengths().get("") instanceof Integer length
+              ? readString(value, new StringLength(length, /* isPadded= */ true), isHiveText)
+              : value;
+      case ARRAY -> padElements.apply(0);
+      case MAP ->
+          createCall(ScalarFunction.MAP_FROM_ARRAYS, padElements.apply(0), padElements.apply(1));
+      case STRUCT ->
+          NestedReordering.replaceFields(
+              value,
+              type,
+              index ->
+                  padNestedChars(
+                      NestedValues.getField(value, index),
+                      chars.selectChild(type, index),
+                      isHiveText));
+      default -> value;
+    };
   }
 
   /**

@@ -149,7 +149,7 @@ public final class NestedReordering {
   /**
    * Returns NULL where {@code struct} is, and else a struct with the field names of {@code type}.
    */
-  private static Expression replaceFields(
+  static Expression replaceFields(
       Expression struct, DataType type, IntFunction<Expression> fields) {
     return createCall(
         ScalarFunction.NVL2,

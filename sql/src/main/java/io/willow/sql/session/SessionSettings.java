@@ -8,6 +8,7 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.expression.EvaluationMode;
 import io.willow.plan.file.FormatSettings;
 import io.willow.plan.file.ReadSettings;
+import io.willow.plan.file.TableOptions;
 import io.willow.sql.logical.Dialect;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -95,6 +96,8 @@ public record SessionSettings(
           FunctionSettings.STATELESS,
           FunctionSettings.TIMEOUT);
 
+  private static final String HADOOP_ORC_POSITIONAL = "spark.hadoop." + TableOptions.ORC_POSITIONAL;
+
   private static final String CALLER_TIME_ZONE = "willow.caller.timeZone";
 
   private static final List<String> FILE_SETTINGS =
@@ -132,6 +135,16 @@ public record SessionSettings(
 
   /** Refuses a value that changes results in a way that Willow does not implement. */
   public static void checkSetting(String name, String value) {
+    if (name.equals(HADOOP_ORC_POSITIONAL) && !value.equalsIgnoreCase("false")) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "Spark applies %s only when it starts. Set %s instead"
+              .formatted(name, TableOptions.ORC_POSITIONAL));
+    }
+    checkValue(name, value);
+  }
+
+  private static void checkValue(String name, String value) {
     FunctionSettings.checkSetting(name, value);
     if (name.equals(TIME_ZONE)) {
       Dialect.checkTimeZone(value);
@@ -151,7 +164,7 @@ public record SessionSettings(
    */
   static void checkParameter(String name, String value) {
     if (!FormatSettings.isIgnoredBySpark(name)) {
-      checkSetting(name, value);
+      checkValue(name, value);
     }
   }
 
@@ -377,6 +390,14 @@ public record SessionSettings(
       case "orc" -> hasValue("spark.sql.hive.convertMetastoreOrc", "false");
       default -> false;
     };
+  }
+
+  public boolean matchesOrcColumnsByPosition() {
+    return hasValue(
+        values.containsKey(TableOptions.ORC_POSITIONAL)
+            ? TableOptions.ORC_POSITIONAL
+            : HADOOP_ORC_POSITIONAL,
+        "true");
   }
 
   public boolean createsHiveTablesByDefault() {

@@ -1,5 +1,6 @@
 package io.willow.sql.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,13 +37,14 @@ class FormatSettingsTest {
       orc.row.child.limit avro.schema.namespace avro.schema.name avro.schema.doc avro.output.codec
       spark.sql.orc.splits.include.file.footer spark.sql.orc.cache.stripe.details.size
       spark.sql.orc.copyBatchToSpark spark.hadoop.orc.split.strategy
+      orc.force.positional.evolution
       """;
 
   private static final String REFUSED =
       """
       orc.tolerate.missing.schema orc.max.file.length orc.mapred.input.schema orc.mapred.output.schema
       orc.mapred.map.output.key.schema orc.mapred.map.output.value.schema orc.include.columns
-      orc.kryo.sarg orc.sarg.column.names orc.force.positional.evolution orc.filter.plugin
+      orc.kryo.sarg orc.sarg.column.names orc.filter.plugin
       orc.force.positional.evolution.level orc.encrypt orc.mask orc.proleptic.gregorian
       orc.proleptic.gregorian.default avro.mapred.ignore.inputs.without.extension avro.schema.literal
       avro.schema.url avro.serde.schema avro.schema.retriever parquet.column.index.access
@@ -67,6 +69,17 @@ class FormatSettingsTest {
             () ->
                 SessionSettings.checkClusterDefault("spark.sql.avro.datetimeRebaseModeInRead", "x"))
         .hasMessageContaining("datetimeRebaseModeInRead");
+  }
+
+  @Test
+  void appliesAHadoopPrefixOnlyAsADefault() {
+    String name = "spark.hadoop.orc.force.positional.evolution";
+
+    SessionSettings.checkClusterDefault(name, "true");
+
+    assertThat(new SessionSettings(Map.of(name, "true")).matchesOrcColumnsByPosition()).isTrue();
+    assertThatThrownBy(() -> SessionSettings.checkSetting(name, "true"))
+        .hasMessageContaining("only when it starts");
   }
 
   @Test

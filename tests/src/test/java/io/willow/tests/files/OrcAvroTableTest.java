@@ -18,7 +18,6 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrcAvroTableTest {
   private final TestCluster cluster = TestCluster.getShared();
@@ -230,6 +229,22 @@ class OrcAvroTableTest {
   }
 
   @Test
+  void positionalSettingIsTheDefaultOfEachOrcTable() {
+    Path path = writeFiles("positional", "orc", "SELECT 1 AS a, 2 AS b");
+    cluster.queryRows(
+        """
+        CREATE TABLE formats_swapped (b INT, a INT) USING orc LOCATION '%1$s';
+        CREATE TABLE formats_named (b INT, a INT) USING orc OPTIONS ('orc.force.positional.evolution' 'false') LOCATION '%1$s'
+        """
+            .formatted(path));
+    String query = "SELECT s.b, n.b FROM formats_swapped s, formats_named n";
+
+    assertThat(cluster.queryRows("SET orc.force.positional.evolution=true; " + query))
+        .containsExactly(List.of("1", "2"));
+    assertThat(cluster.queryRows(query)).containsExactly(List.of("2", "2"));
+  }
+
+  @Test
   void appliesTheStringLengthsOfAHiveTablesAvroSchema() {
     String type = "{'type': 'string', 'logicalType': 'char', 'maxLength': 4}";
     String create =
@@ -253,7 +268,6 @@ class OrcAvroTableTest {
   }
 
   @Test
-  @ExpectedToFail("Only a column has a length")
   void padsANestedCharOfAHiveTablesAvroSchema() {
     cluster.queryRows(
         "CREATE TABLE formats_nested_char STORED AS AVRO LOCATION '%s' TBLPROPERTIES ('avro.schema.literal' = '%s')"

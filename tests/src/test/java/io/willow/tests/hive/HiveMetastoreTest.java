@@ -218,6 +218,29 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
     assertBothRead("SHOW DATABASES LIKE 'views'");
   }
 
+  @Test
+  void padsNestedCharsAsSparkDoes() {
+    String columns =
+        "(s STRUCT<n: INT, C: CHAR(3), d: ARRAY<STRUCT<e: CHAR(2), v: VARCHAR(4)>>>, m MAP<CHAR(3), ARRAY<CHAR(2)>>)";
+    executeInSpark(
+        "CREATE TABLE nested_chars " + columns + " STORED AS ORC",
+        "SET spark.sql.hive.convertMetastoreOrc=false",
+        "INSERT INTO nested_chars VALUES (struct(1, 'a', array(struct('b', 'c'), NULL)), map('k', array('l', NULL))), (NULL, NULL)",
+        "RESET spark.sql.hive.convertMetastoreOrc",
+        "CREATE TABLE nested_source %s USING orc LOCATION '%s/warehouse/nested_chars'"
+            .formatted(columns, directory));
+
+    for (String table :
+        List.of(
+            "nested_chars", "nested_source", "orc.`" + directory + "/warehouse/nested_chars`")) {
+      assertBothRead(
+          "SELECT nvl(string(s), '-'), nvl(string(m), '-'), int(s.c <=> 'a') FROM " + table,
+          "-|-|0",
+          "{1, a  , [{b , c}, null]}|{k   -> [l , null]}|0");
+      assertBothRead("SELECT s.n FROM " + table + " WHERE s.c = 'a  '", "1");
+    }
+  }
+
   /** {@code expected} is the one row that {@code reader}, listed first, must see. */
   private void assertOrdered(String expected, String reader, String... otherJobs) {
     String result = "result_" + Integer.toHexString(reader.hashCode());
@@ -256,6 +279,26 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
         "SELECT a FROM listed_last.t",
         "CREATE TABLE listed_last.t" + rows,
         "CREATE DATABASE listed_last");
+  }
+
+  @Test
+  void ordersJobsByTheDirectoriesOfPurgedTables() {
+    String create =
+        "CREATE TABLE %s USING parquet LOCATION '%s' TBLPROPERTIES ('external.table.purge'='true') AS SELECT 0L AS a";
+    String rows = " SELECT max(id) AS a FROM range(5000000)";
+    for (String path : List.of("purged_elsewhere", "warehouse/purged")) {
+      execute(create.formatted("purged", directory.resolve(path)));
+      assertOrdered(
+          "4999999",
+          formatPathQuery(path),
+          "ALTER TABLE purged RENAME TO purged_live; INSERT OVERWRITE purged_live" + rows);
+      execute("DROP TABLE purged_live");
+    }
+    execute(create.formatted("recreated", directory.resolve("purged_former")));
+    assertOrdered(
+        "4999999",
+        formatPathQuery("warehouse/recreated"),
+        "DROP TABLE recreated; CREATE TABLE recreated USING parquet AS" + rows);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.trino.hive.thrift.metastore.Partition;
 import io.willow.tests.hive.MetastoreProxy.Message;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -184,6 +185,24 @@ class Metastore2Test extends MetastoreReleaseFixture {
       assertThat(queryRows("SELECT a FROM own")).containsExactly("1");
     } finally {
       proxy.setInterceptor(proxy::forwardRequest);
+    }
+  }
+
+  @Test
+  void ownTableIsReadWhileTheMetastoreDoesNotAnswer() throws IOException {
+    cluster.attachTable("kept", Files.writeString(directory.resolve("kept.csv"), "a,b\n1,2\n"));
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    proxy.setInterceptor(
+        request -> {
+          released.join();
+          return proxy.forwardRequest(request);
+        });
+    try {
+      assertThat(CompletableFuture.supplyAsync(() -> queryRows("SELECT a FROM kept")))
+          .succeedsWithin(Duration.ofMinutes(1))
+          .isEqualTo(List.of("1"));
+    } finally {
+      released.complete(null);
     }
   }
 

@@ -199,6 +199,23 @@ abstract class MetastoreReleaseFixture extends MetastoreFixture {
   }
 
   @Test
+  void overwriteDeletesAnotherSpellingOnlyIfItIsRegistered() throws IOException {
+    execute("CREATE TABLE spelled (a INT, hour INT) USING csv PARTITIONED BY (hour)");
+    writeFile("warehouse/spelled/hour=06/data", "1\n");
+    execute("MSCK REPAIR TABLE spelled");
+    writeFile("warehouse/spelled/hour=05/data", "2\n");
+    writeFile("warehouse/spelled/hour=5/data", "3\n");
+
+    execute(
+        "INSERT OVERWRITE spelled PARTITION (hour=5) VALUES (4)",
+        "SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE spelled VALUES (5, 5), (6, 6)");
+
+    assertThat(queryRows("TABLE spelled")).containsExactly("5|5", "6|6");
+    assertThat(directory.resolve("warehouse/spelled/hour=05/data")).exists();
+    assertThat(directory.resolve("warehouse/spelled/hour=06/data")).doesNotExist();
+  }
+
+  @Test
   void deletesAPartitionWhoseLocationHasAnotherSpelling() throws IOException {
     execute("CREATE TABLE aliased" + PARTITIONED, "INSERT INTO aliased VALUES (1, 1)");
     Path link = Files.createSymbolicLink(directory.resolve("link"), directory.resolve("warehouse"));

@@ -17,7 +17,6 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored cluster, or a restored host, starts while the original cluster still runs. */
 class RestoreBesideOriginalTest {

@@ -288,7 +288,8 @@ public final class DirectoryConnector implements FileConnector {
       case FAIL_IF_EXISTS, IGNORE_IF_EXISTS ->
           beginFill(table, DirectoryWrite.Kind.CREATE_DIRECTORY, null, job);
       case APPEND ->
-          DirectoryWrite.beginInsert(store, table, new WriteMode.Append(), job, () -> false);
+          DirectoryWrite.beginInsert(
+              store, table, new WriteMode.Append(), job, () -> false, _ -> true);
       case OVERWRITE_PARTITIONS -> DirectoryWrite.beginPartitionOverwrite(store, table, job);
     };
   }

@@ -21,7 +21,9 @@ import io.willow.format.text.CsvTableDialect;
 import io.willow.plan.file.ColumnProfile;
 import io.willow.plan.file.FieldMapping;
 import io.willow.plan.file.FileFormat;
+import io.willow.plan.file.NestedChars;
 import io.willow.plan.file.ScanSplit;
+import io.willow.plan.file.TableOptions;
 import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
 import io.willow.spi.RecordSwap;
@@ -110,6 +112,11 @@ final class DirectoryTable implements TableSnapshot {
       FileOptions.checkFormatSettings(checked);
     } catch (WillowException e) {
       optionsError = e;
+    }
+    if (resolved.isSparkDialect()
+        && resolved.get(FileOptions.FORMAT).equals(Optional.of("orc"))
+        && job.matchesOrcColumnsByPosition().getAsBoolean()) {
+      resolved = resolved.withDefaults(Map.of(TableOptions.ORC_POSITIONAL, "true"));
     }
     readOptions =
         CsvTableDialect.isFromEarlierRelease(fixed.options())
@@ -209,6 +216,12 @@ final class DirectoryTable implements TableSnapshot {
                 properties.putIfAbsent(
                     TableSpec.formatColumnProperty(
                         key.substring(FileOptions.STRING_TYPE_PREFIX.length()), "type"),
+                    type);
+              } else if (key.startsWith(FileOptions.NESTED_CHARS_PREFIX)) {
+                properties.putIfAbsent(
+                    TableSpec.formatColumnProperty(
+                        key.substring(FileOptions.NESTED_CHARS_PREFIX.length()),
+                        NestedChars.PROPERTY),
                     type);
               }
             });
@@ -383,7 +396,8 @@ final class DirectoryTable implements TableSnapshot {
     if (directory.hasStreamingLog()) {
       throw ForeignLogs.newStreamingOutputError(definition.location());
     }
-    return DirectoryWrite.beginInsert(store, definition, mode, job, this::hasSkippedSubdirectory);
+    return DirectoryWrite.beginInsert(
+        store, definition, mode, job, this::hasSkippedSubdirectory, _ -> true);
   }
 
   boolean hasSkippedSubdirectory() {

@@ -137,13 +137,17 @@ final class DirectoryWrite implements ExternalTransaction {
     return table.getDataColumns().size() == 0 ? "all columns are partition columns" : null;
   }
 
-  /** {@code hasSkippedFiles} tells at the commit whether the job's scans skipped a subdirectory. */
+  /**
+   * @param hasSkippedFiles tells at the commit whether the job's scans skipped a subdirectory
+   * @param isRegistered tells whether the table has the partition at a relative path
+   */
   static DirectoryWrite beginInsert(
       FileStore store,
       DirectoryDefinition table,
       WriteMode mode,
       JobContext job,
-      BooleanSupplier hasSkippedFiles) {
+      BooleanSupplier hasSkippedFiles,
+      Predicate<String> isRegistered) {
     if (mode instanceof WriteMode.ReplaceFiles) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
@@ -161,7 +165,8 @@ final class DirectoryWrite implements ExternalTransaction {
                 mode,
                 written,
                 table.getPartitionZone(job),
-                hasSkippedFiles.getAsBoolean()));
+                hasSkippedFiles.getAsBoolean(),
+                isRegistered));
   }
 
   /**
@@ -239,7 +244,8 @@ final class DirectoryWrite implements ExternalTransaction {
       WriteMode mode,
       Set<String> written,
       ZoneId zone,
-      boolean hasSkippedFiles)
+      boolean hasSkippedFiles,
+      Predicate<String> isRegistered)
       throws IOException {
     PartitionSelector selector = new PartitionSelector(table, zone);
     List<Field> columns = table.getPartitionFields();
@@ -288,6 +294,12 @@ final class DirectoryWrite implements ExternalTransaction {
     // A file in a directory that is no valid partition fails the commit instead of being deleted.
     return selector
         .listReplacedFiles(new TableDirectory(store, table.location(), table.options()), isReplaced)
+        // The files of hour=05 are neither in the directory of hour=5 nor, if unregistered, its
+        // rows.
+        .filter(
+            file ->
+                selector.hasCanonicalSpelling(file.segments(), isSelected)
+                    || isRegistered.test(selector.formatPath(file.segments())))
         .map(
             file -> {
               if (hasSkippedFiles && selector.isUnionOutput(file) && !selector.isTableData(file)) {

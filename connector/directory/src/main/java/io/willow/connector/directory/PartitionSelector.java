@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -181,6 +183,36 @@ final class PartitionSelector {
                 HivePartitions.formatPath(columns, getKnownValues(node.segments()), zone))
             instanceof String location
         && !(location.equals(node.entry().location()) && location.equals(node.basePath()));
+  }
+
+  /** Returns whether {@code segments} spell each selected column's value as a write would. */
+  boolean hasCanonicalSpelling(List<Segment> segments, Predicate<Field> isSelected) {
+    return IntStream.range(0, countMatchingSegments(segments))
+        .filter(index -> isSelected.test(columns.get(index)))
+        .allMatch(index -> isCanonical(columns.get(index), segments.get(index).text()));
+  }
+
+  /** A text that is no value of {@code column} has no other spelling. */
+  private boolean isCanonical(Field column, String text) {
+    return !(PartitionNames.toSplitValue(column.type(), text, zone) instanceof String value)
+        || PartitionNames.parsePath(
+                HivePartitions.formatPath(
+                    List.of(column), Map.of(HivePartitions.toKey(column.name()), value), zone))
+            .getFirst()
+            .text()
+            .equals(text);
+  }
+
+  /** Returns the relative path of the partition in {@code segments}, in their own spelling. */
+  String formatPath(List<Segment> segments) {
+    return segments.stream()
+        .limit(columns.size())
+        .map(
+            segment ->
+                HivePartitions.escape(segment.column())
+                    + "="
+                    + HivePartitions.escape(segment.text()))
+        .collect(Collectors.joining("/"));
   }
 
   Map<String, String> getKnownValues(List<Segment> segments) {

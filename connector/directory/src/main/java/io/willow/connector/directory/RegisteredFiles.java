@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -159,7 +160,16 @@ public final class RegisteredFiles {
         .toList();
   }
 
+  /** Begins a write of a table without registered partitions. */
   public ExternalTransaction beginInsert(TableSpec spec, WriteMode mode) {
+    return beginInsert(spec, mode, _ -> true);
+  }
+
+  /**
+   * {@code isRegistered} tells at the commit whether a relative path is a partition of the table.
+   */
+  public ExternalTransaction beginInsert(
+      TableSpec spec, WriteMode mode, Predicate<String> isRegistered) {
     DirectoryDefinition table = toDefinition(spec);
     if (ConcurrentIo.callUnchecked(() -> ForeignLogs.hasStreamingLog(store, table.location()))) {
       throw ForeignLogs.newStreamingOutputError(table.location());
@@ -169,7 +179,8 @@ public final class RegisteredFiles {
         table,
         mode,
         job,
-        () -> loadedTables.stream().anyMatch(DirectoryTable::hasSkippedSubdirectory));
+        () -> loadedTables.stream().anyMatch(DirectoryTable::hasSkippedSubdirectory),
+        isRegistered);
   }
 
   /**

@@ -2,7 +2,6 @@ package io.willow.connector.hive;
 
 import static java.util.Objects.requireNonNull;
 
-import io.willow.spi.ExternalEntry.Ownership;
 import io.trino.hive.thrift.metastore.Database;
 import io.trino.hive.thrift.metastore.PrincipalType;
 import io.trino.hive.thrift.metastore.Table;
@@ -11,6 +10,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.spi.ExternalEntry.Ownership;
 import io.willow.spi.JobContext;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableChange;
@@ -233,7 +233,8 @@ record EntryChanges(Metastore metastore, JobContext job) {
 
   private boolean deletesFiles(Table table) {
     return FileOwnership.getOwnership(
-        metastore, table, () -> metastore.getDefaultLocation(TableKey.fromTable(table))) != Ownership.EXTERNAL;
+            metastore, table, () -> metastore.getDefaultLocation(TableKey.fromTable(table)))
+        != Ownership.EXTERNAL;
   }
 
   private void dropTable(TableKey key, String identity, MetastoreUpdates updates) {

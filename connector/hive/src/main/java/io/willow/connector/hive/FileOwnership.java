@@ -1,7 +1,7 @@
 package io.willow.connector.hive;
 
-import io.willow.spi.ExternalEntry.Ownership;
 import io.trino.hive.thrift.metastore.Table;
+import io.willow.spi.ExternalEntry.Ownership;
 import java.util.function.Supplier;
 
 /** Decides whether a statement may delete or move a table's files without replacing its rows. */
@@ -33,7 +33,8 @@ final class FileOwnership {
   /**
    * Metastore 4 also deletes the files of a dropped table that asks for it; earlier ones do not.
    */
-  static Ownership getOwnership(Metastore metastore, Table table, Supplier<String> defaultLocation) {
+  static Ownership getOwnership(
+      Metastore metastore, Table table, Supplier<String> defaultLocation) {
     if (ownsFiles(metastore, table, defaultLocation)) {
       return Ownership.MANAGED;
     }

@@ -3,7 +3,6 @@ package io.willow.connector.hive;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.willow.spi.ExternalEntry.Ownership;
 import io.trino.hive.thrift.metastore.Database;
 import io.trino.hive.thrift.metastore.Table;
 import io.trino.hive.thrift.metastore.ThriftHiveMetastore;
@@ -18,6 +17,7 @@ import io.willow.plan.file.WrittenFile;
 import io.willow.spi.Connector;
 import io.willow.spi.ExternalCatalog;
 import io.willow.spi.ExternalEntry;
+import io.willow.spi.ExternalEntry.Ownership;
 import io.willow.spi.ExternalTransaction;
 import io.willow.spi.ExternalView;
 import io.willow.spi.FileConnector;
@@ -224,7 +224,13 @@ record HiveCatalog(
     try {
       if (table != null && ViewEntries.isView(table)) {
         return new ExternalEntry(
-            readView(table), List.of(), defaultLocation, warehouseLocation, null, false, Ownership.EXTERNAL);
+            readView(table),
+            List.of(),
+            defaultLocation,
+            warehouseLocation,
+            null,
+            false,
+            Ownership.EXTERNAL);
       }
       if (table != null
           && !IcebergEntry.isIceberg(table)
@@ -247,7 +253,13 @@ record HiveCatalog(
       // A later job may still replace the entry.
     }
     return new ExternalEntry(
-        null, List.of(), defaultLocation, warehouseLocation, null, lacksDatabase, Ownership.EXTERNAL);
+        null,
+        List.of(),
+        defaultLocation,
+        warehouseLocation,
+        null,
+        lacksDatabase,
+        Ownership.EXTERNAL);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
+import io.willow.plan.file.NestedChars;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -72,6 +73,26 @@ final class HiveTypes {
                       .toList());
           default -> DataType.unreadable(text);
         });
+  }
+
+  static NestedChars findNestedChars(String text) {
+    return NestedChars.collectLengths(
+        parseHiveType(text),
+        text.strip(),
+        HiveTypes::getChildText,
+        leaf ->
+            leaf.matches("(?i)char\\(\\d{1,6}\\)")
+                ? Integer.parseInt(leaf.replaceAll("\\D", ""))
+                : 0);
+  }
+
+  private static String getChildText(String text, int index) {
+    List<String> items = splitItems(text.substring(text.indexOf('<') + 1, text.length() - 1));
+    String item = items.get(Math.min(index, items.size() - 1));
+    return (text.regionMatches(true, 0, "struct", 0, "struct".length())
+            ? item.substring(item.indexOf(':') + 1)
+            : item)
+        .strip();
   }
 
   private static DataType propagateUnreadable(DataType type) {

@@ -70,8 +70,10 @@ record HiveWriter(
         }
       }
     }
+    Map<String, Boolean> registrations = new HashMap<>();
     return createCommit(
-        files.beginInsert(spec, mode),
+        files.beginInsert(
+            spec, mode, path -> registrations.computeIfAbsent(path, this::isRegistered)),
         (written, partitions) -> {
           Set<String> paths = new TreeSet<>(staticPaths);
           written.stream()
@@ -91,6 +93,13 @@ record HiveWriter(
           paths.forEach(path -> dropped.remove(getPartitions().toName(path)));
           return new PartitionChanges(added, List.copyOf(dropped));
         });
+  }
+
+  private boolean isRegistered(String path) {
+    return getPartitions()
+        .findPartitions(List.of(getPartitions().toName(path)))
+        .findAny()
+        .isPresent();
   }
 
   /**

@@ -16,6 +16,7 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
+import io.willow.plan.file.NestedChars;
 import io.willow.spi.TableSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 record TableColumns(Schema schema, List<String> partitionColumns, Map<String, String> rules) {
   private static final String SCHEMA = "spark.sql.sources.schema";
+  private static final String STRING_TYPE_KEY = "__CHAR_VARCHAR_TYPE_STRING";
 
   /** The length of a parameter's value in the databases of older metastores. */
   private static final int MAX_PART_LENGTH = 4000;
@@ -47,7 +49,7 @@ record TableColumns(Schema schema, List<String> partitionColumns, Map<String, St
       Map.of(
           "comment",
           "comment",
-          "__CHAR_VARCHAR_TYPE_STRING",
+          STRING_TYPE_KEY,
           "type",
           "CURRENT_DEFAULT",
           "default",
@@ -105,12 +107,20 @@ record TableColumns(Schema schema, List<String> partitionColumns, Map<String, St
       if (HiveTypes.STRING_WITH_LENGTH.matcher(column.getType()).matches()) {
         rules.put(TableSpec.formatColumnProperty(column.getName(), "type"), column.getType());
       }
+      addNestedChars(column.getName(), column.getType(), rules);
       if (column.isSetComment()) {
         rules.put(TableSpec.formatColumnProperty(column.getName(), "comment"), column.getComment());
       }
     }
     return new TableColumns(
         new Schema(fields), keys.stream().map(FieldSchema::getName).toList(), rules);
+  }
+
+  private static void addNestedChars(String column, String hiveType, Map<String, String> rules) {
+    String text = HiveTypes.findNestedChars(hiveType).formatLengths();
+    if (!text.isEmpty()) {
+      rules.put(TableSpec.formatColumnProperty(column, NestedChars.PROPERTY), text);
+    }
   }
 
   private static @Nullable TableColumns readSparkColumns(Table table) {
@@ -136,6 +146,9 @@ record TableColumns(Schema schema, List<String> partitionColumns, Map<String, St
                 rules.put(TableSpec.formatColumnProperty(column.name(), rule), value.getAsString());
               }
             });
+        if (metadata.get(STRING_TYPE_KEY) instanceof JsonPrimitive type) {
+          addNestedChars(column.name(), type.getAsString(), rules);
+        }
         if (metadata.has("CURRENT_DEFAULT")) {
           rules.putIfAbsent(
               TableSpec.formatColumnProperty(column.name(), TableSpec.INITIAL_DEFAULT), "NULL");

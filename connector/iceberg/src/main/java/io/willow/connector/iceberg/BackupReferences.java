@@ -1,13 +1,12 @@
 package io.willow.connector.iceberg;
 
-import io.willow.filesystem.BackupLocations.MetadataFile;
-import io.willow.spi.TableRecord;
-import java.util.LinkedHashSet;
 import io.willow.filesystem.BackupLocations;
+import io.willow.filesystem.BackupLocations.MetadataFile;
 import io.willow.spi.CommitLog;
+import io.willow.spi.TableRecord;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Finds the table versions that a restore of one of the cluster's backups would read. */
@@ -23,7 +22,13 @@ final class BackupReferences {
     // A backup that ends after this call has written its list by then.
     CommitLog.Backups backups = log.describeBackups();
     backups.runningRecords().stream()
-        .flatMap(record -> Stream.ofNullable(StoredTableHandle.findMetadataLocation(record)).map(file -> new MetadataFile(file, TableRecord.listDirectories(record.properties()))))
+        .flatMap(
+            record ->
+                Stream.ofNullable(StoredTableHandle.findMetadataLocation(record))
+                    .map(
+                        file ->
+                            new MetadataFile(
+                                file, TableRecord.listDirectories(record.properties()))))
         .forEach(files::add);
     for (String location : backups.locations()) {
       files.addAll(BackupLocations.listMetadataFiles(io.getStore(), location));

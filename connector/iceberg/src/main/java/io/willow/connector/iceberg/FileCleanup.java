@@ -1,6 +1,5 @@
 package io.willow.connector.iceberg;
 
-import java.util.stream.Collectors;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.BackupLocations;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -135,7 +135,10 @@ record FileCleanup(StoreFileIo io, CommitLog log) {
         Thread.startVirtualThread(
             () -> {
               try {
-                files.complete(BackupReferences.listMetadataFiles(io, log).stream().map(BackupLocations.MetadataFile::location).collect(Collectors.toSet()));
+                files.complete(
+                    BackupReferences.listMetadataFiles(io, log).stream()
+                        .map(BackupLocations.MetadataFile::location)
+                        .collect(Collectors.toSet()));
               } catch (IOException | RuntimeException e) {
                 files.completeExceptionally(e);
               }

@@ -1,7 +1,7 @@
 package io.willow.connector.iceberg;
 
-import io.willow.filesystem.BackupLocations.MetadataFile;
 import io.willow.columnar.WillowException;
+import io.willow.filesystem.BackupLocations.MetadataFile;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStores;
 import io.willow.spi.CommitLog;
@@ -71,7 +71,10 @@ final class OtherTables {
   private boolean isInDirectories(MetadataFile file, List<String> parents) {
     return Stream.concat(Stream.of(file.location()), file.directories().stream())
         .map(path -> resolvePath(path) + "/")
-        .anyMatch(path -> parents.stream().anyMatch(parent -> path.startsWith(parent) || parent.startsWith(path)));
+        .anyMatch(
+            path ->
+                parents.stream()
+                    .anyMatch(parent -> path.startsWith(parent) || parent.startsWith(path)));
   }
 
   /**

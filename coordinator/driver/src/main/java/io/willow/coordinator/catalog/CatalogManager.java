@@ -57,6 +57,7 @@ public final class CatalogManager {
   private final LongPredicate isRestoredJob;
   private final ClassInspector classInspector;
   private final ExternalTableLocations externalLocations = new ExternalTableLocations(this);
+  private final DefaultCatalogProbe defaultCatalogProbe = new DefaultCatalogProbe();
 
   /** {@code loggedCatalogNames} returns the catalogs that any coordinator has had. */
   public CatalogManager(
@@ -174,6 +175,13 @@ public final class CatalogManager {
     return Optional.of(ExternalCatalog.DEFAULT_NAME)
         .filter(catalogNames::contains)
         .filter(_ -> DEFAULT_CATALOG_NAME.matcher(name).matches());
+  }
+
+  /** See {@link DefaultCatalogProbe}. */
+  public boolean isInDefaultCatalog(String name) {
+    return findCatalog(name) instanceof ExternalCatalog catalog
+        && catalog.getName().equals(ExternalCatalog.DEFAULT_NAME)
+        && defaultCatalogProbe.hasEntry(catalog, name);
   }
 
   public boolean hasExternalDatabase(String name) {

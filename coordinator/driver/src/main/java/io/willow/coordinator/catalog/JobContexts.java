@@ -33,6 +33,7 @@ public final class JobContexts {
         Instant.ofEpochMilli(job.startedAtMillis()),
         isRestored,
         () -> ZoneOffset.UTC,
-        _ -> false);
+        _ -> false,
+        () -> false);
   }
 }

@@ -1,11 +1,11 @@
 package io.willow.coordinator.planning;
 
-import io.willow.spi.ExternalEntry.Ownership;
 import io.willow.columnar.DataType;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.spi.ExternalEntry;
+import io.willow.spi.ExternalEntry.Ownership;
 import io.willow.spi.ExternalEntry.PartitionFinder;
 import io.willow.spi.LinkFinder;
 import io.willow.spi.RowScope;
@@ -247,7 +247,10 @@ public final class NameDefinitions {
    */
   private Stream<String> streamAddedLocations(@Nullable String name) {
     return locations.getOrDefault(name, List.of()).stream()
-        .filter(location -> !location.equals(managedLocations.get(name)) || unmovedLocations.contains(location));
+        .filter(
+            location ->
+                !location.equals(managedLocations.get(name))
+                    || unmovedLocations.contains(location));
   }
 
   /** Returns whether {@code job} may delete the files of an external table. */
@@ -287,7 +290,8 @@ public final class NameDefinitions {
       }
       if (mayWriteRelocatedPartition && files.equals(TargetFiles.OF_INSERT)) {
         locks.addAll(addAliasLocks(createPartitionLocks(target, writtenRows, true).exactLocks()));
-      } else if ((changesManagedFiles && files.managedEffect() == ManagedEffect.DELETE) || purgesFiles(job, files)) {
+      } else if ((changesManagedFiles && files.managedEffect() == ManagedEffect.DELETE)
+          || purgesFiles(job, files)) {
         locks.addAll(createPartitionLocks(target, writtenRows, true).exactLocks());
         streamAddedLocations(target)
             .forEach(location -> locks.addAll(createLocks(target, location, writtenRows, true)));

@@ -162,7 +162,8 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
             identity.startTime(),
             identity.isRestored(),
             this::findTimeZone,
-            this::readsHiveSubdirectories);
+            this::readsHiveSubdirectories,
+            this::matchesOrcColumnsByPosition);
     if (request.job().execution() instanceof Job.Execution execution) {
       externalVersions.putAll(execution.externalUse().tableVersions());
     }
@@ -241,9 +242,16 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   }
 
   boolean readsHiveSubdirectories(String format) {
+    return hasSession() && parseSettings().readsHiveSubdirectories(format);
+  }
+
+  private boolean matchesOrcColumnsByPosition() {
+    return hasSession() && parseSettings().matchesOrcColumnsByPosition();
+  }
+
+  private boolean hasSession() {
     JobSpec.Statement statement = request.job().spec().statement();
-    return (statement instanceof JobSpec.Sql || statement instanceof JobSpec.Encoded)
-        && parseSettings().readsHiveSubdirectories(format);
+    return statement instanceof JobSpec.Sql || statement instanceof JobSpec.Encoded;
   }
 
   /** Returns whether {@code name} is a path, or a directory table with inferred partitions. */
@@ -423,7 +431,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     if (version == null || version.definition() instanceof TableDefinition.View) {
       return null;
     }
-    if (isInDefaultCatalog(name)) {
+    if (catalogs.isInDefaultCatalog(name)) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY,
           "Table %s is both in Willow's own catalog and in %s, where other engines find it. DROP TABLE removes Willow's own"
@@ -432,17 +440,6 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
     return version.definition().findRecord() instanceof TableRecord record
         ? catalogs.getConnector(record.connector()).loadTable(name, record, job, directories)
         : new ManagedTable(version, request.tables(), catalogs.getSplitPlanner());
-  }
-
-  /** An outage of that catalog must not stop the jobs on Willow's own tables. */
-  private boolean isInDefaultCatalog(String name) {
-    try {
-      return catalogs.findCatalog(name) instanceof ExternalCatalog catalog
-          && catalog.getName().equals(ExternalCatalog.DEFAULT_NAME)
-          && catalog.hasUnloadedEntry(name);
-    } catch (UncheckedIOException _) {
-      return false;
-    }
   }
 
   /** Returns the external catalog of {@code name}, unless Willow's own catalog has that name. */

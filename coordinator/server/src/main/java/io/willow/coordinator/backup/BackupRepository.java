@@ -3,12 +3,12 @@ package io.willow.coordinator.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.willow.filesystem.BackupLocations.MetadataFile;
 import io.willow.api.BackupInfo;
 import io.willow.coordinator.runtime.StateCodec;
 import io.willow.coordinator.state.BackupPart;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.filesystem.BackupLocations;
+import io.willow.filesystem.BackupLocations.MetadataFile;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;

@@ -1,6 +1,5 @@
 package io.willow.coordinator.backup;
 
-import io.willow.filesystem.BackupLocations.MetadataFile;
 import io.willow.api.BackupInfo;
 import io.willow.api.BackupOperation;
 import io.willow.api.BackupRequest;
@@ -13,6 +12,7 @@ import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.filesystem.BackupLocations.MetadataFile;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.data.BackupFile;
@@ -125,8 +125,13 @@ final class BackupWriter {
         backupId,
         snapshot.catalog().versions().stream()
             .flatMap(version -> Stream.ofNullable(version.definition().findRecord()))
-            .flatMap(record -> Stream.ofNullable(record.properties().get(TableRecord.METADATA_LOCATION))
-               .map(file -> new MetadataFile(file, TableRecord.listDirectories(record.properties()))))
+            .flatMap(
+                record ->
+                    Stream.ofNullable(record.properties().get(TableRecord.METADATA_LOCATION))
+                        .map(
+                            file ->
+                                new MetadataFile(
+                                    file, TableRecord.listDirectories(record.properties()))))
             .toList());
     BackupPart.Summary summary =
         new BackupPart.Summary(

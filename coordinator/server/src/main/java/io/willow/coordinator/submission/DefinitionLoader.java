@@ -152,7 +152,7 @@ public final class DefinitionLoader {
                         ? scopes -> listRelocatedPartitions(finder, scopes)
                         : null,
                     entry.lacksDatabase(),
- entry.ownership())));
+                    entry.ownership())));
     return definitions;
   }
 

@@ -14,6 +14,7 @@ import io.willow.format.FileOptions;
 import io.willow.format.MalformedDataException;
 import io.willow.format.SparkTypeNames;
 import io.willow.format.TypeMerger;
+import io.willow.plan.file.NestedChars;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,7 +73,54 @@ final class TableSchemas {
           e);
     }
     FileOptions resolved = others.withDefaults(Map.of(AvroOptions.RESOLVED_SCHEMA, text));
+    if (resolved.getFlag(AvroOptions.HIVE_SERDE, false)) {
+      Schema record = AvroSchemas.parseRecord(text);
+      List<Field> columns = AvroSchemas.convertSchema(record).children();
+      for (Schema.Field field : record.getFields()) {
+        resolved =
+            resolved.withNestedChars(
+                field.name(),
+                NestedChars.collectLengths(
+                    columns.get(field.pos()).type(),
+                    field.schema(),
+                    TableSchemas::getChild,
+                    TableSchemas::getCharLength));
+      }
+    }
     return resolved.withStringTypes(findStringTypes(resolved));
+  }
+
+  /** Returns the schema of the child at {@code index} of the type of {@code schema}. */
+  private static Schema getChild(Schema schema, int index) {
+    List<Schema> members = AvroSchemas.listMembers(schema);
+    if (members.size() != 1) {
+      return index < members.size() ? members.get(index) : schema;
+    }
+    Schema parent = members.getFirst();
+    return switch (parent.getType()) {
+      case RECORD -> parent.getFields().get(index).schema();
+      case ARRAY -> parent.getElementType();
+      case MAP -> index == 0 ? Schema.create(Schema.Type.STRING) : parent.getValueType();
+      default -> parent;
+    };
+  }
+
+  private static int getCharLength(Schema schema) {
+    return findStringType(schema) instanceof String type && type.startsWith("char")
+        ? Integer.parseInt(type.replaceAll("\\D", ""))
+        : 0;
+  }
+
+  private static @Nullable String findStringType(Schema schema) {
+    List<Schema> members = AvroSchemas.listMembers(schema);
+    if (members.size() != 1) {
+      return null;
+    }
+    Schema member = members.getFirst();
+    String type = member.getProp("logicalType") + "(" + member.getObjectProp("maxLength") + ")";
+    return member.getType() == Schema.Type.STRING && STRING_TYPE.matcher(type).matches()
+        ? type.toLowerCase(Locale.ROOT)
+        : null;
   }
 
   /** Returns the CHAR and VARCHAR types of the columns in a Hive table's own schema. */
@@ -80,14 +128,8 @@ final class TableSchemas {
     Map<String, String> types = new HashMap<>();
     if (options.getFlag(AvroOptions.HIVE_SERDE, false)) {
       for (Schema.Field field : findGivenSchema(options).map(Schema::getFields).orElse(List.of())) {
-        List<Schema> members = AvroSchemas.listMembers(field.schema());
-        if (members.size() == 1) {
-          Schema member = members.getFirst();
-          String type =
-              member.getProp("logicalType") + "(" + member.getObjectProp("maxLength") + ")";
-          if (member.getType() == Schema.Type.STRING && STRING_TYPE.matcher(type).matches()) {
-            types.put(field.name(), type.toLowerCase(Locale.ROOT));
-          }
+        if (findStringType(field.schema()) instanceof String type) {
+          types.put(field.name(), type);
         }
       }
     }

@@ -17,6 +17,7 @@ import io.willow.plan.file.DataFile;
 import io.willow.plan.file.FieldMapping;
 import io.willow.plan.file.FileFormat;
 import io.willow.plan.file.MetadataColumns;
+import io.willow.plan.file.TableOptions;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Where each scanned column of a table comes from in one file. */
 public final class ColumnSources {
   /** The option that matches columns by position, whatever their names in the file. */
-  public static final String POSITIONAL_OPTION = "orc.force.positional.evolution";
+  public static final String POSITIONAL_OPTION = TableOptions.ORC_POSITIONAL;
 
   /** Marks an inferred table that has both {@code _col0} and columns with real names. */
   public static final String MIXED_NAMES_OPTION = "orc.mixed-names";

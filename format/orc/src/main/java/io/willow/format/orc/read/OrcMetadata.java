@@ -2,7 +2,6 @@ package io.willow.format.orc.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.filesystem.BufferedInputFile;
@@ -21,6 +20,7 @@ import io.willow.format.orc.metadata.PostScript;
 import io.willow.format.orc.metadata.Stripe;
 import io.willow.plan.file.DataFile;
 import io.willow.plan.file.FileFormat;
+import io.willow.plan.file.NestedChars;
 import io.willow.plan.file.ScanSplit;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -67,32 +67,30 @@ public final class OrcMetadata implements FileMetadata {
   @Override
   public InferredSchema inferSchema(FileOptions options) {
     OrcType root = footer.getRoot();
-    List<Field> fields = inferType(root, 0).children();
+    List<Field> fields = root.type().children();
+    FileOptions inferred = options;
     Map<String, String> stringTypes = new HashMap<>();
     for (int index = 0; index < fields.size(); index++) {
       if (root.children().get(index).stringType() instanceof String type) {
         stringTypes.put(fields.get(index).name(), type);
       }
+      inferred =
+          inferred.withNestedChars(
+              fields.get(index).name(),
+              NestedChars.collectLengths(
+                  fields.get(index).type(),
+                  root.children().get(index),
+                  (node, child) -> node.children().get(child),
+                  OrcMetadata::getCharLength));
     }
     return new InferredSchema(
-        new Schema(fields), options.withStringTypes(stringTypes), footer.getRowCount(), List.of());
+        new Schema(fields), inferred.withStringTypes(stringTypes), footer.getRowCount(), List.of());
   }
 
-  /** Only a column is padded and compared as a CHAR, so a nested one would have other values. */
-  private static DataType inferType(OrcType node, int depth) {
-    DataType type = node.type();
-    if (depth > 1 && node.kind() == OrcProto.Type.Kind.CHAR) {
-      return DataType.unreadable("CHAR inside a nested type, unless a table declares it as STRING");
-    }
-    if (!type.isNested()) {
-      return type;
-    }
-    List<Field> children = new ArrayList<>();
-    for (Field child : type.children()) {
-      children.add(
-          new Field(child.name(), inferType(node.children().get(children.size()), depth + 1)));
-    }
-    return new DataType(type.kind(), 0, 0, children);
+  private static int getCharLength(OrcType node) {
+    return node.kind() == OrcProto.Type.Kind.CHAR && node.stringType() instanceof String type
+        ? Integer.parseInt(type, "char(".length(), type.length() - 1, 10)
+        : 0;
   }
 
   private ColumnSources mapColumns(TableFile file, Schema columns) {

@@ -382,7 +382,16 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/tables:
     get:
-      summary: List tables and views.
+      summary: List tables and views. The reply is streamed.
+      parameters:
+        - name: pattern
+          in: query
+          description: A LIKE pattern for the name with its database, which ignores case.
+          schema: { type: string, default: "%" }
+        - name: columns
+          in: query
+          description: If false, each table's columns are an empty list.
+          schema: { type: boolean, default: true }
       responses:
         "200":
           description: Success.

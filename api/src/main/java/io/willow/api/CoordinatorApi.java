@@ -136,7 +136,15 @@ public interface CoordinatorApi {
 
   void revokeToken(String tokenId);
 
-  List<TableInfo> listTables();
+  default List<TableInfo> listTables() {
+    return listTables("%", /* includesColumns= */ true);
+  }
+
+  /**
+   * Lists the tables whose names, with their databases, match a pattern of {@link LikePatterns}. An
+   * earlier release's coordinator ignores both arguments.
+   */
+  List<TableInfo> listTables(String namePattern, boolean includesColumns);
 
   TableInfo getTable(String name);
 

@@ -84,7 +84,7 @@ final class TableCommand {
   @Command(name = "list", description = "List tables and views.")
   void listTables(@Mixin ClusterOption cluster, @Mixin JsonOption output) throws IOException {
     output.printValue(
-        cluster.createClient().listTables(),
+        cluster.createClient().listTables("%", /* includesColumns= */ output.json),
         tables -> {
           TextTable text = new TextTable("table", "kind", "rows", "size", "files");
           tables.forEach(

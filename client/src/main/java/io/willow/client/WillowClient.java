@@ -39,6 +39,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -340,8 +342,16 @@ public final class WillowClient implements CoordinatorApi {
   }
 
   @Override
-  public List<TableInfo> listTables() {
-    return List.of(getJson("tables", TableInfo[].class));
+  public List<TableInfo> listTables(String namePattern, boolean includesColumns) {
+    String path =
+        "/api/v1/tables?pattern=%s&columns=%b".formatted(encodeSegment(namePattern), includesColumns);
+    return transport.send(
+        new Request("GET", path, null, READ_TIMEOUT_MILLIS),
+        response -> {
+          try (Reader json = new InputStreamReader(response, UTF_8)) {
+            return List.of(Json.GSON.getAdapter(TableInfo[].class).fromJson(json));
+          }
+        });
   }
 
   @Override

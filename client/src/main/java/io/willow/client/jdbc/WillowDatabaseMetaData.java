@@ -1,5 +1,6 @@
 package io.willow.client.jdbc;
 
+import static io.willow.api.LikePatterns.compileLikePattern;
 import static java.util.Objects.requireNonNullElse;
 
 import io.willow.api.TableInfo;
@@ -12,8 +13,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Lists tables and columns. Capabilities that are not overridden here are reported as absent. */
@@ -36,7 +35,7 @@ public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
     return WillowResultSet.createFromRows(
         "TABLE_CAT TABLE_SCHEM TABLE_NAME TABLE_TYPE REMARKS TYPE_CAT TYPE_SCHEM TYPE_NAME"
             + " SELF_REFERENCING_COL_NAME REF_GENERATION",
-        listTables(schemaPattern, tablePattern).stream()
+        listTables(schemaPattern, tablePattern, /* includesColumns= */ false).stream()
             .filter(table -> types == null || List.of(types).contains(getTableType(table)))
             .sorted(Comparator.comparing(WillowDatabaseMetaData::getTableType))
             .map(
@@ -64,7 +63,7 @@ public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
       throws SQLException {
     Predicate<String> columnFilter = compileLikePattern(columnPattern);
     List<List<?>> rows = new ArrayList<>();
-    for (TableInfo table : listTables(schemaPattern, tablePattern)) {
+    for (TableInfo table : listTables(schemaPattern, tablePattern, /* includesColumns= */ true)) {
       for (int index = 0; index < table.columns().size(); index++) {
         JdbcColumn column = JdbcColumn.parse(table.columns().get(index));
         if (columnFilter.test(column.name())) {
@@ -133,13 +132,14 @@ public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
   }
 
   /** {@code tablePattern} may include the database. An empty {@code schemaPattern} selects all. */
-  private List<TableInfo> listTables(@Nullable String schemaPattern, @Nullable String tablePattern)
+  private List<TableInfo> listTables(@Nullable String schemaPattern, @Nullable String tablePattern, boolean includesColumns)
       throws SQLException {
     Predicate<String> tableFilter = compileLikePattern(tablePattern);
     Predicate<String> schemaFilter =
         compileLikePattern("".equals(schemaPattern) ? null : schemaPattern);
     boolean isQualified = tablePattern != null && tablePattern.contains(".");
-    return SqlExceptions.callClient(connection.client::listTables).stream()
+    String namePattern = "%" + requireNonNullElse(tablePattern, "");
+    return SqlExceptions.callClient(() -> connection.client.listTables(namePattern, includesColumns)).stream()
         .filter(table -> schemaFilter.test(getSchemaName(table)))
         .filter(table -> tableFilter.test(isQualified ? table.name() : getTableName(table)))
         .sorted(
@@ -174,22 +174,6 @@ public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
 
   private static String getTableType(TableInfo table) {
     return table.kind() == TableInfo.Kind.VIEW ? "VIEW" : "TABLE";
-  }
-
-  private static Predicate<String> compileLikePattern(@Nullable String pattern) {
-    String expression =
-        Pattern.compile("(?s)\\\\?(.)")
-            .matcher(requireNonNullElse(pattern, "%"))
-            .results()
-            .map(
-                token ->
-                    switch (token.group()) {
-                      case "%" -> ".*";
-                      case "_" -> ".";
-                      default -> Pattern.quote(token.group(1));
-                    })
-            .collect(Collectors.joining());
-    return Pattern.compile("(?isu)" + expression).asMatchPredicate();
   }
 
   @Override

@@ -11,7 +11,11 @@ import io.willow.api.Json;
 import io.willow.api.QueryResult;
 import io.willow.coordinator.request.Caller;
 import io.willow.coordinator.state.Identity;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.util.List;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.Reader;
@@ -55,6 +59,15 @@ record HttpCall(Request request, Response response, RequestBody requestBody) {
         Kind.INVALID_REQUEST, name + " must be a non-negative 64-bit integer, got '" + value + "'");
   }
 
+  boolean readBooleanParameter(String name, boolean defaultValue) {
+    String value = readParameter(name, Boolean.toString(defaultValue));
+    if (value.matches("true|false")) {
+      return Boolean.parseBoolean(value);
+    }
+    throw new ApiException(
+        Kind.INVALID_REQUEST, name + " must be true or false, got '" + value + "'");
+  }
+
   int readIntegerParameter(String name, int defaultValue) {
     return Math.clamp(readLongParameter(name, defaultValue), 0, Integer.MAX_VALUE);
   }
@@ -87,6 +100,20 @@ record HttpCall(Request request, Response response, RequestBody requestBody) {
 
   void sendJson(int status, Object value) throws IOException {
     sendBytes(status, "application/json", Json.GSON.toJson(value).getBytes(UTF_8));
+  }
+
+  /** Holds the text of one element at a time. An interrupted array is invalid JSON. */
+  void sendJsonArray(List<?> elements) throws IOException {
+    setHeaders(200, "application/json");
+    Writer body =
+        new OutputStreamWriter(
+            new BufferedOutputStream(Content.Sink.asOutputStream(response), 64 << 10), UTF_8);
+    body.write('[');
+    for (int index = 0; index < elements.size(); index++) {
+      body.write((index == 0 ? "" : ",") + Json.GSON.toJson(elements.get(index)));
+    }
+    body.write(']');
+    body.close();
   }
 
   void sendBytes(int status, String contentType, byte[] body) throws IOException {

@@ -152,7 +152,12 @@ final class Routes {
     addJson("POST /api/v1/users/(.+)/tokens", (_, name) -> api.createToken(name));
     addAction("DELETE /api/v1/tokens/(.+)", (_, id) -> api.revokeToken(id));
 
-    addJson("GET /api/v1/tables", (_, _) -> api.listTables());
+    addRoute(
+        "GET /api/v1/tables",
+        (call, _) ->
+            call.sendJsonArray(
+                api.listTables(
+                    call.readParameter("pattern", "%"), call.readBooleanParameter("columns", true))));
     addJson("GET /api/v1/tables/(.+)", (_, name) -> api.getTable(name));
     addJson(
         "POST /api/v1/attachments", (call, _) -> api.attachTable(call.readJson(TableSource.class)));

@@ -74,7 +74,10 @@ import io.willow.sql.session.TableScope;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.HashMap;
+import io.willow.api.LikePatterns;
+import java.util.AbstractList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -378,17 +381,33 @@ public final class CoordinatorService implements CoordinatorApi {
     users.revokeToken(tokenId);
   }
 
+  /** The result describes a table only when it is read, so its heap is independent of columns. */
   @Override
-  public List<TableInfo> listTables() {
-    return access.readLatest(() -> state.getCatalog().listTables()).stream()
+  public List<TableInfo> listTables(String namePattern, boolean includesColumns) {
+    Predicate<String> nameFilter = LikePatterns.compileLikePattern(namePattern);
+    List<TableVersion> tables = access.readLatest(() -> state.getCatalog().listTables()).stream()
+        .filter(table -> nameFilter.test(table.name()))
         .filter(
             table ->
                 !(FunctionNames.isFunctionName(table.name())
                     && table.definition() instanceof TableDefinition.View))
         .filter(table -> !CacheOwner.isCacheTable(table.name()))
         .filter(table -> getPrivileges().canRead(table.name()))
-        .map(table -> describeTable(table, List.of()))
         .toList();
+    return new AbstractList<>() {
+      @Override
+      public TableInfo get(int index) {
+        TableVersion table = tables.get(index);
+        return includesColumns
+            ? describeTable(table, List.of())
+            : describeTable(table, List.of(), List.of());
+      }
+
+      @Override
+      public int size() {
+        return tables.size();
+      }
+    };
   }
 
   @Override
@@ -441,7 +460,11 @@ public final class CoordinatorService implements CoordinatorApi {
   }
 
   private static TableInfo describeTable(TableVersion table, List<String> warnings) {
-    List<ColumnInfo> columns = QueryRunner.describeColumns(table.definition().schema());
+    return describeTable(table, QueryRunner.describeColumns(table.definition().schema()), warnings);
+  }
+
+  private static TableInfo describeTable(
+      TableVersion table, List<ColumnInfo> columns, List<String> warnings) {
     return switch (table.definition()) {
       case TableDefinition.Managed stored ->
           new TableInfo(

@@ -2,7 +2,6 @@ package io.willow.coordinator.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.willow.api.Json;
 import io.willow.coordinator.ConnectorWiring;
 import io.willow.coordinator.catalog.CatalogManager;
 import io.willow.coordinator.driver.DriverManager;
@@ -155,19 +154,18 @@ class RequestScaleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "One reply describes every column of every table",
-      withExceptions = AssertionError.class)
-  void replyOfTheTableListIsBounded() {
-    WorkCounters.assertNoGrowth(
-        200,
-        tableCount -> {
-          StateBuilder builder = new StateBuilder();
-          for (int index = 0; index < tableCount; index++) {
-            builder.commitChange("t_" + index, StateBuilder.createWideTable(index), 0);
-          }
-          return Json.GSON.toJson(new Coordinator(builder).service.listTables()).length();
-        });
+  void tableListDescribesOneTableAtATime() {
+    StateBuilder builder = new StateBuilder();
+    for (int index = 0; index < 2_000; index++) {
+      builder.commitChange("t_" + index, StateBuilder.createWideTable(index), 0);
+    }
+    CoordinatorService service = new Coordinator(builder).service;
+
+    assertThat(measureRepeatedRequest(service::listTables)).isLessThan(2_000 * 1_000);
+    assertThat(service.listTables().getLast().columns()).hasSize(100);
+    assertThat(service.listTables("T\\_199_", /* includesColumns= */ false))
+        .hasSize(10)
+        .allMatch(table -> table.columns().isEmpty());
   }
 
   @Test

@@ -43,6 +43,9 @@ public final class BlockInventory {
   /** A listing takes up to a bit per stored file. This bounds the heap of concurrent listings. */
   private static final long MAX_LISTING_BITS = 1L << 29;
 
+  /** About 15 MB. Listings find the unreferenced files beyond it, since their digests differ. */
+  private static final int MAX_UNREFERENCED_COST = 200_000;
+
   /** This many may always run, since most compare only a few ranges of jobs. */
   private static final int MIN_CONCURRENT_LISTINGS = 16;
 
@@ -51,16 +54,17 @@ public final class BlockInventory {
 
   /**
    * @param expectedRanges the ranges of {@link BlockDigests} in which the worker should have files
-   * @param seen the files that the worker has listed, or has received since the request
+   * @param seen the files that the worker has listed, or has received since the request. The keys
+   *     are ids, because a manifest that is referenced stays on the heap
    */
   private record Listing(
       long requestId,
       WorkerSession worker,
       long diskIncarnation,
       BitSet expectedRanges,
-      Map<Manifest, BitSet> seen) {
+      Map<Long, BitSet> seen) {
     void markSeen(Manifest manifest, int start, int end) {
-      seen.computeIfAbsent(manifest, _ -> new BitSet()).set(start, end);
+      seen.computeIfAbsent(manifest.id, _ -> new BitSet()).set(start, end);
     }
   }
 
@@ -77,6 +81,8 @@ public final class BlockInventory {
   private final Map<String, Listing> listings = new HashMap<>();
   private final Map<String, Long> dueTimes = new HashMap<>();
   private final Map<String, List<BlockId>> garbage = new LinkedHashMap<>();
+
+  private long unreferencedCost;
 
   /** For each worker, the first job whose uncommitted copies it cannot have lost. */
   private final Map<String, Long> firstTrustedJobIds = new HashMap<>();
@@ -177,7 +183,10 @@ public final class BlockInventory {
   }
 
   public void onFilesUnreferenced(Manifest manifest, BitSet files) {
-    unreferenced.add(new UnreferencedFiles(manifest, files));
+    if (unreferencedCost < MAX_UNREFERENCED_COST) {
+      unreferenced.add(new UnreferencedFiles(manifest, files));
+      unreferencedCost += manifest.getCost();
+    }
   }
 
   private void addGarbage(String workerId, BlockId blockId) {
@@ -256,7 +265,7 @@ public final class BlockInventory {
             catalog.getBlocks(),
             manifest -> {
               BitSet files = manifest.findFilesOnWorker(index);
-              files.andNot(listing.seen().getOrDefault(manifest, new BitSet()));
+              files.andNot(listing.seen().getOrDefault(manifest.id, new BitSet()));
               files.stream().mapToObj(manifest::getBlockId).forEach(missing::add);
             });
   }
@@ -268,6 +277,7 @@ public final class BlockInventory {
             listing -> !listing.worker().equals(workers.findAvailable(listing.worker().getId())));
     for (int count = 0; count < MAX_BLOCKS_PER_MESSAGE && !unreferenced.isEmpty(); ) {
       UnreferencedFiles next = unreferenced.remove();
+      unreferencedCost -= next.manifest().getCost();
       next.files().stream()
           .forEach(
               index ->

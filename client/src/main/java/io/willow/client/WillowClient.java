@@ -344,7 +344,8 @@ public final class WillowClient implements CoordinatorApi {
   @Override
   public List<TableInfo> listTables(String namePattern, boolean includesColumns) {
     String path =
-        "/api/v1/tables?pattern=%s&columns=%b".formatted(encodeSegment(namePattern), includesColumns);
+        "/api/v1/tables?pattern=%s&columns=%b"
+            .formatted(encodeSegment(namePattern), includesColumns);
     return transport.send(
         new Request("GET", path, null, READ_TIMEOUT_MILLIS),
         response -> {

@@ -132,14 +132,17 @@ public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
   }
 
   /** {@code tablePattern} may include the database. An empty {@code schemaPattern} selects all. */
-  private List<TableInfo> listTables(@Nullable String schemaPattern, @Nullable String tablePattern, boolean includesColumns)
+  private List<TableInfo> listTables(
+      @Nullable String schemaPattern, @Nullable String tablePattern, boolean includesColumns)
       throws SQLException {
     Predicate<String> tableFilter = compileLikePattern(tablePattern);
     Predicate<String> schemaFilter =
         compileLikePattern("".equals(schemaPattern) ? null : schemaPattern);
     boolean isQualified = tablePattern != null && tablePattern.contains(".");
     String namePattern = "%" + requireNonNullElse(tablePattern, "");
-    return SqlExceptions.callClient(() -> connection.client.listTables(namePattern, includesColumns)).stream()
+    return SqlExceptions.callClient(
+            () -> connection.client.listTables(namePattern, includesColumns))
+        .stream()
         .filter(table -> schemaFilter.test(getSchemaName(table)))
         .filter(table -> tableFilter.test(isQualified ? table.name() : getTableName(table)))
         .sorted(

@@ -245,7 +245,7 @@ final class CompositeCodecs {
     @Override
     public Object read(ByteReader input) {
       return input.sharedRecords.isShared(type)
-          ? input.sharedRecords.readRecord(input, () -> readComponents(input))
+          ? input.sharedRecords.readRecord(type, input, () -> readComponents(input))
           : readComponents(input);
     }
 

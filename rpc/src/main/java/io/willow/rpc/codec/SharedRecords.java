@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Keeps equal records of some types as one object, so that a decoded value is no larger than the
@@ -18,17 +19,33 @@ public final class SharedRecords {
 
   private final Set<Class<?>> types;
   private final boolean hasReferences;
+  private final Set<Class<?>> compactedTypes;
+  private final UnaryOperator<Object> compactor;
   private final Map<Object, Integer> positions = new HashMap<>();
   private final List<Object> records = new ArrayList<>();
 
   /** Unless {@code hasReferences}, the bytes have every record in full. */
   public SharedRecords(Set<Class<?>> types, boolean hasReferences) {
+    this(types, hasReferences, Set.of(), UnaryOperator.identity());
+  }
+
+  /**
+   * For decoding only. {@code compactor} replaces each record of {@code compactedTypes}, which the
+   * bytes have in full, by an equal one.
+   */
+  public SharedRecords(
+      Set<Class<?>> types,
+      boolean hasReferences,
+      Set<Class<?>> compactedTypes,
+      UnaryOperator<Object> compactor) {
+    this.compactedTypes = compactedTypes;
+    this.compactor = compactor;
     this.types = types;
     this.hasReferences = hasReferences;
   }
 
   boolean isShared(Class<?> type) {
-    return !types.isEmpty() && types.contains(type);
+    return !types.isEmpty() && (types.contains(type) || compactedTypes.contains(type));
   }
 
   /** Returns false if the components of {@code value} must follow. */
@@ -41,7 +58,10 @@ public final class SharedRecords {
     return position != null;
   }
 
-  Object readRecord(ByteReader input, Supplier<Object> componentReader) {
+  Object readRecord(Class<?> type, ByteReader input, Supplier<Object> componentReader) {
+    if (compactedTypes.contains(type)) {
+      return compactor.apply(componentReader.get());
+    }
     int position = hasReferences ? input.readInt() : 0;
     if (position < 0 || position > records.size()) {
       throw new MalformedMessageException(

@@ -186,7 +186,7 @@ public final class JobDriver implements ShuffleAdmission.Job {
 
   private void onPrepared(PreparedJob preparedJob) {
     waitReason = null;
-    String refusal = preparation.findRefusal(preparedJob.stages());
+    String refusal = preparation.findRefusal(preparedJob);
     if (refusal != null) {
       phase = Phase.ENDING;
       commit.refuseJob(refusal);

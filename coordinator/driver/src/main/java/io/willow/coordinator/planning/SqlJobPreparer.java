@@ -188,6 +188,11 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   }
 
   @Override
+  public boolean isExternalName(String name) {
+    return catalogs.isExternalName(name);
+  }
+
+  @Override
   public boolean writesOutsideCluster(JobSpec spec) {
     return spec.statement() instanceof JobSpec.Export
         || spec.locks().locations().stream().anyMatch(LocationLock::isWrite)

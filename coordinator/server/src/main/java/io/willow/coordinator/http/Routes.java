@@ -157,7 +157,8 @@ final class Routes {
         (call, _) ->
             call.sendJsonArray(
                 api.listTables(
-                    call.readParameter("pattern", "%"), call.readBooleanParameter("columns", true))));
+                    call.readParameter("pattern", "%"),
+                    call.readBooleanParameter("columns", true))));
     addJson("GET /api/v1/tables/(.+)", (_, name) -> api.getTable(name));
     addJson(
         "POST /api/v1/attachments", (call, _) -> api.attachTable(call.readJson(TableSource.class)));

@@ -16,6 +16,7 @@ import io.willow.api.JobDetail;
 import io.willow.api.JobStatus;
 import io.willow.api.JobUpload;
 import io.willow.api.JoinInfo;
+import io.willow.api.LikePatterns;
 import io.willow.api.MemoryBudget;
 import io.willow.api.MemorySample;
 import io.willow.api.NewCoordinator;
@@ -73,11 +74,9 @@ import io.willow.sql.session.FunctionNames;
 import io.willow.sql.session.TableScope;
 import java.io.UncheckedIOException;
 import java.time.Instant;
-import java.util.HashMap;
-import io.willow.api.LikePatterns;
 import java.util.AbstractList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -85,6 +84,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** The {@link CoordinatorApi} of one coordinator. Followers serve it just as the leader does. */
@@ -385,15 +385,16 @@ public final class CoordinatorService implements CoordinatorApi {
   @Override
   public List<TableInfo> listTables(String namePattern, boolean includesColumns) {
     Predicate<String> nameFilter = LikePatterns.compileLikePattern(namePattern);
-    List<TableVersion> tables = access.readLatest(() -> state.getCatalog().listTables()).stream()
-        .filter(table -> nameFilter.test(table.name()))
-        .filter(
-            table ->
-                !(FunctionNames.isFunctionName(table.name())
-                    && table.definition() instanceof TableDefinition.View))
-        .filter(table -> !CacheOwner.isCacheTable(table.name()))
-        .filter(table -> getPrivileges().canRead(table.name()))
-        .toList();
+    List<TableVersion> tables =
+        access.readLatest(() -> state.getCatalog().listTables()).stream()
+            .filter(table -> nameFilter.test(table.name()))
+            .filter(
+                table ->
+                    !(FunctionNames.isFunctionName(table.name())
+                        && table.definition() instanceof TableDefinition.View))
+            .filter(table -> !CacheOwner.isCacheTable(table.name()))
+            .filter(table -> getPrivileges().canRead(table.name()))
+            .toList();
     return new AbstractList<>() {
       @Override
       public TableInfo get(int index) {

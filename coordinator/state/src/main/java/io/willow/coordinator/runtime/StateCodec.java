@@ -7,6 +7,7 @@ import io.willow.coordinator.state.JobPage;
 import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Segment;
 import io.willow.coordinator.state.SegmentPage;
+import io.willow.coordinator.state.SnapshotCompactor;
 import io.willow.coordinator.state.migration.FormatHistory;
 import io.willow.rpc.codec.FeatureLevels;
 import io.willow.rpc.codec.RecordCodec;
@@ -79,7 +80,11 @@ public final class StateCodec<T> {
           body,
           version,
           migrations,
-          new SharedRecords(sharedTypes, version >= FIRST_VERSION_WITH_REFERENCES));
+          new SharedRecords(
+              sharedTypes,
+              version >= FIRST_VERSION_WITH_REFERENCES,
+              sharedTypes.isEmpty() ? Set.of() : SnapshotCompactor.TYPES,
+              new SnapshotCompactor()));
     } catch (IOException e) {
       throw new UncheckedIOException("The replicated state is corrupt", e);
     }

@@ -8,6 +8,7 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.spi.TableRecord;
 import io.willow.sql.session.TableScope;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -53,6 +55,9 @@ public final class Catalog {
   private final Map<Long, TableVersion> versions = new LinkedHashMap<>();
   private final Map<Long, Integer> referenceCounts = new LinkedHashMap<>();
 
+  /** By version, the earlier versions that it lists, while a job's planner has them. */
+  private final Map<Long, WeakReference<List<TableVersion>>> resolvedHistories = new HashMap<>();
+
   /** By job, the files that its current driver has logged ahead of its commit. */
   private final Map<Long, List<Segment>> stagedFiles = new TreeMap<>();
 
@@ -65,6 +70,7 @@ public final class Catalog {
   private final Map<Long, String> deferredCancellations = new HashMap<>();
 
   private TableLocations locations = new TableLocations();
+  private DefinitionPool definitions = new DefinitionPool();
 
   Catalog(StateListener listener, DiskStore.Options storeOptions, ApplySteps steps) {
     this.listener = listener;
@@ -176,15 +182,57 @@ public final class Catalog {
 
   /** Retains the current version and the history of each of {@code names} that exists. */
   Map<String, Long> retainVersions(Collection<String> names) {
-    Map<String, Long> snapshot = new TreeMap<>();
+    SortedMap<String, VersionMap.Table<Long>> tables = new TreeMap<>();
     for (String name : expandViews(names)) {
       if (findTable(name) instanceof TableVersion table) {
-        snapshot.put(name, table.id());
-        table.history().forEach(id -> snapshot.put(TableVersion.formatHistoryKey(name, id), id));
+        tables.put(name, new VersionMap.Table<>(table.id(), table.history(), table.history()));
       }
     }
+    Map<String, Long> snapshot = new VersionMap<>(tables);
     snapshot.values().forEach(this::retainVersion);
     return snapshot;
+  }
+
+  /**
+   * Returns the versions of a running job's {@code snapshot}, and {@code otherTables} without their
+   * history. Any thread may read the result.
+   */
+  public Map<String, TableVersion> resolveSnapshot(
+      Map<String, Long> snapshot, List<TableVersion> otherTables) {
+    SortedMap<String, VersionMap.Table<TableVersion>> tables = new TreeMap<>();
+    otherTables.forEach(
+        table -> tables.put(table.name(), new VersionMap.Table<>(table, List.of(), List.of())));
+    snapshot.forEach(
+        (name, versionId) -> {
+          if (!VersionMap.isHistoryKey(name)) {
+            TableVersion table = getVersion(versionId);
+            tables.put(name, new VersionMap.Table<>(table, table.history(), resolveHistory(table)));
+          }
+        });
+    return new VersionMap<>(tables);
+  }
+
+  private List<TableVersion> resolveHistory(TableVersion table) {
+    if (table.history().isEmpty()) {
+      return List.of();
+    }
+    WeakReference<List<TableVersion>> cached = resolvedHistories.get(table.id());
+    List<TableVersion> history = cached == null ? null : cached.get();
+    if (history == null) {
+      history = table.history().stream().map(this::getVersion).toList();
+      resolvedHistories.put(table.id(), new WeakReference<>(history));
+    }
+    return history;
+  }
+
+  /** Returns the estimated heap of the tables and views, with all versions that they may keep. */
+  public long estimateTableBytes() {
+    return definitions.getSizeBytes();
+  }
+
+  /** Returns the growth of {@link #estimateTableBytes} if {@code name} gets {@code definition}. */
+  public long estimateAddedBytes(String name, TableDefinition definition) {
+    return definitions.estimateAddedBytes(name, findTable(name), definition);
   }
 
   /** Retains every version, including those that only running jobs have, and returns their ids. */
@@ -201,7 +249,10 @@ public final class Catalog {
   void releaseVersion(long versionId) {
     if (referenceCounts.merge(versionId, -1, Integer::sum) == 0) {
       referenceCounts.remove(versionId);
-      pages.releasePages(requireNonNull(versions.remove(versionId)).files());
+      resolvedHistories.remove(versionId);
+      TableVersion version = requireNonNull(versions.remove(versionId));
+      definitions.releaseDefinition(version.definition());
+      pages.releasePages(version.files());
     }
   }
 
@@ -274,8 +325,8 @@ public final class Catalog {
     if (!(change instanceof CatalogChange.Drop)) {
       stageFiles(jobId, lastFiles);
       List<Segment> written = requireNonNull(stagedFiles.remove(jobId));
-      TableVersion version = builder.buildVersion(name, previous, change, written);
-      addVersion(version);
+      TableVersion version = addVersion(builder.buildVersion(name, previous, change, written));
+      definitions.countTable(version, 1);
       // A listener may read the new files before this step ends.
       blocks.writeChanges();
       retainVersion(jobId);
@@ -288,14 +339,18 @@ public final class Catalog {
       locations.setRecord(name, null);
     }
     if (previous != null) {
+      definitions.countTable(previous, -1);
       previous.history().forEach(this::releaseVersion);
       releaseVersion(previous.id());
     }
   }
 
-  private void addVersion(TableVersion version) {
-    versions.put(version.id(), version);
+  private TableVersion addVersion(TableVersion version) {
+    TableVersion shared =
+        version.withDefinition(definitions.retainDefinition(version.definition()));
+    versions.put(version.id(), shared);
     pages.retainPages(version.files());
+    return shared;
   }
 
   Snapshot createSnapshot() {
@@ -315,6 +370,7 @@ public final class Catalog {
   }
 
   public void rewriteViews(UnaryOperator<String> rewriter) {
+    listTables().forEach(table -> definitions.countTable(table, -1));
     versions.replaceAll(
         (_, version) ->
             version.definition() instanceof TableDefinition.View view
@@ -332,6 +388,7 @@ public final class Catalog {
                     version.history(),
                     version.isCompaction())
                 : version);
+    listTables().forEach(table -> definitions.countTable(table, 1));
   }
 
   void loadRecords(BackupPart.Records records, ApplySteps steps) {
@@ -348,6 +405,8 @@ public final class Catalog {
   void restoreTables(Snapshot snapshot) {
     currentVersionIds.clear();
     versions.clear();
+    resolvedHistories.clear();
+    definitions = new DefinitionPool();
     referenceCounts.clear();
     stagedFiles.clear();
     pendingCommits.clear();
@@ -374,8 +433,10 @@ public final class Catalog {
             (jobId, staged) -> stagedFiles.put(jobId, new ArrayList<>(restoreSegments(staged))));
     blocks.writeChanges();
     locations = new TableLocations();
-    listTables()
-        .forEach(table -> locations.setRecord(table.name(), table.definition().findRecord()));
+    for (TableVersion table : listTables()) {
+      locations.setRecord(table.name(), table.definition().findRecord());
+      definitions.countTable(table, 1);
+    }
   }
 
   private List<Segment> restoreSegments(List<Segment.Snapshot> segments) {

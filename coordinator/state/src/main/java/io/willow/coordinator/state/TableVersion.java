@@ -31,6 +31,8 @@ public record TableVersion(
     List<Long> history,
     boolean isCompaction,
     Totals totals) {
+  static final char HISTORY_SEPARATOR = '\0';
+
   /** One file of a managed table. */
   public record Block(
       BlockId id, long sizeBytes, long rowCount, Map<String, String> partitionValues) {}
@@ -72,6 +74,9 @@ public record TableVersion(
       return new Totals(record.rowCount(), record.sizeBytes(), record.fileCount());
     }
     List<Totals> totals = files.pages().stream().map(SegmentPage::totals).toList();
+    if (totals.size() == 1) {
+      return totals.getFirst();
+    }
     return new Totals(
         totals.stream().mapToLong(Totals::rowCount).sum(),
         totals.stream().mapToLong(Totals::sizeBytes).sum(),
@@ -85,7 +90,7 @@ public record TableVersion(
 
   /** Returns the key of an earlier version in a job's snapshot. */
   public static String formatHistoryKey(String name, long versionId) {
-    return name + "\0" + versionId;
+    return name + HISTORY_SEPARATOR + versionId;
   }
 
   public long getRowCount() {
@@ -148,6 +153,11 @@ public record TableVersion(
 
   public Stream<Block> streamBlocks() {
     return segments().stream().flatMap(Segment::streamBlocks);
+  }
+
+  TableVersion withDefinition(TableDefinition newDefinition) {
+    return new TableVersion(
+        id, name, newDefinition, files, committedAtMillis, history, isCompaction, totals);
   }
 
   Snapshot createSnapshot() {

@@ -165,6 +165,6 @@ record VersionBuilder(
         remainingCount--;
       }
     }
-    return List.copyOf(history.subList(firstIndex, history.size()));
+    return VersionHistory.shareIds(history.subList(firstIndex, history.size()), previous.history());
   }
 }

@@ -1,15 +1,15 @@
 package io.willow.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.willow.columnar.Schema;
 import io.willow.coordinator.runtime.StateCodec;
 import io.willow.rpc.BlockId;
 import io.willow.spi.RowScope;
-import java.lang.ref.Reference;
-import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +18,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the heap and the work of the replicated state grow with jobs, tables and files. */
@@ -71,9 +73,6 @@ class StateScaleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each decoded version has its own boxed copy of every earlier version's id",
-      withExceptions = AssertionError.class)
   void decodedHistoryIsLinearInItsLength() {
     WorkCounters.assertLinearGrowth(
         10,
@@ -88,46 +87,86 @@ class StateScaleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each running job has an entry for every retained version of its inputs",
-      withExceptions = AssertionError.class)
   void runningJobsShareTheHistoryOfTheirInputs() {
-    WorkCounters.assertLinearGrowth(
+    WorkCounters.assertNoGrowth(
         10,
-        count -> {
-          StateBuilder builder = createHistory(count);
-          for (int index = 0; index < count; index++) {
-            builder.startJob(StateBuilder.createJob("report_" + index, "t"));
-          }
-          return collectInstances(
-                  builder.getState().getJobs().listRunningJobs().stream()
-                      .flatMap(job -> job.execution().snapshot().keySet().stream()))
-              .size();
+        versionCount -> {
+          StateBuilder builder = createHistory(versionCount);
+          return WorkCounters.measureRetainedBytes(
+              () -> {
+                List<Object> plannerInputs = new ArrayList<>();
+                for (int index = 0; index < 2_000; index++) {
+                  long jobId = builder.startJob(StateBuilder.createJob("report_" + index, "t"));
+                  Job job = builder.getState().getJobs().getJob(jobId);
+                  Catalog catalog = builder.getState().getCatalog();
+                  plannerInputs.add(catalog.resolveSnapshot(job.execution().snapshot(), List.of()));
+                }
+                return List.of(builder, plannerInputs, restoreState(builder));
+              });
         });
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Every table's definition stays on the heap, and their number has no limit",
-      withExceptions = AssertionError.class)
-  void definitionsOfUnusedTablesLeaveTheHeap() {
-    int tableCount = 5_000;
+  void restoredJobKeepsAndReleasesTheHistoryOfItsInput() {
+    StateBuilder builder = createHistory(3);
+    Catalog catalog = builder.getState().getCatalog();
+    TableVersion pinned = catalog.findTable("t");
+    long jobId = builder.startJob(StateBuilder.createJob("report", "t"));
+    builder.commitChange("t", new CatalogChange.Drop(), 0);
+    Map<String, Long> expected = new HashMap<>(Map.of("t", pinned.id()));
+    pinned.history().forEach(id -> expected.put(TableVersion.formatHistoryKey("t", id), id));
+
+    ClusterState restored = restoreState(builder);
+
+    Map<String, Long> snapshot = restored.getJobs().getJob(jobId).execution().snapshot();
+    assertThat(expected).hasSize(4).isEqualTo(snapshot);
+    assertThat(restored.getCatalog().resolveSnapshot(snapshot, List.of()))
+        .hasSize(4)
+        .allSatisfy((key, version) -> assertThat(version.id()).isEqualTo(expected.get(key)));
+    restored.applyEntry(new LogEntry(1, 1, 1, List.of(new Command.CancelJob(jobId, "cancelled"))));
+    assertThat(restored.createSnapshot().catalog().versions()).isEmpty();
+    assertThat(restored.getCatalog().estimateTableBytes()).isZero();
+  }
+
+  @Test
+  void tablesShareEqualSchemas() {
     StateBuilder builder = new StateBuilder();
-    List<WeakReference<Schema>> schemas = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      builder.commitChange("t_" + index, StateBuilder.createWideTable(index % 2), 0);
+    }
+
+    assertThat(
+            collectInstances(
+                builder.getState().getCatalog().listTables().stream()
+                    .map(table -> table.definition().schema())))
+        .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 1000, 0", "10000, 1, 0", "200, 1, 100"})
+  void estimateOfTablesCoversTheirHeapAfterARestore(
+      int tableCount, int schemaCount, int historyLength) {
+    StateBuilder builder = new StateBuilder();
     for (int index = 0; index < tableCount; index++) {
-      CatalogChange.Put creation = StateBuilder.createWideTable(index);
-      schemas.add(new WeakReference<>(creation.definition().schema()));
-      builder.commitChange("t_" + index, creation, 0);
+      Schema schema = StateBuilder.createWideTable(index % schemaCount).definition().schema();
+      builder.commitChange("t_" + index, createTable(schema, historyLength), 0);
     }
-
-    try {
-      System.gc();
-
-      assertThat(schemas.stream().filter(schema -> !schema.refersTo(null)).count())
-          .isLessThan(tableCount / 2);
-    } finally {
-      Reference.reachabilityFence(builder);
+    for (int index = 0; index < tableCount * (1 + 2 * historyLength); index++) {
+      builder.commitChange("t_" + index % tableCount, new CatalogChange.Overwrite(Map.of()), 1);
     }
+    byte[] snapshot = StateCodec.SNAPSHOT.encode(builder.getState().createSnapshot());
+    Catalog catalog = new ClusterState(new StateListener() {}).getCatalog();
+
+    long heapBytes =
+        WorkCounters.measureRetainedBytes(
+            () -> {
+              catalog.restoreTables(StateCodec.SNAPSHOT.decode(snapshot).catalog());
+              return List.of(catalog, snapshot);
+            });
+
+    assertThat(catalog.estimateTableBytes())
+        .isEqualTo(builder.getState().getCatalog().estimateTableBytes())
+        .isCloseTo(heapBytes, withinPercentage(20));
   }
 
   @Test
@@ -152,18 +191,27 @@ class StateScaleTest {
   /** Returns a state whose table t retains {@code versionCount} versions. */
   private static StateBuilder createHistory(int versionCount) {
     StateBuilder builder = new StateBuilder();
-    Map<String, String> properties =
-        Map.of(TableDefinition.Managed.HISTORY_LENGTH, Integer.toString(versionCount));
-    builder.commitChange(
-        "t",
-        new CatalogChange.Put(
-            new TableDefinition.Managed(Schema.of(), List.of("tenant"), List.of(), properties)),
-        0);
+    builder.commitChange("t", createTable(Schema.of(), versionCount), 0);
     // The retained ids are above 127, up to which Long.valueOf shares its instances.
     for (int index = 0; index < 400; index++) {
       builder.commitChange("t", new CatalogChange.Append(), 1);
     }
     return builder;
+  }
+
+  private static CatalogChange createTable(Schema schema, int historyLength) {
+    Map<String, String> properties =
+        Map.of(TableDefinition.Managed.HISTORY_LENGTH, Integer.toString(historyLength));
+    return new CatalogChange.Put(
+        new TableDefinition.Managed(schema, List.of("tenant"), List.of(), properties));
+  }
+
+  private static ClusterState restoreState(StateBuilder builder) {
+    ClusterState restored = new ClusterState(new StateListener() {});
+    restored.restoreSnapshot(
+        StateCodec.SNAPSHOT.decode(
+            StateCodec.SNAPSHOT.encode(builder.getState().createSnapshot())));
+    return restored;
   }
 
   private static <T> Set<T> collectInstances(Stream<T> objects) {

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.willow.spi.RowScope;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryUsage;
+import java.lang.ref.Reference;
 import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 
 /** Measures work without a clock, so that neither the machine nor its load changes the result. */
 public final class WorkCounters {
@@ -40,6 +45,27 @@ public final class WorkCounters {
     long initialBytes = getAllocatedBytes();
     action.run();
     return getAllocatedBytes() - initialBytes;
+  }
+
+  /** Returns the growth of the live heap while the result of {@code builder} is reachable. */
+  public static long measureRetainedBytes(Supplier<Object> builder) {
+    long initialBytes = measureLiveBytes();
+    Object result = builder.get();
+    try {
+      return measureLiveBytes() - initialBytes;
+    } finally {
+      Reference.reachabilityFence(result);
+    }
+  }
+
+  /** Reads the usage at the end of the collection, which excludes other threads' later buffers. */
+  private static long measureLiveBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .map(MemoryPoolMXBean::getCollectionUsage)
+        .filter(Objects::nonNull)
+        .mapToLong(MemoryUsage::getUsed)
+        .sum();
   }
 
   /** Returns the bytes that the current thread has allocated since its start. */

@@ -88,6 +88,11 @@ public interface JobPreparer {
     return false;
   }
 
+  /** Returns whether the table {@code name} is in a catalog outside the cluster. */
+  default boolean isExternalName(String name) {
+    return false;
+  }
+
   /** Starts to delete the output {@code directory} of a job that has ended without a commit. */
   default void deleteOutput(Job job, String directory) {}
 }

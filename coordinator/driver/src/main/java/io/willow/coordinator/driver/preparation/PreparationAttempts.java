@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.willow.coordinator.access.LocationClaim;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.Members;
@@ -19,7 +20,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -60,14 +60,12 @@ public final class PreparationAttempts {
 
   /** Calls one of the consumers on the event loop. */
   public void startAttempt(Consumer<PreparedJob> onSuccess, Consumer<Throwable> onFailure) {
-    Map<String, TableVersion> tables = new TreeMap<>();
-    requireNonNull(job.execution())
-        .snapshot()
-        .forEach((name, versionId) -> tables.put(name, state.getCatalog().getVersion(versionId)));
     boolean listsCatalog = job.spec().inputs().contains(StatementSummary.CATALOG_LISTING);
-    if (listsCatalog) {
-      state.getCatalog().listTables().forEach(table -> tables.putIfAbsent(table.name(), table));
-    }
+    Catalog catalog = state.getCatalog();
+    Map<String, TableVersion> tables =
+        catalog.resolveSnapshot(
+            requireNonNull(job.execution()).snapshot(),
+            listsCatalog ? catalog.listTables() : List.of());
     Run run = state.getJobs().getRun(job);
     Members members = state.getMembers();
     long minPoolBytes =
@@ -136,6 +134,19 @@ public final class PreparationAttempts {
 
   public static String describeReadFailure(Throwable failure) {
     return "Cannot read the input files: " + failure.getMessage();
+  }
+
+  /** Returns why the job may not start, or null if it may. */
+  public @Nullable String findRefusal(PreparedJob prepared) {
+    // An earlier driver may have started the job.
+    if (requireNonNull(job.execution()).epoch() == 1
+        && job.spec().target() instanceof String target
+        && new CatalogLimit(state.getCatalog(), CatalogLimit.MAX_BYTES, preparer::isExternalName)
+                .findRefusal(target, prepared)
+            instanceof String refusal) {
+      return refusal;
+    }
+    return findRefusal(prepared.stages());
   }
 
   /** Returns why no worker can run the job, or null if one can. */

@@ -1,0 +1,88 @@
+package io.willow.coordinator.driver.preparation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.ExternalUse;
+import io.willow.coordinator.state.StateBuilder;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.rpc.control.WrittenBlock;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A catalog that is above its limit, as an earlier release or a larger heap may leave it. */
+class CatalogLimitTest {
+  private final StateBuilder builder = new StateBuilder();
+  private final CatalogLimit limit =
+      new CatalogLimit(builder.getState().getCatalog(), 20_000, name -> name.startsWith("lake."));
+
+  @BeforeEach
+  void fillCatalog() {
+    builder.commitChange("a", StateBuilder.createWideTable(0), 0);
+    builder.commitChange("b", StateBuilder.createWideTable(1), 0);
+  }
+
+  @Test
+  void newTableIsRefusedUntilAnotherIsDropped() {
+    assertThat(findRefusal("c", StateBuilder.CREATE)).contains("limit of 20,000", "Drop tables");
+    assertThat(findRefusal("b", new CatalogChange.Drop())).isNull();
+
+    builder.commitChange("b", new CatalogChange.Drop(), 0);
+
+    assertThat(findRefusal("c", StateBuilder.CREATE)).isNull();
+  }
+
+  @Test
+  void existingTablesAreWrittenAndReplaced() {
+    assertThat(findRefusal("a", new CatalogChange.Append())).isNull();
+    assertThat(findRefusal("a", StateBuilder.createWideTable(0))).isNull();
+  }
+
+  @Test
+  void historyCountsBeforeItsVersionsExist() {
+    TableDefinition.Managed definition =
+        new TableDefinition.Managed(
+            StateBuilder.createWideTable(0).definition().schema(),
+            List.of(),
+            List.of(),
+            Map.of(TableDefinition.Managed.HISTORY_LENGTH, "100"));
+    builder.commitChange("b", new CatalogChange.Drop(), 0);
+
+    assertThat(findRefusal("a", new CatalogChange.Alter(definition))).contains("limit of 20,000");
+  }
+
+  @Test
+  void connectorIsRefusedOnlyANewEntryOfThisCatalog() {
+    Committer committer =
+        new Committer() {
+          @Override
+          public CompletableFuture<?> commitFiles(List<WrittenBlock> files, DriverLog log) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public void deleteWrittenFiles() {}
+        };
+    PreparedJob job =
+        new PreparedJob(
+            0,
+            List.of(),
+            List.of(),
+            new CatalogChange.None(),
+            committer,
+            ExternalUse.NONE,
+            new PreparedJob.NoResult());
+
+    assertThat(List.of("a", "c", "lake.db.c", "/data/c"))
+        .filteredOn(target -> limit.findRefusal(target, job) != null)
+        .containsExactly("c");
+  }
+
+  private @Nullable String findRefusal(String target, CatalogChange change) {
+    return limit.findRefusal(target, PreparedJob.ofChange(change));
+  }
+}

@@ -127,17 +127,54 @@ class SharedDefinitionTest {
     assertThat(CLUSTER.queryRows(formatLargeChain() + query)).containsExactly(List.of("2999"));
   }
 
-  @Test
-  @ExpectedToFail("Each query of a multi-insert copies the definitions below a limit")
-  void multiInsertWithALimitAboveAChainOfALargeSourceRuns() {
+  /** One clause reads other columns and definitions than the other. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      SELECT id, b.n, id % 2 AS r FROM c6 JOIN c6 b USING (id) ORDER BY id < 0 LIMIT 100 | 100
+      SELECT id, b.n, rand(1) AS r FROM c6 JOIN c6 b USING (id) | 3000
+      SELECT id, b.n, row_number() OVER (ORDER BY id DIV 100) % 2 AS r FROM c6 JOIN c6 b USING (id) | 3000
+      """)
+  void multiInsertWithTiesAboveAChainOfALargeSourceRuns(String source, String expectedCount) {
     assertThat(
             CLUSTER.queryRows(
-                "CREATE TABLE shared_d (id BIGINT);"
+                "CREATE OR REPLACE TABLE shared_d (id BIGINT);"
                     + formatLargeChain()
                     + """
-                    FROM (SELECT id FROM c6 JOIN c6 b USING (id) ORDER BY 1 LIMIT 2)
-                    INSERT INTO shared_d SELECT id WHERE id = 0 INSERT INTO shared_d SELECT id WHERE id > 0;
-                    SELECT count(*) FROM shared_d
+                    FROM (%s) INSERT INTO shared_d SELECT id WHERE r < 0.5
+                    INSERT INTO shared_d SELECT id WHERE r >= 0.5 AND n > 0 AND EXISTS (TABLE c2 LIMIT 1);
+                    SELECT count(*), count(DISTINCT id) FROM shared_d
+                    """
+                        .formatted(source)))
+        .containsExactly(List.of(expectedCount, expectedCount));
+  }
+
+  @Test
+  @ExpectedToFail("Only the statement whose copies exceed the limit shares below a random value")
+  void twoStatementsSplitAChainOfALargeSourceAlike() {
+    String chain = formatLargeChain() + ", v AS (SELECT id, rand(1) AS r FROM c5) ";
+    assertThat(
+            CLUSTER.queryRows(
+                "CREATE TABLE shared_e AS %s SELECT id FROM v WHERE r < 0.5;".formatted(chain)
+                    + "INSERT INTO shared_e %s SELECT id FROM v JOIN c6 USING (id) JOIN c6 b USING (id) WHERE r >= 0.5;"
+                        .formatted(chain)
+                    + "SELECT count(*), count(DISTINCT id) FROM shared_e"))
+        .containsExactly(List.of("3000", "3000"));
+  }
+
+  @Test
+  @ExpectedToFail("A definition below ties is also copied for its other readers")
+  void multiInsertWithTiesAndOtherReadersOfAChainRuns() {
+    assertThat(
+            CLUSTER.queryRows(
+                "CREATE TABLE shared_f (id BIGINT);"
+                    + formatLargeChain()
+                    + """
+                    FROM (SELECT id FROM (TABLE c6 ORDER BY id LIMIT 2) JOIN c6 a USING (id) JOIN c6 b USING (id))
+                    INSERT INTO shared_f SELECT id WHERE id = 0 INSERT INTO shared_f SELECT id WHERE id > 0;
+                    SELECT count(*) FROM shared_f
                     """))
         .containsExactly(List.of("2"));
   }

@@ -1,5 +1,8 @@
 package io.willow.sql.logical;
 
+import io.willow.columnar.WillowException;
+import io.willow.columnar.ErrorCode;
+import java.util.Collections;
 import io.willow.plan.expression.Expression.ColumnReference;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The queries of one MERGE or multi-insert choose their modes separately, but must break ties
  * and draw random values alike. So in each of them such an operator reads the stored result of an
- * {@linkplain ExpansionSizes#isExponential exponential} definition, and a copy of any other.
+ * {@linkplain ExpansionSizes#isExponential exponential} definition, and a copy of any other,
+ * unless the copies below that operator alone would exceed {@link #MAX_NODE_COUNT}.
  */
 public final class SharedDefinitions {
   /** Ends a binding that expands exponentially. */
@@ -34,6 +38,9 @@ public final class SharedDefinitions {
 
   /** Nesting may multiply the references of the most often read definition by this factor. */
   static final int MAX_NESTING_FACTOR = 16;
+
+  /** The most operators that the optimizer accepts. */
+  public static final int MAX_NODE_COUNT = 10_000;
 
   /** A position in the text that refers to a definition. */
   private record Reference(Object definition, int offset) {}
@@ -63,6 +70,7 @@ public final class SharedDefinitions {
   private final Map<String, Entry> entriesByName = new HashMap<>();
   private final Set<Object> smallDefinitions = new HashSet<>();
   private final Set<String> orderedNames = new HashSet<>();
+  private final Map<String, Long> copiedNodeCounts = new HashMap<>();
   private final List<Relation> links = new ArrayList<>();
   private int maxReferenceCount;
   private int viewSeedCount;
@@ -199,29 +207,72 @@ public final class SharedDefinitions {
    * stored result changes. So the next binding copies the definitions below such operators.
    */
   public void copyInputsOfTies(Relation root) {
-    if (mode == Mode.SHARE) {
-      copyInputsOfTies(root, /* isBelowTies= */ false, new HashSet<>());
+    if (mode != Mode.SHARE) {
+      return;
+    }
+    Set<Object> keptDefinitions = new HashSet<>();
+    copyInputsOfTies(root, /* isBelowTies= */ false, new HashSet<>(), keptDefinitions);
+    // Ties above a mixture of copies and stored results would differ from those of another job.
+    if (!Collections.disjoint(keptDefinitions, copiedDefinitions)) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED, "The copies below ties exceed " + MAX_NODE_COUNT + " operators");
     }
   }
 
-  private void copyInputsOfTies(Relation relation, boolean isBelowTies, Set<String> visitedNames) {
+  /** Adds to {@code keptDefinitions} those below ties that are too large to be copied. */
+  private void copyInputsOfTies(
+      Relation relation, boolean isBelowTies, Set<String> visitedNames, Set<Object> keptDefinitions) {
     if (relation instanceof Relation.Scan scan
         && entriesByName.get(scan.name()) instanceof Entry entry) {
       if (isBelowTies && !entry.isExponential && copiedDefinitions.add(entry.definition)) {
         isOutdated = true;
-        copyInputsOfTies(entry.result.relation(), /* isBelowTies= */ true, visitedNames);
+        copyInputsOfTies(entry.result.relation(), /* isBelowTies= */ true, visitedNames, keptDefinitions);
       } else if ((isMultiJob || !entry.isExponential) && visitedNames.add(scan.name())) {
         // Only other jobs need to agree on the ties inside an exponential definition.
-        copyInputsOfTies(entry.result.relation(), /* isBelowTies= */ false, visitedNames);
+        copyInputsOfTies(entry.result.relation(), /* isBelowTies= */ false, visitedNames, keptDefinitions);
       }
     }
     boolean breaksTies =
         relation instanceof Relation.Window window
             ? window.call().dependsOnTies()
             : relation instanceof Relation.Limit && !RowOrders.isSortMarker(relation);
-    relation
-        .inputs()
-        .forEach(input -> copyInputsOfTies(input, isBelowTies || breaksTies, visitedNames));
+    // No job can run these copies, so all that have this operator read the stored results.
+    if (breaksTies && isMultiJob && countCopiedNodes(relation) > MAX_NODE_COUNT) {
+      addCopyableInputs(relation, keptDefinitions);
+      breaksTies = false;
+    }
+    for (Relation input : relation.inputs()) {
+      copyInputsOfTies(input, isBelowTies || breaksTies, visitedNames, keptDefinitions);
+    }
+  }
+
+  private @Nullable Entry findCopyableEntry(Relation relation) {
+    return relation instanceof Relation.Scan scan
+            && entriesByName.get(scan.name()) instanceof Entry entry
+            && !entry.isExponential
+        ? entry
+        : null;
+  }
+
+  private void addCopyableInputs(Relation relation, Set<Object> definitions) {
+    if (findCopyableEntry(relation) instanceof Entry entry) {
+      definitions.add(entry.definition);
+    }
+    relation.inputs().forEach(input -> addCopyableInputs(input, definitions));
+  }
+
+  /** Returns the size of {@code relation} with copies instead of the stored results that allow it. */
+  private long countCopiedNodes(Relation relation) {
+    if (findCopyableEntry(relation) instanceof Entry entry) {
+      if (!(copiedNodeCounts.get(entry.result.name()) instanceof Long count)) {
+        // A copy lacks the projection of the stored columns.
+        long computed = countCopiedNodes(entry.result.relation()) - 1;
+        copiedNodeCounts.put(entry.result.name(), computed);
+        return computed;
+      }
+      return count;
+    }
+    return 1 + relation.inputs().stream().mapToLong(this::countCopiedNodes).sum();
   }
 
   /** Returns whether the statement must be bound again, with {@link #createSuccessor}. */

@@ -4,6 +4,7 @@ import static io.willow.sql.logical.Expressions.readsOnly;
 import static io.willow.sql.logical.Expressions.splitConjuncts;
 import static io.willow.sql.logical.Expressions.substitute;
 
+import io.willow.sql.logical.SharedDefinitions;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression;
@@ -32,7 +33,7 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
   /** Inlining nested projections can grow a predicate exponentially. */
   private static final int MAX_PREDICATE_GROWTH = 200;
 
-  static final int MAX_NODE_COUNT = 10_000;
+  static final int MAX_NODE_COUNT = SharedDefinitions.MAX_NODE_COUNT;
 
   /**
    * {@code outputs} are the columns of {@code relation} that the statement returns in {@code

@@ -656,6 +656,8 @@ class CachedViewTest {
       SELECT * FROM VALUES (3), (1), (2) t(x) ORDER BY x | SELECT collect_list(x) FROM c LEFT JOIN cached_source ON x = id | [1,2,3]
       SELECT x FROM VALUES (3), (1), (2) t(x) ORDER BY -x | SELECT collect_list(x) FROM c, cached_source | [3,2,1]
       SELECT * FROM range(3) ORDER BY id DESC | SELECT collect_list(x) FROM c LEFT JOIN VALUES (0, 2), (1, 1), (2, 3) t(id, x) USING (id) | [3,1,2]
+      SELECT x FROM (SELECT id + n AS x FROM cached_source, VALUES (0), (1) t(n) ORDER BY -x), LATERAL (SELECT x + 1) | SELECT collect_list(x) FROM c | [2,1]
+      SELECT y FROM (SELECT * FROM range(3) ORDER BY -id) LEFT JOIN LATERAL (SELECT id + 1) t(y) | SELECT collect_list(y) FROM c | [3,2,1]
       SELECT 9 AS x | SELECT collect_list(x) FROM (TABLE c UNION ALL SELECT 1) | [9,1]
       SELECT * FROM range(3, 0, -1) | SELECT collect_list(id) FROM c | [3,2,1]
       SELECT explode(array(3, id, 2)) AS x FROM cached_source | SELECT collect_list(x) FROM c | [3,1,2]

@@ -124,6 +124,19 @@ public final class RowOrders {
         : relation;
   }
 
+  /**
+   * Recognizes the decorrelated form of {@code LATERAL (SELECT f(column))}. Spark turns its join into a
+   * projection, which keeps the sort of the other input.
+   */
+  public static boolean isLateralProjection(Relation relation) {
+    return relation instanceof Project project
+        ? isLateralProjection(project.input())
+        : relation instanceof Join join
+            && isSingleRow(join.left())
+            && join.right() instanceof Aggregate domain
+            && domain.measures().isEmpty();
+  }
+
   static boolean isSortMarker(Relation relation) {
     return relation instanceof Relation.Limit limit
         && limit.limit() == Relation.Limit.UNLIMITED

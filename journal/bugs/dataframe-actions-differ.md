@@ -21,12 +21,7 @@ Each action binds the client's plan anew. Spark fixes several things when a Data
 - Cost: `dropDuplicates`, limits and windows with ties read all columns of their DataFrame. With a million rows of 31 columns on two cores of a shared host, `dropDuplicates(key).count()` took 0.6 s instead of 0.3 s, and four `lag` columns 0.7 s instead of 0.4 s. A reader's first use costs a description, a listing and a log entry, and each action lists the recorded files once more.
 - Rejected: Refusing a DataFrame whose path the session has written, which stops ordinary incremental loads and misses other writers. Selecting files by their time, which a rename keeps. Hashing a DataFrame's outputs everywhere, which changes most seeded samples.
 - No bug: On Spark 4.1.2's Connect server, a loop that reuses a view's name gave `west, west`, and one that changes a variable `2, 2`, as here.
-- Open, each with a test that is expected to fail:
-  - `observe` has a query of its own. Storing the observed rows first would split a read and a write of one table into two jobs, which loses concurrent updates. It needs metrics from the writing tasks.
-  - A `limit` that is collected before it is written. `head()` sends the same plan, and must not scan its table.
-  - A sample of a checkpoint or of written files with the seed that selected them.
-  - A DataFrame that has become the view of its input's unqualified name reads that view, and is applied twice. See below.
-  - A path with over 4,096 files, whose hashes would not fit the session.
+- What stayed open is in [dataframe-listings-and-seeds.md](dataframe-listings-and-seeds.md).
 - Test: `test_actions.py`. Its seeded test chains 19 operations at random and compares a write with three other actions.
 
 ## Regressions of these fixes
@@ -42,5 +37,4 @@ Found by a model that did not write the code (v-connect-2 to 5 and 7), before an
 
 - Rejected: Refusing a DataFrame that has become its input's view. A filter gives the right rows when it is applied twice, and such programs work. Removing listings whenever a job fills a cache: that job also runs after unrelated writes, and too late for a reader that is used first.
 - Cost: `cache()` of a path adds a log entry. While such a cache exists, each write looks up its locations once more.
-- Open, without a test: The server cannot tell client processes apart. One that resumes a session and reuses a plan id gets the former's listing of the same path, and its seeds outside `spark.sql`. A cache's first rows include files that arrived after its reader's first use, which the reader itself omits.
 - Test: `QueryTest` in `test_dataframes.py`, and `test_caches.py`.

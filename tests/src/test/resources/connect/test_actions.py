@@ -2,7 +2,10 @@
 
 import os
 import random
+import subprocess
+import sys
 import unittest
+import uuid
 from collections import Counter
 from pathlib import Path
 
@@ -53,6 +56,14 @@ class ActionTest(SessionTest):
             rows = self.spark.range(start, ROW_COUNT, 2).selectExpr(*columns, "id % 10 AS team", "id % 23 AS score")
             rows.write.mode("append").parquet(self.path)
         return self.spark.read.parquet(self.path)
+
+    def write_old_files(self, file_count: int) -> None:
+        directory = Path(self.path)
+        directory.mkdir(exist_ok=True)
+        for _ in range(file_count):
+            file = directory / f"{uuid.uuid4()}.txt"
+            file.write_text("a\n")
+            os.utime(file, (1_000, 1_000))
 
     def write_rows(self, frame: DataFrame) -> list:
         frame.write.mode("overwrite").saveAsTable(self.table)
@@ -171,6 +182,41 @@ class ActionTest(SessionTest):
             refresh()
             self.assertEqual(self.spark.table("landing").count(), 2 * file_count + 2)
 
+    def test_reader_keeps_its_listing_of_many_files(self) -> None:
+        directory = Path(self.path)
+        self.write_old_files(4_100)
+        lines = self.spark.read.text(self.path)
+        self.assertEqual(lines.count(), 4_100)
+        (directory / "later.txt").write_text("a\n")
+        self.assertEqual(lines.count(), 4_100)
+        self.spark.range(3).selectExpr("string(id)").write.mode("overwrite").text(self.path)
+        self.assertEqual(lines.count(), 3)
+
+    def test_metrics_have_the_time_of_their_action(self) -> None:
+        rows = self.spark.range(1).select(F.unix_micros(F.current_timestamp()).alias("time"))
+        times = []
+        for action in (self.write_rows, lambda frame: frame.collect()):
+            observation = Observation()
+            times.append(action(rows.observe(observation, F.max("time").alias("time")))[0].time)
+            self.assertEqual(observation.get["time"], times[-1])
+        self.assertLess(*times)
+
+    def test_process_that_resumes_a_session_has_its_own_files_and_random_values(self) -> None:
+        program = """
+import os, sys
+from pyspark.sql import SparkSession
+spark = SparkSession.builder.remote(sys.argv[1]).create()
+keys = spark.range(1).selectExpr("uuid() AS key")
+keys.write.mode("append").parquet(sys.argv[2])
+print(spark.read.parquet(sys.argv[2]).distinct().union(keys).distinct().count(), flush=True)
+os._exit(0)
+"""
+        url = f"{os.environ['SPARK_REMOTE']};session_id={uuid.uuid4()}"
+        environment = {name: value for name, value in os.environ.items() if not name.startswith("SPARK_")}
+        command = [sys.executable, "-c", program, url, self.path]
+        counts = [int(subprocess.check_output(command, env=environment)) for _ in range(2)]
+        self.assertEqual(counts, [1, 2])
+
     def test_view_keeps_the_columns_of_its_star(self) -> None:
         self.spark.sql(f"CREATE TABLE {self.table} AS SELECT 1 AS a, 2 AS b")
         self.spark.table(self.table).createTempView("of_frame")
@@ -190,46 +236,41 @@ class ActionTest(SessionTest):
 
 
 class KnownIssueTest(ActionTest):
-    """SparkConnectTest expects each of these to fail."""
+    """SparkConnectTest or PythonFunctionTest expects each of these to fail."""
 
-    def check_observed_time(self) -> None:
+    def check_observed_function(self) -> None:
         observation = Observation()
-        rows = self.spark.range(1).select(F.unix_micros(F.current_timestamp()).alias("time"))
-        written = self.write_rows(rows.observe(observation, F.max("time").alias("time")))
-        self.assertEqual(observation.get["time"], written[0].time)
-
-    def check_collected_limit(self) -> None:
-        batch = self.create_files().select("name").limit(100)
-        self.assertCountEqual(batch.collect(), self.write_rows(batch))
+        rows = self.spark.range(1).select(F.udf(lambda: os.urandom(8).hex()).asNondeterministic()().alias("key"))
+        written = self.write_rows(rows.observe(observation, F.max("key").alias("key")))
+        self.assertEqual(observation.get["key"], written[0].key)
 
     def check_split_of_stored_sample(self) -> None:
         sample = self.spark.range(20_000).sample(0.1, 42).localCheckpoint()
         self.assertAlmostEqual(sample.sample(0.5, 42).count(), 1_000, delta=150)
 
-    def check_cache_after_skipped_write(self) -> None:
-        times = self.create_files().select(F.current_timestamp()).distinct().cache()
+    def check_cache_after_variable_with_column_name(self) -> None:
+        times = self.create_files().select("team", F.current_timestamp()).distinct().cache()
         rows = times.collect()
-        self.spark.range(1).write.mode("ignore").parquet(self.path)
-        self.assertEqual(times.collect(), rows)
+        self.spark.sql("DECLARE VARIABLE team = 1")
+        self.assertCountEqual(times.collect(), rows)
 
-    def check_dataframe_that_becomes_its_input_view(self) -> None:
-        self.spark.range(5, 6).write.saveAsTable(self.table)
-        frame = self.spark.sql(f"SELECT * FROM {self.table}")
-        for expected in (50, 500):
-            frame = frame.select((F.col("id") * 10).alias("id"))
-            for _ in range(2):
-                frame.createOrReplaceTempView(self.table)
-                self.assert_rows(frame.where(frame.id > 0), [(expected,)])
-                self.assert_rows(self.spark.table(self.table), [(expected,)])
+    def check_second_read_of_random_view(self) -> None:
+        self.spark.sql(f"CREATE VIEW {self.table} AS SELECT uuid() AS key")
+        cached = self.spark.table(self.table).select("key").cache()
+        self.assertNotEqual(cached.collect(), self.spark.table(self.table).select("key").collect())
 
-    def check_listing_of_many_files(self) -> None:
-        directory = Path(self.path)
-        directory.mkdir()
-        for index in range(4_100):
-            (directory / f"{index}.txt").write_text("a\n")
+    def check_cache_of_dropped_columns(self) -> None:
+        codes = self.create_files().select("code")
+        sample = codes.sample(0.5, 42)
+        rows = sample.collect()
+        codes.cache()
+        self.assertCountEqual(sample.collect(), rows)
+
+    def check_old_file_among_many(self) -> None:
+        self.write_old_files(4_100)
         lines = self.spark.read.text(self.path)
         row_count = lines.count()
-        (directory / "later.txt").write_text("a\n")
+        self.write_old_files(1)
         self.assertEqual(lines.count(), row_count)
 
 

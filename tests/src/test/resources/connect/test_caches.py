@@ -3,12 +3,14 @@
 import itertools
 import shutil
 import unittest
+import uuid
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from pyspark.errors import PySparkException
 from pyspark.sql import DataFrame
 from pyspark.sql import functions as F
-from test_dataframes import SessionTest
+from test_dataframes import ENDLESS_QUERY, SessionTest
 
 
 class CacheTest(SessionTest):
@@ -122,6 +124,52 @@ class CacheTest(SessionTest):
         self.spark.catalog.refreshByPath(self.path)
         self.spark.catalog.clearCache()
         self.assertEqual((rows.count(), other_reader.count()), (4, 1))
+
+    def test_cache_has_the_files_of_its_readers(self) -> None:
+        def copy_file(path: str) -> None:
+            shutil.copy(next(Path(path).glob("*.parquet")), Path(path, f"{uuid.uuid4()}.parquet"))
+
+        other_path = self.path + "_other"
+        self.spark.range(1).coalesce(1).write.option("path", self.path).saveAsTable(self.table)
+        self.spark.range(1).coalesce(1).write.parquet(other_path)
+        rows, other = self.spark.read.parquet(self.path), self.spark.read.parquet(other_path)
+        self.assertEqual(other.count(), 1)
+        cached = rows.union(other).union(self.spark.table(self.target)).cache()
+        for expected, change in (
+            (3, lambda: copy_file(other_path)),
+            (4, lambda: self.spark.range(1).coalesce(1).write.mode("append").parquet(self.path)),
+            (5, lambda: self.spark.range(1).write.insertInto(self.target)),
+        ):
+            change()
+            self.assertEqual((cached.count(), other.count()), (expected, 1))
+        copy_file(self.path)
+        self.spark.sql(f"REFRESH '{self.path}'")
+        self.assertEqual(cached.count(), 6)
+        copy_file(self.path)
+        self.spark.catalog.refreshTable(self.table)
+        self.assertEqual(cached.count(), 7)
+
+    def test_write_without_an_effect_keeps_the_cache(self) -> None:
+        self.spark.range(1).write.parquet(self.path)
+        clock = self.spark.read.parquet(self.path).select(F.current_timestamp()).cache()
+        rows = clock.collect()
+        self.spark.range(1).write.mode("ignore").parquet(self.path)
+        self.assertEqual(clock.collect(), rows)
+
+        endless = self.spark.sql(ENDLESS_QUERY).selectExpr("long(result) AS id")
+        with ThreadPoolExecutor() as executor:
+            write = executor.submit(endless.write.mode("append").parquet, self.path)
+            while not wait([write], timeout=0.5).done:
+                self.spark.interruptAll()
+        self.assertIsInstance(write.exception(), PySparkException)
+        self.assertEqual(clock.collect(), rows)
+
+    def test_write_that_is_not_ignored_refreshes_the_cache(self) -> None:
+        Path(self.path).mkdir()
+        cached = self.spark.read.schema("id LONG").parquet(self.path).cache()
+        self.assertEqual(cached.count(), 0)
+        self.spark.range(2).write.mode("ignore").parquet(self.path)
+        self.assertEqual(cached.count(), 2)
 
     def test_refresh_of_a_cached_view_refreshes_its_reader(self) -> None:
         self.spark.range(1).write.parquet(self.path)

@@ -19,8 +19,9 @@ public interface ConnectBackend {
    * A statement in the {@link io.willow.connect.plan.ConnectFormat}.
    *
    * @param description what lists of jobs show of it
+   * @param startMillis the value of {@code now()}; null for the start of its job
    */
-  record Payload(byte[] bytes, String description) {}
+  record Payload(byte[] bytes, String description, @Nullable Long startMillis) {}
 
   /** {@code rows} are lines of JSON arrays, in which dates, times and intervals are numbers. */
   record Result(Schema schema, InputStream rows) implements Closeable {
@@ -65,6 +66,12 @@ public interface ConnectBackend {
   /** Returns the locations of the files that the job of {@code write} would change. */
   List<String> listWrittenLocations(Payload write);
 
+  /** Returns the locations of the files behind {@code names}, which are tables, views or paths. */
+  List<String> listLocations(List<String> names);
+
+  /** Returns a time that precedes the start of each later job. */
+  long getLogTimeMillis();
+
   /** Returns whether a file can be at {@code location} and at one of {@code others}. */
   boolean hasOverlap(String location, List<String> others);
 
@@ -78,6 +85,9 @@ public interface ConnectBackend {
 
   /** Returns whether any coordinator has logged a write of the request. */
   boolean isWriteSubmitted(String requestId);
+
+  /** Returns whether the request's write has ended, and certainly without a commit. */
+  boolean isWriteUncommitted(String requestId);
 
   /** Like {@link #executeWrite}, for a write that {@link #isWriteSubmitted}. */
   void awaitWrite(String requestId);

@@ -3,6 +3,8 @@ package io.willow.connect.service;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import org.apache.spark.connect.proto.WriteOperation;
+import io.willow.sql.session.CachedViews;
 import com.google.protobuf.Message;
 import io.willow.connect.plan.Annotation;
 import io.willow.connect.plan.Messages;
@@ -173,6 +175,53 @@ record FrameRecorder(ConnectSession session, ClientCall call) {
     if (!pathsByListingKey.isEmpty()) {
       changeRecords(changed -> changed.keySet().removeAll(pathsByListingKey.keySet()));
     }
+  }
+
+  /**
+   * Returns {@code log} for the job that fills {@code cache}. As in Spark, the cache has the files
+   * of its readers, except that it lists each path again that the session has written or refreshed.
+   */
+  SessionLog omitChangedListings(
+      SessionLog log, Plan plan, CachedViews.Entry cache, ConnectBackend backend) {
+    SequencedMap<String, String> records = SessionRecords.ANNOTATIONS.readRecords(log);
+    List<String> changedNames =
+        Lists.filter(
+            Lists.map(cache.changes(), CachedViews.Change::name), CachedViews::isCatalogName);
+    List<Relation> reads =
+        Lists.filter(
+            listRelations(log, plan),
+            relation ->
+                relation.hasRead() && records.containsKey(Annotation.LISTINGS.formatKey(relation)));
+    if (changedNames.isEmpty() || reads.isEmpty()) {
+      return log;
+    }
+    List<String> locations = backend.listLocations(changedNames);
+    Sources sources = new Sources(session.replaySettings(log).resolveSettings());
+    for (Relation read : reads) {
+      if (sources.listFiles(read.getRead()).stream()
+          .anyMatch(files -> backend.hasOverlap(requireNonNull(files.location()), locations))) {
+        records.remove(Annotation.LISTINGS.formatKey(read));
+      }
+    }
+    return SessionRecords.ANNOTATIONS.writeRecords(log, records);
+  }
+
+  /**
+   * Returns the listing of the path that {@code plan} writes in the mode ignore. Returns null for
+   * any other plan, and if the path has no listing.
+   */
+  @Nullable String findListingOfIgnoredPath(SessionQueries queries, Plan plan) {
+    WriteOperation write = plan.getCommand().getWriteOperation();
+    if (write.getMode() != WriteOperation.SaveMode.SAVE_MODE_IGNORE
+        || !(WriteResolver.findPath(write) instanceof String path)) {
+      return null;
+    }
+    String listing =
+        encodeListings(
+            queries,
+            WriteResolver.createRecursiveRead(path),
+            session.replaySettings(queries.log()).resolveSettings());
+    return Annotation.NO_LISTING.equals(listing) ? null : listing;
   }
 
   private void changeRecords(Consumer<SequencedMap<String, String>> change) {

@@ -77,7 +77,9 @@ final class PlanExecutor {
     session.revertUnsubmittedWrite(call, initial.log(), operation.requestId);
     settings = session.replaySettings(initial.log());
     recorder = new FrameRecorder(session, call);
-    queries = recorder.recordFrames(initial, request, settings.resolveSettings());
+    SessionQueries recorded = recorder.recordFrames(initial, request, settings.resolveSettings());
+    // The metrics come from a job of their own, which must have the time of the action.
+    queries = PlanResolver.listObservations(request).isEmpty() ? recorded : recorded.withSharedStartTime();
     resolver = new PlanResolver(queries, settings, recorder);
   }
 

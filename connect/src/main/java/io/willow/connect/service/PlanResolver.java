@@ -166,15 +166,19 @@ record PlanResolver(SessionQueries queries, Session session, FrameRecorder recor
     return literal.build();
   }
 
+  static List<Relation> listObservations(Plan plan) {
+    return Messages.listMessages(plan).stream()
+        .filter(Relation.class::isInstance)
+        .map(Relation.class::cast)
+        .filter(Relation::hasCollectMetrics)
+        .distinct()
+        .toList();
+  }
+
   /** Computes the metrics of each observe() in {@code plan} by a query of its own. */
   List<ObservedMetrics> computeMetrics(Plan plan) {
     List<ObservedMetrics> results = new ArrayList<>();
-    for (Message message :
-        Messages.listMessages(plan).stream()
-            .filter(part -> part instanceof Relation relation && relation.hasCollectMetrics())
-            .distinct()
-            .toList()) {
-      Relation observed = (Relation) message;
+    for (Relation observed : listObservations(plan)) {
       CollectMetrics metrics = observed.getCollectMetrics();
       Relation.Builder query = Relation.newBuilder();
       query

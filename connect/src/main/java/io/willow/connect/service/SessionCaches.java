@@ -1,5 +1,6 @@
 package io.willow.connect.service;
 
+import java.util.Objects;
 import com.google.protobuf.Message;
 import io.willow.api.RunIds;
 import io.willow.columnar.ErrorCode;
@@ -45,7 +46,7 @@ record SessionCaches(ConnectSession session, ClientCall call, String requestId) 
           // An earlier job of this request may have stored rows from before the pending changes.
           queries.submitWrite(
               RunIds.deriveCacheId(requestId, UUID.randomUUID().getLeastSignificantBits()),
-              latest.withCachedViews(views.replaceEntry(entry.markTarget())),
+              new FrameRecorder(session, call).omitChangedListings(latest, plan, entry, queries.backend()).withCachedViews(views.replaceEntry(entry.markTarget())),
               plan);
           session.freeCacheTables(
               session.changeCaches(
@@ -92,26 +93,35 @@ record SessionCaches(ConnectSession session, ClientCall call, String requestId) 
   }
 
   /**
-   * Runs {@code submission}, the job of {@code write}. Its effect on the caches is replicated
+   * Runs the job of {@code write}. Its effect on the caches is replicated
    * first, because the job commits even if this coordinator dies.
    */
-  void followWrite(String runId, SessionLog log, Plan write, Runnable submission) {
+  void followWrite(String runId, SessionQueries queries, Plan write) {
+    SessionLog log = queries.log();
     if (log.getCachedViews().entries().isEmpty()) {
-      submission.run();
+      queries.submitWrite(runId, log, write);
       return;
     }
     Statement statement = session.replayLog(log).translatePlan(write);
     Consumer<SessionReplay> effect =
         replay -> session.createCacheTracker(replay).followJob(statement);
+    FrameRecorder recorder = new FrameRecorder(session, call);
+    // The first copy of a repeated request may have written the files of this listing.
+    String listing = recorder.findListingOfIgnoredPath(queries, write);
+    boolean maySkipWrite = listing != null && !queries.backend().isWriteSubmitted(runId);
     ConnectSession.CacheChange change = session.changeCaches(call, effect, runId);
+    // As in Spark, a write that has changed nothing keeps the caches.
     try {
-      submission.run();
+      queries.submitWrite(runId, log, write);
     } catch (RuntimeException failure) {
-      // As in Spark, a write that has changed nothing keeps the caches.
-      if (RpcException.isStatementError(failure)) {
+      if (RpcException.isStatementError(failure) || queries.backend().isWriteUncommitted(runId)) {
         session.revertCacheChange(call, change);
       }
       throw failure;
+    }
+    if (maySkipWrite && Objects.equals(listing, recorder.findListingOfIgnoredPath(queries, write))) {
+      session.revertCacheChange(call, change);
+      return;
     }
     // Another thread may have stored rows from before the commit.
     synchronized (session.cacheStorageLock) {

@@ -1,5 +1,6 @@
 package io.willow.connect.service;
 
+import org.jspecify.annotations.Nullable;
 import io.willow.api.RunIds;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
@@ -23,9 +24,10 @@ import org.apache.spark.connect.proto.Relation;
  * Runs the jobs of one request, in the session as the request has found it.
  *
  * @param requestId the idempotency key of those jobs
+ * @param startMillis the value of {@code now()} in all of them; null if each has its own
  */
 record SessionQueries(
-    ConnectBackend backend, SessionLog log, String requestId, SessionCaches caches) {
+    ConnectBackend backend, SessionLog log, String requestId, SessionCaches caches, @Nullable Long startMillis) {
   /** Bounds the rows that the coordinator keeps for show(), tail() and the catalog. */
   private static final long MAX_COLLECTED_BYTES = 64 << 20;
 
@@ -35,7 +37,7 @@ record SessionQueries(
         backend,
         session.readLog(call),
         requestId,
-        new SessionCaches(session, call.createInnerCall(), requestId));
+        new SessionCaches(session, call.createInnerCall(), requestId), /* startMillis= */ null);
   }
 
   static Plan toPlan(Relation relation) {
@@ -133,7 +135,7 @@ record SessionQueries(
             () ->
                 backend.listWrittenLocations(
                     prepared.createPayload(write, /* isExplained= */ false)));
-    caches.followWrite(runId, prepared.log, write, () -> submitWrite(runId, prepared.log, write));
+    caches.followWrite(runId, prepared, write);
   }
 
   /** Stores the stale caches that {@code plan} reads, and returns the session with their rows. */
@@ -142,7 +144,12 @@ record SessionQueries(
   }
 
   SessionQueries withLog(SessionLog newLog) {
-    return new SessionQueries(backend, newLog, requestId, caches);
+    return new SessionQueries(backend, newLog, requestId, caches, startMillis);
+  }
+
+  /** Returns queries whose jobs all have the current time. */
+  SessionQueries withSharedStartTime() {
+    return new SessionQueries(backend, log, requestId, caches, backend.getLogTimeMillis());
   }
 
   /** Runs the job of {@code write} in {@code jobLog}, and leaves the session's caches unchanged. */
@@ -167,6 +174,6 @@ record SessionQueries(
             ? "Cache"
             : PlanIndex.isSql(plan.getRoot())
                 ? PlanIndex.getSql(plan.getRoot()).getQuery()
-                : "DataFrame " + operation.toLowerCase(Locale.ROOT));
+                : "DataFrame " + operation.toLowerCase(Locale.ROOT), startMillis);
   }
 }

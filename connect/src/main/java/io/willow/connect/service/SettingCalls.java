@@ -54,7 +54,7 @@ record SettingCalls(ConnectSession session) {
 
   ConfigResponse applyOperation(ConfigRequest request, BooleanSupplier isConnected) {
     ClientCall call =
-        ClientCall.create(request.getClientObservedServerSideSessionId(), isConnected);
+        ClientCall.createAnonymous(request.getClientObservedServerSideSessionId(), isConnected);
     ConfigRequest.Operation operation = request.getOperation();
     ConfigResponse.Builder response =
         ConfigResponse.newBuilder()

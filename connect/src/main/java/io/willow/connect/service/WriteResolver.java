@@ -64,7 +64,7 @@ record WriteResolver(SessionQueries queries, SessionSettings settings) {
     return Sources.copyOptions(write.getOptionsMap()).get(name);
   }
 
-  private static @Nullable String findPath(WriteOperation write) {
+  static @Nullable String findPath(WriteOperation write) {
     return write.hasPath() ? write.getPath() : findOption(write, "path");
   }
 
@@ -268,15 +268,20 @@ record WriteResolver(SessionQueries queries, SessionSettings settings) {
         .toList();
   }
 
-  private boolean hasDataFiles(String path) {
+  /** Returns a reader of all data files at {@code path}, whatever their format. */
+  static Relation createRecursiveRead(String path) {
     Relation.Builder read = Relation.newBuilder();
     read.getReadBuilder()
         .getDataSourceBuilder()
         .setFormat("text")
         .putOptions("recursiveFileLookup", "true")
         .addPaths(path);
+    return read.build();
+  }
+
+  private boolean hasDataFiles(String path) {
     try {
-      queries.describeQuery(read.build());
+      queries.describeQuery(createRecursiveRead(path));
       return true;
     } catch (RuntimeException e) {
       if (!RpcException.isStatementError(e)) {

@@ -101,6 +101,26 @@ class ConnectSessionTest {
     assertThat(readSettings()).containsExactly(Map.entry("mode", "dynamic"));
   }
 
+  @Test
+  void callWithoutAnIdIsRefusedOnceAfterAChangeOnAnotherCoordinator() {
+    setValue(paused, createAnonymousCall(), "mode", "first");
+    setValue(paused, createAnonymousCall(), "mode", "second");
+    setValue(current, createCall(), "mode", "dynamic");
+    // The coordinator may serve other requests before the delayed one.
+    setValue(paused, createCall(), "other", "1");
+
+    assertThatThrownBy(() -> setValue(paused, createAnonymousCall(), "mode", "static"))
+        .matches(error -> ((RpcException) error).isUnavailable());
+    assertThat(readSettings()).containsEntry("mode", "dynamic");
+
+    setValue(paused, createAnonymousCall(), "mode", "static");
+    assertThat(readSettings()).containsEntry("mode", "static");
+  }
+
+  private static ClientCall createAnonymousCall() {
+    return ClientCall.createAnonymous("", () -> true);
+  }
+
   /** The backend throws if a job is submitted, which the previous release would run as the plan. */
   @Test
   void cacheIsNotStoredDuringAnUpgrade() {

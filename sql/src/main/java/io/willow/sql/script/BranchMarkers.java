@@ -65,7 +65,8 @@ public final class BranchMarkers {
     return (int) findValue(sql, "branch").orElse(0);
   }
 
-  static String replaceIndexByStart(String sql, long startMillis) {
+  /** Gives the job of {@code sql} that time, unless the job starts earlier. */
+  public static String replaceIndexByStart(String sql, long startMillis) {
     return removeValue(sql) + " /*willow:start " + startMillis + "*/";
   }
 

@@ -1,5 +1,7 @@
 package io.willow.tests.connect;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.util.Map;
@@ -34,5 +36,14 @@ class PythonFunctionTest {
         client.createProcess(PySpark.getScript("test_functions.py"), testClass);
     process.environment().put("TZ", "America/New_York");
     client.runProcess(process);
+  }
+
+  @Test
+  @ExpectedToFail("The metrics come from a query of their own")
+  void observedMetricsDescribeTheWrittenRows() throws IOException {
+    PySpark client = new PySpark(cluster);
+    client.runProcess(
+        client.createProcess(
+            PySpark.getScript("test_actions.py"), "KnownIssueTest.check_observed_function"));
   }
 }

@@ -47,15 +47,9 @@ class SparkConnectTest {
   }
 
   @Test
-  @ExpectedToFail("The metrics come from a query of their own")
-  void observedMetricsDescribeTheWrittenRows() throws IOException {
-    runActionTest("KnownIssueTest.check_observed_time");
-  }
-
-  @Test
-  @ExpectedToFail("A query's last limit keeps the rows that arrive first")
-  void collectedLimitHasTheRowsOfALaterWrite() throws IOException {
-    runActionTest("KnownIssueTest.check_collected_limit");
+  @ExpectedToFail("A random value hashes the dropped columns too, which a cache lacks")
+  void cacheOfDroppedColumnsChangesNoSample() throws IOException {
+    runActionTest("KnownIssueTest.check_cache_of_dropped_columns");
   }
 
   @Test
@@ -65,9 +59,9 @@ class SparkConnectTest {
   }
 
   @Test
-  @ExpectedToFail("A session records the listings of small directories only")
-  void readerKeepsItsListingOfManyFiles() throws IOException {
-    runActionTest("KnownIssueTest.check_listing_of_many_files");
+  @ExpectedToFail("A session records only the latest time and a checksum of many files")
+  void readerOfManyFilesSkipsAnOldFileThatArrivesLater() throws IOException {
+    runActionTest("KnownIssueTest.check_old_file_among_many");
   }
 
   @Test
@@ -95,15 +89,15 @@ class SparkConnectTest {
   }
 
   @Test
-  @ExpectedToFail("A session does not learn that its write was skipped")
-  void cacheOutlastsASkippedWrite() throws IOException {
-    runActionTest("KnownIssueTest.check_cache_after_skipped_write");
+  @ExpectedToFail("The name of a cache digests each variable that a word of its plan may name")
+  void cacheOutlastsAVariableWithTheNameOfItsColumn() throws IOException {
+    runActionTest("KnownIssueTest.check_cache_after_variable_with_column_name");
   }
 
   @Test
-  @ExpectedToFail("Each action looks up temporary views again")
-  void dataFrameDoesNotReadTheViewThatItHasBecome() throws IOException {
-    runActionTest("KnownIssueTest.check_dataframe_that_becomes_its_input_view");
+  @ExpectedToFail("The name of a cache is derived without the definitions of stored views")
+  void secondReadOfAViewWithRandomValuesSkipsTheCacheOfTheFirst() throws IOException {
+    runActionTest("KnownIssueTest.check_second_read_of_random_view");
   }
 
   private static void runActionTest(String name) throws IOException {

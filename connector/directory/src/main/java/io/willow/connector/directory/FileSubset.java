@@ -1,5 +1,7 @@
 package io.willow.connector.directory;
 
+import io.willow.columnar.Hashing;
+import java.util.regex.Pattern;
 import io.willow.connector.directory.DirectoryWalker.Node;
 import io.willow.filesystem.FileEntry;
 import java.nio.ByteBuffer;
@@ -20,8 +22,13 @@ import org.jspecify.annotations.Nullable;
 record FileSubset(@Nullable Set<String> hashes) {
   static final FileSubset ALL = new FileSubset(null);
 
-  /** Each read lists all entries, without pruning partitions, and its plan has their hashes. */
-  private static final int MAX_FILE_COUNT = 4_096;
+  /** Each read lists all entries, without pruning partitions, and keeps their hashes. */
+  private static final int MAX_FILE_COUNT = 100_000;
+
+  /** Of more files, the text has only the latest modification time and the sum of their hashes. */
+  private static final int MAX_ENUMERATED_FILE_COUNT = 4_096;
+
+  private static final String SUMMARY_SEPARATOR = "*";
 
   private static final int MAX_DIRECTORY_COUNT = 512;
 
@@ -45,20 +52,35 @@ record FileSubset(@Nullable Set<String> hashes) {
                     .limit(2 * MAX_FILE_COUNT),
                 _ -> true)
             .toList();
-    return files.size() > MAX_FILE_COUNT || directories.size() > MAX_DIRECTORY_COUNT
-        ? null
-        : String.join("", directories)
-            + files.stream().map(file -> hashEntry(file.entry())).collect(Collectors.joining());
+    if (files.size() > MAX_FILE_COUNT || directories.size() > MAX_DIRECTORY_COUNT) {
+      return null;
+    }
+    List<FileEntry> entries = files.stream().map(Node::entry).toList();
+    return directories.stream().sorted().collect(Collectors.joining())
+        + (entries.size() <= MAX_ENUMERATED_FILE_COUNT
+            ? entries.stream().map(FileSubset::hashEntry).sorted().collect(Collectors.joining())
+            : SUMMARY_SEPARATOR
+                + entries.stream().mapToLong(FileEntry::modifiedMillis).max().orElseThrow()
+                + SUMMARY_SEPARATOR
+                + sumHashes(entries));
+  }
+
+  private static long sumHashes(List<FileEntry> files) {
+    return files.stream().mapToLong(file -> Hashing.hashLong(ForeignLogs.hashName(file.location()))).sum();
   }
 
   /**
    * Returns the entries of {@link #encodeEntries}. If {@code current} lacks one of them, the path
-   * has been overwritten, and the result is {@link #ALL}.
+   * has been overwritten, and the result is {@link #ALL}. So it is if the files up to a summary's time are others than it stands for.
    */
   static FileSubset decodeEntries(String text, TableDirectory current) {
+    String[] parts = text.split(Pattern.quote(SUMMARY_SEPARATOR), -1);
     Set<String> hashes = new HashSet<>();
-    for (int end = HASH_LENGTH; end <= text.length(); end += HASH_LENGTH) {
-      hashes.add(text.substring(end - HASH_LENGTH, end));
+    for (int end = HASH_LENGTH; end <= parts[0].length(); end += HASH_LENGTH) {
+      hashes.add(parts[0].substring(end - HASH_LENGTH, end));
+    }
+    if (parts.length == 3) {
+      return selectFiles(current, hashes, parts[1], parts[2]);
     }
     Set<String> found = ConcurrentHashMap.newKeySet();
     current
@@ -71,6 +93,29 @@ record FileSubset(@Nullable Set<String> hashes) {
             })
         .forEach(_ -> {});
     return found.size() == hashes.size() ? new FileSubset(hashes) : ALL;
+  }
+
+  private static FileSubset selectFiles(
+      TableDirectory current, Set<String> directories, String latestTime, String expectedSum) {
+    long latestMillis = latestTime.matches("-?\\d{1,18}") ? Long.parseLong(latestTime) : 0;
+    List<FileEntry> files =
+        current
+            .getWalker()
+            .listFiles(
+                current.getRoots().stream(),
+                node ->
+                    node.isDirectory()
+                        ? directories.contains(hashEntry(node.entry()))
+                        : node.entry().modifiedMillis() <= latestMillis)
+            .limit(MAX_FILE_COUNT + 1)
+            .map(Node::entry)
+            .toList();
+    if (!Long.toString(sumHashes(files)).equals(expectedSum)) {
+      return ALL;
+    }
+    Set<String> hashes = new HashSet<>(directories);
+    files.forEach(file -> hashes.add(hashEntry(file)));
+    return new FileSubset(hashes);
   }
 
   /** Hidden entries are logs and markers, which stay visible. */

@@ -1,5 +1,9 @@
 package io.willow.coordinator.service;
 
+import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.Run;
+import io.willow.sql.script.BranchMarkers;
 import io.willow.api.ApiException;
 import io.willow.api.QueryRequest;
 import io.willow.columnar.Schema;
@@ -142,6 +146,19 @@ record ConnectJobs(
   }
 
   @Override
+  public List<String> listLocations(List<String> names) {
+    JobSpec reader = new JobSpec("", new JobSpec.Sql(""), null, names, 0);
+    return submitter.addLocks(reader, TargetFiles.NONE).locks().locations().stream()
+        .map(LocationLock::location)
+        .toList();
+  }
+
+  @Override
+  public long getLogTimeMillis() {
+    return access.callOnLoop(state::getLastEntryMillis);
+  }
+
+  @Override
   public boolean hasOverlap(String location, List<String> others) {
     LocationLock read = createReadLock(location);
     return others.stream().anyMatch(other -> read.findOverlap(createReadLock(other)) != null);
@@ -185,6 +202,16 @@ record ConnectJobs(
   public boolean isWriteSubmitted(String requestId) {
     access.commit(new Command.Barrier());
     return submitter.getRequests().isSubmitted(requestId);
+  }
+
+  @Override
+  public boolean isWriteUncommitted(String requestId) {
+    return access.callOnLoop(
+        () ->
+            state.getJobs().findRun(requestId) instanceof Run run
+                && state.getJobs().findJob(run.firstJobId()) instanceof Job job
+                && job.outcome() instanceof JobOutcome outcome
+                && outcome.isUncommitted());
   }
 
   @Override
@@ -235,7 +262,15 @@ record ConnectJobs(
   }
 
   private static JobSpec.Encoded encodeStatement(Payload payload) {
-    return EncodedStatements.encodeStatement(
-        ConnectFormat.NAME, ConnectFormat.VERSION, payload.bytes(), payload.description());
+    JobSpec.Encoded statement =
+        EncodedStatements.encodeStatement(
+            ConnectFormat.NAME, ConnectFormat.VERSION, payload.bytes(), payload.description());
+    return payload.startMillis() instanceof Long startMillis
+        ? new JobSpec.Encoded(
+            statement.format(),
+            statement.formatVersion(),
+            statement.payload(),
+            BranchMarkers.replaceIndexByStart(statement.description(), startMillis))
+        : statement;
   }
 }

@@ -15,11 +15,13 @@ import java.util.function.BooleanSupplier;
 record ClientCall(String observedId, String id, BooleanSupplier isConnected, boolean isAnonymous) {
   /** Returns a call that has no id in the protocol. */
   static ClientCall createAnonymous(String observedId, BooleanSupplier isConnected) {
-    return new ClientCall(observedId, UUID.randomUUID().toString(), isConnected, /* isAnonymous= */ true);
+    return new ClientCall(
+        observedId, UUID.randomUUID().toString(), isConnected, /* isAnonymous= */ true);
   }
 
   static ClientCall create(String observedId, BooleanSupplier isConnected) {
-    return new ClientCall(observedId, UUID.randomUUID().toString(), isConnected, /* isAnonymous= */ false);
+    return new ClientCall(
+        observedId, UUID.randomUUID().toString(), isConnected, /* isAnonymous= */ false);
   }
 
   /** Returns the call for a change that must happen whether or not the client still waits. */

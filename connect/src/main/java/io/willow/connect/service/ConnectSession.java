@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import io.willow.connect.plan.Annotation;
-import com.google.protobuf.Message;
 import io.willow.connect.plan.ConnectFormat;
 import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.SessionLog;
@@ -85,7 +85,9 @@ final class ConnectSession {
   private final Map<String, Operation> operations = new ConcurrentHashMap<>();
   private volatile long usedAtNanos;
 
-  /** The id of the latest change that this coordinator has found in the session. Guarded by this. */
+  /**
+   * The id of the latest change that this coordinator has found in the session. Guarded by this.
+   */
   private String knownChangeId = "";
 
   /** The id of the latest change that this coordinator has tried to save. Guarded by this. */
@@ -213,7 +215,8 @@ final class ConnectSession {
     return SessionRecords.OUTCOMES.readRecords(log).get(call.id());
   }
 
-  private synchronized boolean trySaveLog(ClientCall call, Snapshot base, SessionLog log, String outcome) {
+  private synchronized boolean trySaveLog(
+      ClientCall call, Snapshot base, SessionLog log, String outcome) {
     observeLatestChange(base.log);
     attemptedChangeId = call.id();
     SequencedMap<String, String> outcomes = SessionRecords.OUTCOMES.readRecords(log);
@@ -452,7 +455,10 @@ final class ConnectSession {
                   /* isQuery= */ request.getPlan().hasRoot());
           ClientCall call =
               new ClientCall(
-                  request.getClientObservedServerSideSessionId(), operationId, isConnected, /* isAnonymous= */ false);
+                  request.getClientObservedServerSideSessionId(),
+                  operationId,
+                  isConnected,
+                  /* isAnonymous= */ false);
           return operation.start(
               () ->
                   new PlanExecutor(this, backend, operation, call, request.getPlan())

@@ -3,8 +3,6 @@ package io.willow.connect.service;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import org.apache.spark.connect.proto.WriteOperation;
-import io.willow.sql.session.CachedViews;
 import com.google.protobuf.Message;
 import io.willow.connect.plan.Annotation;
 import io.willow.connect.plan.Messages;
@@ -15,6 +13,7 @@ import io.willow.connect.plan.Sources;
 import io.willow.spi.TableSpec;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.StatementTokens;
+import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.SessionSettings;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -28,6 +27,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.connect.proto.Plan;
 import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.WriteOperation;
 import org.jspecify.annotations.Nullable;
 
 /** Records in the session what makes a DataFrame's later actions agree with its first. */

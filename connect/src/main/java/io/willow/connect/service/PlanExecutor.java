@@ -79,7 +79,10 @@ final class PlanExecutor {
     recorder = new FrameRecorder(session, call);
     SessionQueries recorded = recorder.recordFrames(initial, request, settings.resolveSettings());
     // The metrics come from a job of their own, which must have the time of the action.
-    queries = PlanResolver.listObservations(request).isEmpty() ? recorded : recorded.withSharedStartTime();
+    queries =
+        PlanResolver.listObservations(request).isEmpty()
+            ? recorded
+            : recorded.withSharedStartTime();
     resolver = new PlanResolver(queries, settings, recorder);
   }
 

@@ -1,6 +1,5 @@
 package io.willow.connect.service;
 
-import java.util.Objects;
 import com.google.protobuf.Message;
 import io.willow.api.RunIds;
 import io.willow.columnar.ErrorCode;
@@ -13,6 +12,7 @@ import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
 import io.willow.sql.syntax.Statement;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -46,7 +46,9 @@ record SessionCaches(ConnectSession session, ClientCall call, String requestId) 
           // An earlier job of this request may have stored rows from before the pending changes.
           queries.submitWrite(
               RunIds.deriveCacheId(requestId, UUID.randomUUID().getLeastSignificantBits()),
-              new FrameRecorder(session, call).omitChangedListings(latest, plan, entry, queries.backend()).withCachedViews(views.replaceEntry(entry.markTarget())),
+              new FrameRecorder(session, call)
+                  .omitChangedListings(latest, plan, entry, queries.backend())
+                  .withCachedViews(views.replaceEntry(entry.markTarget())),
               plan);
           session.freeCacheTables(
               session.changeCaches(
@@ -93,8 +95,8 @@ record SessionCaches(ConnectSession session, ClientCall call, String requestId) 
   }
 
   /**
-   * Runs the job of {@code write}. Its effect on the caches is replicated
-   * first, because the job commits even if this coordinator dies.
+   * Runs the job of {@code write}. Its effect on the caches is replicated first, because the job
+   * commits even if this coordinator dies.
    */
   void followWrite(String runId, SessionQueries queries, Plan write) {
     SessionLog log = queries.log();
@@ -119,7 +121,8 @@ record SessionCaches(ConnectSession session, ClientCall call, String requestId) 
       }
       throw failure;
     }
-    if (maySkipWrite && Objects.equals(listing, recorder.findListingOfIgnoredPath(queries, write))) {
+    if (maySkipWrite
+        && Objects.equals(listing, recorder.findListingOfIgnoredPath(queries, write))) {
       session.revertCacheChange(call, change);
       return;
     }

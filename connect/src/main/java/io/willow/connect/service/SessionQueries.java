@@ -1,6 +1,5 @@
 package io.willow.connect.service;
 
-import org.jspecify.annotations.Nullable;
 import io.willow.api.RunIds;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import org.apache.spark.connect.proto.Plan;
 import org.apache.spark.connect.proto.Relation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the jobs of one request, in the session as the request has found it.
@@ -27,7 +27,11 @@ import org.apache.spark.connect.proto.Relation;
  * @param startMillis the value of {@code now()} in all of them; null if each has its own
  */
 record SessionQueries(
-    ConnectBackend backend, SessionLog log, String requestId, SessionCaches caches, @Nullable Long startMillis) {
+    ConnectBackend backend,
+    SessionLog log,
+    String requestId,
+    SessionCaches caches,
+    @Nullable Long startMillis) {
   /** Bounds the rows that the coordinator keeps for show(), tail() and the catalog. */
   private static final long MAX_COLLECTED_BYTES = 64 << 20;
 
@@ -37,7 +41,8 @@ record SessionQueries(
         backend,
         session.readLog(call),
         requestId,
-        new SessionCaches(session, call.createInnerCall(), requestId), /* startMillis= */ null);
+        new SessionCaches(session, call.createInnerCall(), requestId),
+        /* startMillis= */ null);
   }
 
   static Plan toPlan(Relation relation) {
@@ -174,6 +179,7 @@ record SessionQueries(
             ? "Cache"
             : PlanIndex.isSql(plan.getRoot())
                 ? PlanIndex.getSql(plan.getRoot()).getQuery()
-                : "DataFrame " + operation.toLowerCase(Locale.ROOT), startMillis);
+                : "DataFrame " + operation.toLowerCase(Locale.ROOT),
+        startMillis);
   }
 }

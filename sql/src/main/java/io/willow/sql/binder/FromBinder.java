@@ -148,7 +148,10 @@ final class FromBinder {
       right = bindFrom(join.right(), environment);
     }
     // Spark moves a semi or anti join below the sort of its left input.
-    boolean keepsSort = join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI || RowOrders.isLateralProjection(right.relation());
+    boolean keepsSort =
+        join.kind() == JoinKind.SEMI
+            || join.kind() == JoinKind.ANTI
+            || RowOrders.isLateralProjection(right.relation());
     return joinInputs(
         join, keepsSort ? left : removeSort(left), removeSort(right), conjuncts, environment);
   }

@@ -125,8 +125,8 @@ public final class RowOrders {
   }
 
   /**
-   * Recognizes the decorrelated form of {@code LATERAL (SELECT f(column))}. Spark turns its join into a
-   * projection, which keeps the sort of the other input.
+   * Recognizes the decorrelated form of {@code LATERAL (SELECT f(column))}. Spark turns its join
+   * into a projection, which keeps the sort of the other input.
    */
   public static boolean isLateralProjection(Relation relation) {
     return relation instanceof Project project

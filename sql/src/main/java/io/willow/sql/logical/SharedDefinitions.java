@@ -1,10 +1,10 @@
 package io.willow.sql.logical;
 
-import io.willow.columnar.WillowException;
 import io.willow.columnar.ErrorCode;
-import java.util.Collections;
+import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression.ColumnReference;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The queries of one MERGE or multi-insert choose their modes separately, but must break ties
  * and draw random values alike. So in each of them such an operator reads the stored result of an
- * {@linkplain ExpansionSizes#isExponential exponential} definition, and a copy of any other,
- * unless the copies below that operator alone would exceed {@link #MAX_NODE_COUNT}.
+ * {@linkplain ExpansionSizes#isExponential exponential} definition, and a copy of any other, unless
+ * the copies below that operator alone would exceed {@link #MAX_NODE_COUNT}.
  */
 public final class SharedDefinitions {
   /** Ends a binding that expands exponentially. */
@@ -215,21 +215,27 @@ public final class SharedDefinitions {
     // Ties above a mixture of copies and stored results would differ from those of another job.
     if (!Collections.disjoint(keptDefinitions, copiedDefinitions)) {
       throw new WillowException(
-          ErrorCode.LIMIT_EXCEEDED, "The copies below ties exceed " + MAX_NODE_COUNT + " operators");
+          ErrorCode.LIMIT_EXCEEDED,
+          "The copies below ties exceed " + MAX_NODE_COUNT + " operators");
     }
   }
 
   /** Adds to {@code keptDefinitions} those below ties that are too large to be copied. */
   private void copyInputsOfTies(
-      Relation relation, boolean isBelowTies, Set<String> visitedNames, Set<Object> keptDefinitions) {
+      Relation relation,
+      boolean isBelowTies,
+      Set<String> visitedNames,
+      Set<Object> keptDefinitions) {
     if (relation instanceof Relation.Scan scan
         && entriesByName.get(scan.name()) instanceof Entry entry) {
       if (isBelowTies && !entry.isExponential && copiedDefinitions.add(entry.definition)) {
         isOutdated = true;
-        copyInputsOfTies(entry.result.relation(), /* isBelowTies= */ true, visitedNames, keptDefinitions);
+        copyInputsOfTies(
+            entry.result.relation(), /* isBelowTies= */ true, visitedNames, keptDefinitions);
       } else if ((isMultiJob || !entry.isExponential) && visitedNames.add(scan.name())) {
         // Only other jobs need to agree on the ties inside an exponential definition.
-        copyInputsOfTies(entry.result.relation(), /* isBelowTies= */ false, visitedNames, keptDefinitions);
+        copyInputsOfTies(
+            entry.result.relation(), /* isBelowTies= */ false, visitedNames, keptDefinitions);
       }
     }
     boolean breaksTies =
@@ -261,7 +267,9 @@ public final class SharedDefinitions {
     relation.inputs().forEach(input -> addCopyableInputs(input, definitions));
   }
 
-  /** Returns the size of {@code relation} with copies instead of the stored results that allow it. */
+  /**
+   * Returns the size of {@code relation} with copies instead of the stored results that allow it.
+   */
   private long countCopiedNodes(Relation relation) {
     if (findCopyableEntry(relation) instanceof Entry entry) {
       if (!(copiedNodeCounts.get(entry.result.name()) instanceof Long count)) {

@@ -39,7 +39,11 @@ public final class UnusedOrders {
       return relation;
     }
     Set<ColumnReference> read = relation.findInputColumns(required);
-    boolean removesInputSorts = removesSorts || isSort || (relation instanceof Relation.Join join && !RowOrders.isLateralProjection(join.right()));
+    boolean removesInputSorts =
+        removesSorts
+            || isSort
+            || (relation instanceof Relation.Join join
+                && !RowOrders.isLateralProjection(join.right()));
     return relation.mapInputs(input -> removeOrders(input, read, removesInputSorts));
   }
 }

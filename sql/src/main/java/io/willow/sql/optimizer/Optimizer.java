@@ -4,7 +4,6 @@ import static io.willow.sql.logical.Expressions.readsOnly;
 import static io.willow.sql.logical.Expressions.splitConjuncts;
 import static io.willow.sql.logical.Expressions.substitute;
 
-import io.willow.sql.logical.SharedDefinitions;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.expression.Expression;
@@ -20,6 +19,7 @@ import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Preaggregate;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.RowOrders;
+import io.willow.sql.logical.SharedDefinitions;
 import io.willow.sql.logical.SortKey;
 import java.util.List;
 import java.util.Map;

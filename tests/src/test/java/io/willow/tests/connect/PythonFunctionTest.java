@@ -1,14 +1,14 @@
 package io.willow.tests.connect;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs on the smallest worker that holds a process with pandas, in a zone with daylight time. */
 class PythonFunctionTest {

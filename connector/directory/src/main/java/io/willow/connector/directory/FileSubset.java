@@ -1,7 +1,6 @@
 package io.willow.connector.directory;
 
 import io.willow.columnar.Hashing;
-import java.util.regex.Pattern;
 import io.willow.connector.directory.DirectoryWalker.Node;
 import io.willow.filesystem.FileEntry;
 import java.nio.ByteBuffer;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -66,12 +66,15 @@ record FileSubset(@Nullable Set<String> hashes) {
   }
 
   private static long sumHashes(List<FileEntry> files) {
-    return files.stream().mapToLong(file -> Hashing.hashLong(ForeignLogs.hashName(file.location()))).sum();
+    return files.stream()
+        .mapToLong(file -> Hashing.hashLong(ForeignLogs.hashName(file.location())))
+        .sum();
   }
 
   /**
    * Returns the entries of {@link #encodeEntries}. If {@code current} lacks one of them, the path
-   * has been overwritten, and the result is {@link #ALL}. So it is if the files up to a summary's time are others than it stands for.
+   * has been overwritten, and the result is {@link #ALL}. So it is if the files up to a summary's
+   * time are others than it stands for.
    */
   static FileSubset decodeEntries(String text, TableDirectory current) {
     String[] parts = text.split(Pattern.quote(SUMMARY_SEPARATOR), -1);

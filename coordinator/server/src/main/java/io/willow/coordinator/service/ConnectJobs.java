@@ -1,9 +1,5 @@
 package io.willow.coordinator.service;
 
-import io.willow.coordinator.state.JobOutcome;
-import io.willow.coordinator.state.Job;
-import io.willow.coordinator.state.Run;
-import io.willow.sql.script.BranchMarkers;
 import io.willow.api.ApiException;
 import io.willow.api.QueryRequest;
 import io.willow.columnar.Schema;
@@ -18,7 +14,10 @@ import io.willow.coordinator.state.ClientSessions;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Identity;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.coordinator.submission.QuerySubmitter;
@@ -27,6 +26,7 @@ import io.willow.spi.TableSpec;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.ParsedStatement;
+import io.willow.sql.script.BranchMarkers;
 import io.willow.sql.script.CacheScope;
 import io.willow.sql.statement.SqlPlanner;
 import java.time.Duration;

@@ -25,18 +25,27 @@ public final class DictionaryRegistry implements AutoCloseable {
 
   private static final int MAX_PAGES = 256;
 
+  /** A table takes 33 KB of heap, so a small worker keeps only one for each of its pages. */
+  private static final int MAX_RECENT_TABLES = 32;
+
   private final Reservation reservation;
+  private final RecentSymbolTables recentTables;
   private final ArrayDeque<Page> freePages = new ArrayDeque<>();
   private final Map<StageKey, StageDictionary> dictionaries = new HashMap<>();
 
   public DictionaryRegistry(MemoryManager memory) {
     long pageCount =
         Math.min(memory.getStatistics().grants().poolBytes() / POOL_BYTES_PER_PAGE, MAX_PAGES);
+    recentTables = new RecentSymbolTables((int) Math.min(pageCount, MAX_RECENT_TABLES));
     reservation =
         memory.newReservation("shuffle dictionaries", pageCount * StageDictionary.PAGE_BYTES);
     while (freePages.size() < pageCount) {
       freePages.add(reservation.allocate(StageDictionary.PAGE_BYTES));
     }
+  }
+
+  RecentSymbolTables getRecentTables() {
+    return recentTables;
   }
 
   public synchronized StageDictionary retainOrCreate(StageKey key) {

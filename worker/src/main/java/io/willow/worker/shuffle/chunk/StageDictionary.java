@@ -71,7 +71,7 @@ public final class StageDictionary {
   private volatile int fetchCount;
   private volatile @Nullable Page page;
   private volatile int usedBytes = ALIGNMENT;
-  private final StageSymbolTables symbolTables = new StageSymbolTables(this);
+  private final StageSymbolTables symbolTables;
 
   /** Whether no further string will be added, so that a miss needs no lock either. */
   private volatile boolean isFull;
@@ -87,6 +87,7 @@ public final class StageDictionary {
   StageDictionary(DictionaryRegistry registry, StageKey key) {
     this.registry = registry;
     this.key = key;
+    this.symbolTables = new StageSymbolTables(this, registry.getRecentTables());
   }
 
   StageKey getKey() {

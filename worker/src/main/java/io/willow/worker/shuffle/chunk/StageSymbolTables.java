@@ -29,12 +29,14 @@ public final class StageSymbolTables {
   public record Entry(SymbolTable table, int code, double maxRatio) {}
 
   private final StageDictionary dictionary;
+  private final RecentSymbolTables recentTables;
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Integer, Entry> latestByColumn = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> failureCounts = new HashMap<>();
   private int buildCount;
 
-  StageSymbolTables(StageDictionary dictionary) {
+  StageSymbolTables(StageDictionary dictionary, RecentSymbolTables recentTables) {
+    this.recentTables = recentTables;
     this.dictionary = dictionary;
   }
 
@@ -64,7 +66,7 @@ public final class StageSymbolTables {
       return null;
     }
     buildCount++;
-    SymbolTable table = sample.buildTable(scratch);
+    SymbolTable table = recentTables.findOrBuildTable(sample, scratch);
     double ratio = sample.measureRatio(table, scratch);
     if (ratio > MAX_USEFUL_RATIO) {
       failureCounts.merge(column, 1, Integer::sum);

@@ -44,29 +44,33 @@ public final class SymbolTableBuilder {
     return sampleCount == MAX_SAMPLE_COUNT || sampleBytes >= MAX_SAMPLE_BYTES / 2;
   }
 
+  double getMeanLength() {
+    return (double) sampleBytes / Math.max(1, sampleCount);
+  }
+
   /** Random identifiers, such as hexadecimal ones, gain nothing from symbols above two bytes. */
   SymbolTable buildTable(Scratch scratch) {
     long mark = scratch.mark();
     long buffer = scratch.allocate(2 * MAX_STRING_BYTES);
-    SymbolTable pairTable = runGenerations(1, /* dropsUnusedSymbols= */ false, buffer);
-    SymbolTable table = runGenerations(GENERATION_COUNT, /* dropsUnusedSymbols= */ true, buffer);
+    SymbolTable pairTable =
+        runGeneration(new SymbolTable(List.of()), /* concatenates= */ true, buffer);
+    SymbolTable table = pairTable;
+    for (int generation = 2; generation <= GENERATION_COUNT; generation++) {
+      table = runGeneration(table, /* concatenates= */ generation < GENERATION_COUNT, buffer);
+    }
     scratch.release(mark);
     return measureRatio(pairTable, scratch) <= MAX_PAIR_TABLE_LOSS * measureRatio(table, scratch)
         ? pairTable
         : table;
   }
 
-  private SymbolTable runGenerations(int generationCount, boolean dropsUnusedSymbols, long buffer) {
-    SymbolTable table = new SymbolTable(List.of());
-    for (int generation = 1; generation <= generationCount; generation++) {
+  private SymbolTable runGeneration(SymbolTable table, boolean concatenates, long buffer) {
       Map<Symbol, Integer> counts = new HashMap<>();
-      boolean concatenates = generation < generationCount || !dropsUnusedSymbols;
       for (int index = 0; index < sampleCount; index++) {
         table.encode(addresses[index], lengths[index], buffer);
         countSymbols(table, buffer, addresses[index], lengths[index], concatenates, counts);
       }
-      table =
-          new SymbolTable(
+return new SymbolTable(
               counts.entrySet().stream()
                   .filter(
                       entry ->
@@ -76,8 +80,6 @@ public final class SymbolTableBuilder {
                           entry -> -computeGain(entry.getKey(), entry.getValue())))
                   .map(Map.Entry::getKey)
                   .toList());
-    }
-    return table;
   }
 
   private static int computeGain(Symbol symbol, int count) {

@@ -5,7 +5,10 @@ import io.willow.memory.NativeMemory;
 /** Unpacks little-endian bit-packed integers. Reads up to 16 bytes past the packed values. */
 final class BitUnpacker {
   /** Two values of up to this width fit in one 64-bit load at any bit offset. */
-  private static final int MAX_PAIR_WIDTH = 28;
+  static final int MAX_PAIR_WIDTH = 28;
+
+  /** The number of bits that {@link #loadBits} returns at any bit offset. */
+  static final int MAX_LOAD_WIDTH = 57;
 
   private BitUnpacker() {}
 

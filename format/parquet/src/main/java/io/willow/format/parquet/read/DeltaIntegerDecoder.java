@@ -1,5 +1,6 @@
 package io.willow.format.parquet.read;
 
+import io.willow.memory.Loops;
 import io.willow.format.MalformedDataException;
 import io.willow.format.buffer.ByteWindow;
 import io.willow.memory.NativeMemory;
@@ -76,7 +77,14 @@ final class DeltaIntegerDecoder implements ValueDecoder {
         startMiniblock();
       }
       int stepCount = Math.min(count - done, miniblockSize - packedIndex);
-      accumulateDeltas(stepCount, target + (long) done * valueBytes);
+      long next = target + (long) done * valueBytes;
+      if (packedWidth <= BitUnpacker.MAX_PAIR_WIDTH && stepCount > 1) {
+        stepCount &= -2;
+        accumulatePairs(stepCount, next);
+      } else {
+        accumulateDeltas(stepCount, next);
+      }
+      packedIndex += stepCount;
       done += stepCount;
     }
   }
@@ -104,11 +112,36 @@ final class DeltaIntegerDecoder implements ValueDecoder {
     long value = previousValue;
     long base = minDelta;
     long stride = valueBytes;
-    for (int index = 0; index < count; index++, bit += width) {
-      value += base + (BitUnpacker.loadWord(source, bit) & mask);
-      NativeMemory.putLong(target + index * stride, value);
+    for (long end = target + count * stride; Loops.continuesShortLoop(target, end); bit += width) {
+      long bits =
+          width <= BitUnpacker.MAX_LOAD_WIDTH
+              ? BitUnpacker.loadBits(source, bit)
+              : BitUnpacker.loadWord(source, bit);
+      value += base + (bits & mask);
+      NativeMemory.putLong(target, value);
+      target += stride;
     }
     previousValue = value;
-    packedIndex += count;
+  }
+
+  /** Like {@link #accumulateDeltas}, with one load for two deltas. {@code count} is even. */
+  private void accumulatePairs(int count, long target) {
+    int width = packedWidth;
+    long mask = (1L << width) - 1;
+    long source = packedAddress;
+    long bit = (long) packedIndex * width;
+    long value = previousValue;
+    long base = minDelta;
+    long stride = valueBytes;
+    for (long end = target + count * stride; Loops.continuesShortLoop(target, end); ) {
+      long pair = BitUnpacker.loadBits(source, bit);
+      value += base + (pair & mask);
+      NativeMemory.putLong(target, value);
+      value += base + ((pair >>> width) & mask);
+      NativeMemory.putLong(target + stride, value);
+      target += 2 * stride;
+      bit += 2L * width;
+    }
+    previousValue = value;
   }
 }

@@ -13,6 +13,9 @@ public record ClusterCapacity(int workerCount, int coreCount, long poolBytes) {
   /** Jobs do not all have runnable tasks at once, so each plans for a multiple of its share. */
   private static final int OVERSUBSCRIPTION = 4;
 
+  /** The sum of many jobs' task counts varies less. */
+  private static final int SATURATED_OVERSUBSCRIPTION = 2;
+
   /**
    * Returns the capacity for which one of {@code runningJobCount} jobs sizes its stages. On a busy
    * cluster that gives fewer, larger tasks, and a shuffle's transfers grow with their square.
@@ -35,6 +38,19 @@ public record ClusterCapacity(int workerCount, int coreCount, long poolBytes) {
     return getJobShare(
         runningJobCount,
         workerCount >= MANY_WORKERS ? MIN_JOB_CORES_ON_MANY_WORKERS : MIN_JOB_CORES);
+  }
+
+  /**
+   * Returns whether {@code runningJobCount} jobs keep many workers busy with under four tasks each.
+   * More tasks would only add fetches, partial aggregates and files.
+   */
+  public boolean isSaturatedBy(int runningJobCount) {
+    return workerCount >= MANY_WORKERS && SATURATED_OVERSUBSCRIPTION * runningJobCount > coreCount;
+  }
+
+  /** Replaces {@link #getTaskShare} while {@link #isSaturatedBy} holds. */
+  public ClusterCapacity getSaturatedShare(int runningJobCount) {
+    return getCoreShare(Math.max(1, coreCount * SATURATED_OVERSUBSCRIPTION / runningJobCount));
   }
 
   /** Returns about {@code fraction} of this capacity, and at least one core. */

@@ -18,6 +18,17 @@ class StageSizingTest {
   }
 
   @Test
+  void smallStageHasOneTaskOnlyWhileJobsSaturateManyWorkers() {
+    ClusterCapacity cluster = new ClusterCapacity(25, 100, 200L << 30);
+    long[] splitBytes = LongStream.generate(() -> 8 << 20).limit(12).toArray();
+
+    assertThat(cluster.isSaturatedBy(128)).isTrue();
+    assertThat(new StageSizing(cluster.getSaturatedShare(128)).groupSplits(splitBytes)).hasSize(1);
+    assertThat(cluster.isSaturatedBy(50)).isFalse();
+    assertThat(new ClusterCapacity(1, 32, 64L << 30).isSaturatedBy(128)).isFalse();
+  }
+
+  @Test
   void givesEachCoreOneScanTask() {
     assertThat(sizing.groupSplits(LongStream.generate(() -> 4 << 20).limit(64).toArray()))
         .hasSize(16)

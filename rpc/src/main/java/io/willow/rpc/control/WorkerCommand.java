@@ -30,8 +30,8 @@ public sealed interface WorkerCommand {
    * @param mayBePushed whether blocks must be readable without the dictionary of their worker
    * @param isOutputLarge whether the output would crowd the pools unless it is compressed
    * @param driverState opaque to the worker, which returns it to a driver that adopts the job
-   * @param readerHostCount about how many hosts will read the output; 0 until feature level 9 is
-   *     active
+   * @param readerHostCount about how many hosts will read the output: 1 if only the writer's is
+   *     expected to, and 0 until feature level 9 is active
    */
   record DefineStage(
       long jobId,

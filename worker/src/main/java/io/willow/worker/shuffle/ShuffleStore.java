@@ -198,7 +198,7 @@ public final class ShuffleStore implements AutoCloseable {
   public boolean shouldCompress(StageKey stage) {
     long retainedBytes =
         memory.getPageStatistics().unpinnedBytes() + memory.getSpillStatistics().usedBytes();
-    return spansHosts
+    return (spansHosts && readerHostCounts.getOrDefault(stage, 0) != 1)
         || largeStages.contains(stage)
         || (retainedBytes > poolBytes / 5 * 2 && !memory.hasFastDisks());
   }

@@ -45,6 +45,20 @@ class DictionaryTransferTest extends ShuffleTestBase {
     assertThat(countRows(readPartitions(0, PARTITION_COUNT))).isEqualTo(countRows(rows));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false", "2, true"})
+  void compressesOnlyOutputThatMayLeaveItsHost(int readerHostCount, boolean expectsCompression)
+      throws Exception {
+    startNodes(false);
+    ShuffleStore store = nodes.get(1).shuffle;
+    var _ =
+        store.defineStage(
+            new WorkerCommand.DefineStage(
+                1, 1, 0, new byte[0], PARTITION_COUNT, false, false, new byte[0], readerHostCount));
+
+    assertThat(store.shouldCompress(new StageKey(1, 0))).isEqualTo(expectsCompression);
+  }
+
   /**
    * A request for the dictionary would open a second connection, as the first has unread chunks.
    */

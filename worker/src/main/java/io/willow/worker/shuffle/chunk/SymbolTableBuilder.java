@@ -65,21 +65,19 @@ public final class SymbolTableBuilder {
   }
 
   private SymbolTable runGeneration(SymbolTable table, boolean concatenates, long buffer) {
-      Map<Symbol, Integer> counts = new HashMap<>();
-      for (int index = 0; index < sampleCount; index++) {
-        table.encode(addresses[index], lengths[index], buffer);
-        countSymbols(table, buffer, addresses[index], lengths[index], concatenates, counts);
-      }
-return new SymbolTable(
-              counts.entrySet().stream()
-                  .filter(
-                      entry ->
-                          entry.getValue() >= MIN_OCCURRENCE_COUNT || entry.getKey().length() == 1)
-                  .sorted(
-                      Comparator.comparingInt(
-                          entry -> -computeGain(entry.getKey(), entry.getValue())))
-                  .map(Map.Entry::getKey)
-                  .toList());
+    Map<Symbol, Integer> counts = new HashMap<>();
+    for (int index = 0; index < sampleCount; index++) {
+      table.encode(addresses[index], lengths[index], buffer);
+      countSymbols(table, buffer, addresses[index], lengths[index], concatenates, counts);
+    }
+    return new SymbolTable(
+        counts.entrySet().stream()
+            .filter(
+                entry -> entry.getValue() >= MIN_OCCURRENCE_COUNT || entry.getKey().length() == 1)
+            .sorted(
+                Comparator.comparingInt(entry -> -computeGain(entry.getKey(), entry.getValue())))
+            .map(Map.Entry::getKey)
+            .toList());
   }
 
   private static int computeGain(Symbol symbol, int count) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.driver.preparation.PreparationAttempts;
 import io.willow.coordinator.driver.preparation.PreparedJob;
+import io.willow.coordinator.driver.preparation.PreparedStage;
 import io.willow.coordinator.driver.stage.PendingTasks;
 import io.willow.coordinator.driver.stage.SharedStages;
 import io.willow.coordinator.driver.stage.StageExecution;
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
 /** Decides which stages of one job can run, fixes their layouts, and switches to fallback plans. */
 public final class StageSequencer {
   private static final Logger LOG = LoggerFactory.getLogger(StageSequencer.class);
+  private static final int MAX_LOCAL_TASK_COUNT = 4;
 
   private record ComputedLayout(
       StageLayout layout, PendingTasks tasks, Proposer.SizedCommand command) {}
@@ -91,7 +93,10 @@ public final class StageSequencer {
 
   /** Returns the stages that have a task to start now. */
   public List<StageExecution> advanceStages() {
-    ClusterCapacity capacity = workers.getCapacity().getTaskShare(countCompetingJobs());
+    ClusterCapacity capacity =
+        sharesSaturatedCluster()
+            ? workers.getCapacity().getSaturatedShare(countCompetingJobs())
+            : workers.getCapacity().getTaskShare(countCompetingJobs());
     for (StageExecution stage : graph.findStagesWithNewHotKey()) {
       if (capacity.workerCount() > 0 && trySwitchPlan(stage)) {
         break;
@@ -135,6 +140,12 @@ public final class StageSequencer {
                     || (execution.getMerges().prepareInputs(stage)
                         && !execution.shouldHoldBack(stage)))
         .toList();
+  }
+
+  /** Returns whether the job's CPU time matters more than its duration. */
+  private boolean sharesSaturatedCluster() {
+    return state.getJobs().getRun(job).spec().priority() <= 0
+        && workers.getCapacity().isSaturatedBy(countCompetingJobs());
   }
 
   /** Returns the number of equal parts of the cluster of which this job gets one. */
@@ -217,13 +228,26 @@ public final class StageSequencer {
         changeListener);
   }
 
+  /** Returns 1 only if the output should stay on its host, whose writers then do not compress. */
+  private int estimateReaderHostCount(StageExecution stage, int workerCount) {
+    // One worker reserves so few tasks, and their readers follow. A single partition may be
+    // broadcast.
+    boolean staysLocal =
+        sharesSaturatedCluster()
+            && stage.getSliceCount() <= MAX_LOCAL_TASK_COUNT
+            && stage.plan.output() == PreparedStage.Output.PARTITIONED;
+    return staysLocal
+        ? 1
+        : Math.min(Math.max(2, workerCount), workers.getTopology().getHostCount());
+  }
+
   private void fixLayout(StageExecution stage, ComputedLayout computed, ClusterCapacity capacity) {
     stage.setLayout(computed.layout(), computed.tasks());
     stage.isOutputLarge =
         workers.getShuffleBudget().getShare(capacity).shouldCompress(stage.predictOutputBytes());
     int workerCount = execution.getAffinity().getWorkerCount();
     if (workers.getFeatureLevel() >= 9) {
-      stage.readerHostCount = Math.min(workerCount, workers.getTopology().getHostCount());
+      stage.readerHostCount = estimateReaderHostCount(stage, workerCount);
     }
     // A merge could outlive the evaluation that it was made of.
     stage.mayBePushed =

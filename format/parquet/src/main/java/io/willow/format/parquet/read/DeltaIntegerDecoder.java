@@ -1,8 +1,8 @@
 package io.willow.format.parquet.read;
 
-import io.willow.memory.Loops;
 import io.willow.format.MalformedDataException;
 import io.willow.format.buffer.ByteWindow;
+import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 

@@ -23,5 +23,6 @@ Found by a model that did not write the code.
   the failed object was never loaded. Orphan removal spares all subdirectories but `data` and `metadata`, and refuses if a metastore was never loaded, since nothing marks a directory table's files. A refused list of namespaces is a refusal of the catalog.
 - **Rejected:** Ignoring failures for default locations gives a user another team's files after a restart during an outage.
 - **Tests:** `CatalogPrivilegeTest.catalogFailureStopsNeitherCreationNorOrphanRemoval` and `defaultLocationWithFilesWaitsForATableThatFailsToLoad`.
-- **What remains:** During a failure, an empty default location may lie inside a table that was never loaded. A catalog that hangs delays creations by its timeouts, because all catalogs share one refresh
-  (`hangingListingDoesNotDelayCreation`). Bounding the wait would also skip the check when a healthy catalog is merely large.
+- **A catalog that hangs:** All catalogs shared one index and its lock, so each creation waited for the timeouts of any of them. Each now has its own. A default location waits for its own catalog, and takes another for failed once none of its requests
+  has ended for 10 s. A limit on the whole wait would also skip the check when a healthy catalog is merely large (`MetastorePrivilegeTest.creationDoesNotWaitForAnotherCatalog`).
+- **What remains:** During a failure, an empty default location may lie inside a table that was never loaded. A creation waits for a listing of its own catalog (`hangingListingDoesNotDelayCreation`), and orphan removal, which deletes files, for every catalog.

@@ -8,8 +8,10 @@ import io.willow.tests.access.TestUser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +48,28 @@ class MetastorePrivilegeTest extends MetastoreFixture {
     assertThat(guest.queryColumn("SHOW TABLES IN sales", 1)).containsExactly("c", "d");
     owner.queryRows("DROP TABLE sales.c; CREATE TABLE sales.c USING parquet AS SELECT 1 AS n");
     guest.assertDenied("TABLE sales.c", "SELECT");
+  }
+
+  @Test
+  void creationDoesNotWaitForAnotherCatalog() {
+    TestUser user = TestUser.create(cluster, "user");
+    execute("CREATE DATABASE hms.direct", "GRANT CREATE ON DATABASE hms.direct TO " + user.name());
+    // The next lookup must load this table from the default catalog.
+    execute("CREATE TABLE changed (n INT) USING parquet");
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    proxy.setInterceptor(
+        request -> {
+          released.join();
+          return proxy.forwardRequest(request);
+        });
+    try {
+      String sql = "CREATE TABLE hms.direct.t USING parquet AS SELECT 1 AS n";
+      assertThat(CompletableFuture.runAsync(() -> user.queryRows(sql)))
+          .succeedsWithin(Duration.ofMinutes(1));
+    } finally {
+      released.complete(null);
+    }
+    execute("DROP TABLE hms.direct.t", "DROP DATABASE hms.direct", "DROP TABLE changed");
   }
 
   @Test

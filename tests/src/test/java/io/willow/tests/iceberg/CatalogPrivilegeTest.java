@@ -352,7 +352,7 @@ class CatalogPrivilegeTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail("All lookups wait for one refresh of the index")
+  @ExpectedToFail("A creation waits for the listing of its own catalog")
   void hangingListingDoesNotDelayCreation() throws Exception {
     TestUser user = createUser("CREATE ON DATABASE lake.db");
     execute("CREATE DATABASE lake.hanging", "CREATE TABLE lake.db.listing (n INT)");

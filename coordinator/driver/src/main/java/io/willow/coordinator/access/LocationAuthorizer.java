@@ -101,7 +101,7 @@ public final class LocationAuthorizer {
    */
   void checkAssignment(String resolved, String table, boolean exists) {
     if (!exists
-        || owners.findOverlaps(resolved).owners().stream()
+        || owners.findOverlapsFor(table, resolved).owners().stream()
             .noneMatch(owner -> isOwner(table, owner) && owner.location().equals(resolved))) {
       checkBackups(resolved, resolved, Privilege.MODIFY);
       checkUse(new Use(UseKind.ASSIGNED, resolved, resolved, Privilege.OWNERSHIP, table));
@@ -272,7 +272,10 @@ public final class LocationAuthorizer {
   }
 
   private void checkOwners(Use use) {
-    Overlaps overlaps = owners.findOverlaps(use.resolved);
+    Overlaps overlaps =
+        use.kind == UseKind.ASSIGNED
+            ? owners.findOverlapsFor(use.exemptTable, use.resolved)
+            : owners.findOverlaps(use.resolved);
     if (findBlockingFailure(use, overlaps).isPresent()) {
       privileges.catalogs().getExternalLocations().expireListing();
       overlaps = owners.findOverlaps(use.resolved);

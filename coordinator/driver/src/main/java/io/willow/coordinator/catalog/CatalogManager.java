@@ -1,5 +1,6 @@
 package io.willow.coordinator.catalog;
 
+import java.time.Duration;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.dependency.LocationLock;
@@ -57,7 +58,7 @@ public final class CatalogManager {
   private final LongPredicate isRestoredJob;
   private final ClassInspector classInspector;
   private final ExternalTableLocations externalLocations = new ExternalTableLocations(this);
-  private final DefaultCatalogProbe defaultCatalogProbe = new DefaultCatalogProbe();
+  private final LookupTimeout defaultCatalogTimeout = new LookupTimeout(Duration.ofSeconds(3));
 
   /** {@code loggedCatalogNames} returns the catalogs that any coordinator has had. */
   public CatalogManager(
@@ -177,11 +178,20 @@ public final class CatalogManager {
         .filter(_ -> DEFAULT_CATALOG_NAME.matcher(name).matches());
   }
 
-  /** See {@link DefaultCatalogProbe}. */
+  /**
+   * Returns false if that catalog fails or is slow, which must not stop jobs on Willow's own
+   * tables.
+   */
   public boolean isInDefaultCatalog(String name) {
-    return findCatalog(name) instanceof ExternalCatalog catalog
-        && catalog.getName().equals(ExternalCatalog.DEFAULT_NAME)
-        && defaultCatalogProbe.hasEntry(catalog, name);
+    try {
+      return findCatalog(name) instanceof ExternalCatalog catalog
+          && catalog.getName().equals(ExternalCatalog.DEFAULT_NAME)
+          && defaultCatalogTimeout.tryLookup(() -> catalog.hasUnloadedEntry(name))
+              instanceof Boolean exists
+          && exists;
+    } catch (UncheckedIOException _) {
+      return false;
+    }
   }
 
   public boolean hasExternalDatabase(String name) {

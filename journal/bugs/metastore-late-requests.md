@@ -33,10 +33,10 @@ Found by a model that did not write the code (metastore-2, 4, 5, 6, 19, 22; N2, 
 
 ## Open
 
-- A delayed request to add a partition, table or database after a later drop. The drop restores the state in which the metastore accepted it, as [in a REST catalog](late-create-recreates-table.md). Blocking the drop would fail each static overwrite after any lost request, although no row is lost. `Metastore2Test.delayedAdditionRestoresNoDroppedPartition` shows it.
+- A delayed request to add a partition, table or database after a later drop. The drop restores the state in which the metastore accepted it, as [in a REST catalog](late-create-recreates-table.md). Blocking the drop would fail each static overwrite after any lost request, although no row is lost. `Metastore2Test.delayedAdditionRestoresNoDroppedPartition` shows it. Two more designs were rejected on paper. A mark on the partition that refuses its drop would fail a retention job months after one failover. No request of the metastore lets a later one invalidate an addition, except an object that stays and that other engines would see.
 - A delayed removal of statistics after another engine has moved the partition, after another table has taken the name, or beyond the 4,000 characters of the record. `alter_partitions` has no condition.
-- A copy of a request that was already answered. TCP makes none, but a proxy that repeats requests would.
-- Metastore 3 also reverts another engine's change between Willow's lookup and its request.
+- A copy of a request that was already answered. TCP makes none, but a proxy that repeats requests would. `drop_partitions_req` selects only by values, which a later partition shares, so no copy can be told from the original (`Metastore2Test.repeatedDropOfAPartitionHidesNoLaterCommit`).
+- Metastore 3 also reverts another engine's change between Willow's lookup and its request. Its `alter_table` replaces the whole entry without a condition, its reply lacks the replaced one, and Spark takes no lock for such a change (`Metastore3Test.insertKeepsAConcurrentChange`).
 
 The manual said that an unanswered `DROP PARTITION` deletes no file. In a managed table the files are deleted first, as the statement asks; the other order would let the dropped rows return after a failure. The manual now says so.
 

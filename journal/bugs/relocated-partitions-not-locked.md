@@ -12,4 +12,4 @@ Found by a model that did not write the code (metastore-9, metastore-15).
 
 - **Rejected:** Changing `LocationIndex.findAliases`, on which the replay of existing logs depends. A second name for every relocated partition would serialize all jobs of a table whose partitions are in plain subdirectories.
 - **Cost:** The drop of a managed table lists its partitions at submission and when it is planned. A table with such a partition outside the allowed paths must be dropped in another engine, or lose that partition first.
-- **What remains:** Two partitions that share a plain subdirectory of their table's own directory are not ordered.
+- **Plain subdirectories:** There, only a writer gets the second name, and only if another partition has files in its directory (`ordersJobsOfPartitionsThatShareAPlainSubdirectory`). It then conflicts with every job of the table. Finding that out lists the table's partitions once for each submission that writes a partition in such a directory.

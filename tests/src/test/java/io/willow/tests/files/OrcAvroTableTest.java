@@ -224,8 +224,12 @@ class OrcAvroTableTest {
 
     assertThat(cluster.queryRows("SELECT * FROM orc.`%s` ORDER BY p".formatted(getPath("unnamed"))))
         .containsExactly(List.of("1", "100", "1"), List.of("2", "20", "2"));
-    assertThatThrownBy(() -> cluster.queryRows("SELECT id FROM formats_unnamed"))
-        .hasMessageContaining("Define the table again");
+    for (String filter : List.of("", " WHERE p = 1")) {
+      assertThatThrownBy(() -> cluster.queryRows("SELECT id FROM formats_unnamed" + filter))
+          .hasMessageContaining("Define the table again");
+    }
+    assertThat(cluster.queryRows("SELECT _col1 FROM formats_unnamed WHERE p = 1"))
+        .containsExactly(List.of("100"));
   }
 
   @Test

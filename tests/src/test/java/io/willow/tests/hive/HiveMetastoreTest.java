@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each engine reads what the other has defined and written. */
 @EnabledIfSystemProperty(named = "willow.spark.python", matches = ".+")
@@ -342,7 +341,6 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
   }
 
   @Test
-  @ExpectedToFail("A second lock there would conflict with every job of the table")
   void ordersJobsOfPartitionsThatShareAPlainSubdirectory() {
     ordersJobsOfPartitionsThatShareADirectory("plain_alias", "warehouse/plain_alias/shared");
   }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -166,6 +167,41 @@ class Metastore2Test extends MetastoreReleaseFixture {
     execute("INSERT INTO restored VALUES (1, 1)", "ALTER TABLE restored DROP PARTITION (p=1)");
     proxy.forwardRequest(delayed.join());
     assertThat(queryRows("SHOW PARTITIONS restored")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A request to drop a partition has no condition")
+  void repeatedDropOfAPartitionHidesNoLaterCommit() {
+    execute("CREATE TABLE replayed" + PARTITIONED, "INSERT INTO replayed VALUES (1, 1)");
+    CompletableFuture<Message> answered = new CompletableFuture<>();
+    interceptNext(
+        "drop_partitions",
+        request -> {
+          answered.complete(request);
+          return proxy.forwardRequest(request);
+        });
+    execute("ALTER TABLE replayed DROP PARTITION (p=1)", "INSERT INTO replayed VALUES (2, 1)");
+    proxy.forwardRequest(answered.join());
+    assertThat(queryRows("TABLE replayed")).containsExactly("2|1");
+  }
+
+  @Test
+  @ExpectedToFail("A query waits for a commit for at most 30 s")
+  void querySeesNoPartOfACommitThatTheMetastoreDelays() {
+    execute("CREATE TABLE stalled" + PARTITIONED, "INSERT INTO stalled VALUES (1, 1)");
+    CompletableFuture<List<String>> rows = new CompletableFuture<>();
+    interceptNext(
+        "add_partitions",
+        request -> {
+          var _ =
+              rows.completeAsync(() -> queryRows("SELECT a FROM stalled"))
+                  .copy()
+                  .completeOnTimeout(null, 1, TimeUnit.MINUTES)
+                  .join();
+          return proxy.forwardRequest(request);
+        });
+    execute("INSERT INTO stalled VALUES (2, 1), (3, 2)");
+    assertThat(rows.join()).isIn(List.of("1"), List.of("1", "2", "3"));
   }
 
   @Test

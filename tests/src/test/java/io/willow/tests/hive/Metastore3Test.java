@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Metastore 3.1 ignores the condition of a request. */
 @EnabledIfSystemProperty(named = "willow.metastores", matches = ".+")
@@ -21,6 +22,12 @@ class Metastore3Test extends MetastoreReleaseFixture {
     assertFails("INSERT INTO ice VALUES (3)", "unanswered request for table default.ice");
     execute("ALTER TABLE ice" + UNSET, "INSERT INTO ice VALUES (4)");
     assertThat(queryRows("SELECT * FROM ice")).containsExactly("1", "4");
+  }
+
+  @Test
+  @ExpectedToFail("A request replaces the whole entry, and has no condition")
+  void insertKeepsAConcurrentChange() {
+    assertInsertKeepsAConcurrentChange();
   }
 
   @Test

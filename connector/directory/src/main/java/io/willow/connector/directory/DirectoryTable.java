@@ -10,6 +10,7 @@ import io.willow.connector.directory.DirectoryWalker.Node;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
+import io.willow.format.Format;
 import io.willow.format.HivePartitions;
 import io.willow.format.InferredSchema;
 import io.willow.format.SampledFormat;
@@ -279,6 +280,7 @@ final class DirectoryTable implements TableSnapshot {
     if (optionsError != null) {
       throw optionsError;
     }
+    checkNamedColumns(request.columns());
     PartitionSelector selector = new PartitionSelector(definition, zone);
     DroppedPartitions dropped = new DroppedPartitions(definition);
     Predicate<List<PartitionNames.Segment>> mayMatch =
@@ -296,6 +298,37 @@ final class DirectoryTable implements TableSnapshot {
     return Stream.concat(
         planSplits(files, request),
         Stream.of(selector).mapMulti((finished, _) -> rejectSkippedSubdirectory(finished)));
+  }
+
+  /**
+   * A table that was inferred from files without column names gains the names of newer files as
+   * further columns. The older files have those values too, but under the placeholders.
+   */
+  private void checkNamedColumns(Schema scanned) {
+    Format format = readOptions.getFileFormat();
+    Schema placeholder =
+        new Schema(definition.getDataColumns().fields().stream().limit(1).toList());
+    if (definition.options().has(DirectoryDefinition.DECLARED_COLUMNS)
+        || placeholder.size() == 0
+        || !format.lacksNames(placeholder)) {
+      return;
+    }
+    inspectedFiles.forEach(
+        (file, inferred) -> {
+          Schema named = inferred.schema();
+          if (!format.lacksNames(named)
+              && named.indexOf(placeholder.field(0).name()) < 0
+              && scanned.names().stream()
+                  .anyMatch(
+                      path ->
+                          named.indexOf(path.split(FieldMapping.PATH_SEPARATOR, -1)[0]) >= 0
+                              && !definition.partitionColumns().contains(path))) {
+            throw new WillowException(
+                ErrorCode.SCHEMA_MISMATCH,
+                "The table has the columns %s and so on, but %s names them. Define the table again"
+                    .formatted(placeholder.field(0).name(), file.entry().location()));
+          }
+        });
   }
 
   private void rejectSkippedSubdirectory(PartitionSelector selector) {

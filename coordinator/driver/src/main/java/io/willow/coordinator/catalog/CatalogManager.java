@@ -1,6 +1,5 @@
 package io.willow.coordinator.catalog;
 
-import java.time.Duration;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.dependency.LocationLock;
@@ -24,6 +23,7 @@ import io.willow.sql.session.FunctionNames;
 import io.willow.sql.session.TableScope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -28,16 +28,21 @@ final class LookupTimeout {
     progressCount.incrementAndGet();
   }
 
-  /** Returns null after a timeout, and at once until there is progress. The lookup keeps running. */
+  /**
+   * Returns null after a timeout, and at once until there is progress. The lookup keeps running.
+   */
   <T> @Nullable T tryLookup(Supplier<T> lookup) {
     if (progressCount.get() == stalledCount) {
       return null;
     }
     CompletableFuture<T> running =
-        CompletableFuture.supplyAsync(lookup, Thread::startVirtualThread).whenComplete((_, _) -> recordProgress());
+        CompletableFuture.supplyAsync(lookup, Thread::startVirtualThread)
+            .whenComplete((_, _) -> recordProgress());
     while (true) {
       long count = progressCount.get();
-      T result = ThreadEventLoop.joinUnwrapped(running.copy().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
+      T result =
+          ThreadEventLoop.joinUnwrapped(
+              running.copy().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
       if (result != null) {
         return result;
       }

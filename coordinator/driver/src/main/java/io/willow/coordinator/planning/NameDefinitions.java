@@ -312,8 +312,9 @@ public final class NameDefinitions {
   }
 
   /**
-   * No default partition is in a plain subdirectory, where an alias would conflict with every job
-   * of the table. Outside the table's directory, an alias of the written partition suffices.
+   * No default partition is in a plain subdirectory, where an alias conflicts with every job of the
+   * table, so it is left to the writer of a directory that is really shared. Outside the table's
+   * directory, an alias of the written partition suffices.
    */
   private boolean needsAlias(LocationLock partition) {
     return locations.getOrDefault(partition.name(), List.of()).stream()
@@ -322,8 +323,14 @@ public final class NameDefinitions {
         .anyMatch(
             table ->
                 partition.findOverlap(table) instanceof LocationLock.Overlap overlap
-                    ? overlap.isInner() && overlap.isInPartition()
+                    ? (overlap.isInner() && overlap.isInPartition()) || isSharedWrite(partition)
                     : partition.isWrite());
+  }
+
+  private boolean isSharedWrite(LocationLock partition) {
+    return partition.isWrite()
+        && partitionFinders.get(partition.name()) instanceof PartitionFinder finder
+        && partitionLocks.isShared(finder, partition.location(), this::resolveLocation);
   }
 
   private List<String> listTargetLocations(JobSpec job, TargetFiles files) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -51,6 +52,8 @@ final class PartitionLocks {
   private final Map<PartitionFinder, LoadedTable> loadedTables = new HashMap<>();
   private final Map<Access, Selection> locksByAccess = new HashMap<>();
   private final LocationIndex<LocationLock> writeLocks = new LocationIndex<>();
+  private final Map<PartitionFinder, LocationIndex<RelocatedPartition>> partitionIndexes =
+      new HashMap<>();
   private boolean isLoaded;
 
   /** Returns {@code lock} under a name that no table or path has. */
@@ -96,6 +99,31 @@ final class PartitionLocks {
         LocationCover.createGlobs(omittedLocations).stream()
             .map(glob -> new LocationLock(access.name(), glob, /* isWrite= */ false))
             .toList());
+  }
+
+  /** Returns whether several partitions of a table have files at the resolved {@code location}. */
+  boolean isShared(
+      PartitionFinder finder, String location, UnaryOperator<String> locationResolver) {
+    return partitionIndexes
+            .computeIfAbsent(finder, _ -> indexPartitions(finder, locationResolver))
+            .findOverlapping(new LocationLock("", location, /* isWrite= */ false), _ -> true)
+            .size()
+        > 1;
+  }
+
+  private static LocationIndex<RelocatedPartition> indexPartitions(
+      PartitionFinder finder, UnaryOperator<String> locationResolver) {
+    LocationIndex<RelocatedPartition> index = new LocationIndex<>();
+    int count = 0;
+    for (RelocatedPartition partition : finder.listRelocatedPartitions(Set.of(RowScope.ALL))) {
+      index.computeIfAbsent(
+          new LocationLock(
+              Integer.toString(count++),
+              locationResolver.apply(partition.location()),
+              /* isWrite= */ false),
+          () -> partition);
+    }
+    return index;
   }
 
   private LoadedTable loadTable(PartitionFinder finder) {

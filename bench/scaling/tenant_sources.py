@@ -1,7 +1,7 @@
 """The source data sets of `tenant_night`: their generation, DuckDB's digests, and the jobs of their tenants.
 
-A source is the nightly workload at one scale and seed. Each tenant has its own copy of a source's tables and 60 jobs.
-Five more jobs span the cluster: they read the last day of all tenants.
+A source is the nightly workload at one scale and seed. Each tenant has its own copy of a source's tables, its 60 jobs,
+and a chain of 14 daily jobs. Five more jobs span the cluster: they read the last day of all tenants.
 """
 
 import json
@@ -39,6 +39,23 @@ class CheckedJob:
     digest: Digest
 
 
+def write_chain_jobs(jobs_directory: Path) -> None:
+    """Write one job for each day, which adds that day's events to the totals of the previous day's job."""
+    for day in range(1, nightly_tables.DAY_COUNT + 1):
+        rows = (
+            "SELECT page_id, 1 AS event_count, bytes_sent AS total_bytes FROM events"
+            f" WHERE event_date = {nightly_jobs.format_date_literal(day)}"
+        )
+        if day > 1:
+            rows += f" UNION ALL SELECT page_id, event_count, total_bytes FROM page_totals_d{day - 1:02d}"
+        name = f"page_totals_d{day:02d}"
+        (jobs_directory / f"{name}.sql").write_text(
+            f"CREATE TABLE {name} AS\n"
+            "SELECT page_id, SUM(event_count) AS event_count, SUM(total_bytes) AS total_bytes\n"
+            f"FROM ({rows}) AS combined\nGROUP BY page_id\n"
+        )
+
+
 def compute_expected_digests(workload: Path, memory_limit: str) -> dict[str, Digest]:
     with open_database(workload, workload / "spill", memory_limit, None) as connection:
         digests = {}
@@ -55,6 +72,7 @@ def prepare_source(description_path: Path, scale: float, seed: int, bucket_url: 
         workload = Path(directory)
         nightly_tables.write_tables(workload / "tables", scale, seed)
         nightly_jobs.write_jobs(workload / "jobs")
+        write_chain_jobs(workload / "jobs")
         paths = list(workload.glob("tables/*/*"))
         for path in paths:
             url = f"{bucket_url}/{description_path.stem}/{path.parent.name}/{path.name}"

@@ -1,0 +1,6 @@
+# A night of many small jobs on 25 hosts
+
+## Question for real hosts
+
+One machine shows the coordinators' limit, but not the cost of the network, nor whether the cores stay busy when transfers take time.
+Where does the time of 5,925 mostly small jobs go on 25 hosts of 4 cores, and what does each change gain there?

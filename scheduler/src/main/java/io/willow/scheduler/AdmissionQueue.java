@@ -4,23 +4,41 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Admits ready jobs in the order of a {@link JobQueue}, within each run's limit and the cluster's.
+ *
+ * <p>Small jobs are bound by the coordinators, and large ones by the cores. So a run that exceeds
+ * the cluster's limit alternates between its largest and its smallest jobs, such that the admitted
+ * ones have the mean size. Both resources then last equally long, and the run ends with jobs of
+ * medium size. See journal/many-small-jobs.md.
  */
 public final class AdmissionQueue {
   /**
    * A job that waits for no other job.
    *
+   * @param downstreamBytes the input on the longest chain of jobs that wait for this one
    * @param maxRunJobs the most jobs of its run that execute at once, or 0 for no limit
    */
   public record Candidate(
-      long jobId, JobRank rank, WorkEstimate work, int priority, String runId, int maxRunJobs) {}
+      long jobId,
+      JobRank rank,
+      WorkEstimate work,
+      long downstreamBytes,
+      int priority,
+      String runId,
+      int maxRunJobs) {
+    private double getChainNanos() {
+      return work.cpuNanos() + (double) downstreamBytes * StageProfile.DEFAULT_NANOS_PER_BYTE;
+    }
+  }
 
   /** An admitted job holds no worker resources until its tasks start, so the limit is generous. */
   private static final int MIN_JOB_LIMIT = 128;
@@ -28,30 +46,42 @@ public final class AdmissionQueue {
   /** Bounds the number of drivers, each of which observes every worker failure. */
   private static final int MAX_JOB_LIMIT = 4_096;
 
-  /** Below 1, so that jobs of nearly equal predictions keep their order. */
-  private static final double MIN_MEAN_WORK_FRACTION = 0.9;
+  /** A job of a few short tasks mostly waits for its plan, its messages and its commit. */
+  private static final int UNDERLOADED_LIMIT_FACTOR = 4;
 
   private static final Comparator<Candidate> ORDER =
       Comparator.<Candidate>comparingLong(candidate -> candidate.rank.millis())
           .thenComparingLong(Candidate::jobId);
 
+  private static final Comparator<Candidate> LARGEST_FIRST =
+      Comparator.comparingDouble(Candidate::getChainNanos)
+          .reversed()
+          .thenComparingLong(Candidate::jobId);
+
   private static final class RunQueue {
     final JobQueue<Candidate> candidates = new JobQueue<>();
+    final NavigableSet<Candidate> candidatesBySize = new TreeSet<>(LARGEST_FIRST);
     int runningCount;
-    long runningWorkNanos;
+
+    /** By how much the predicted work of the admitted jobs exceeds that of as many mean jobs. */
+    long surplusNanos;
+
     @Nullable Candidate head;
 
-    void addRunningJobs(int count, long workNanos) {
-      runningCount += count;
-      runningWorkNanos += workNanos;
+    void addCandidate(Candidate candidate) {
+      candidates.putJob(candidate.jobId, candidate, candidate.rank, candidate.work, true);
+      candidatesBySize.add(candidate);
+    }
+
+    void removeCandidate(Candidate candidate) {
+      candidates.removeJob(candidate.jobId);
+      candidatesBySize.remove(candidate);
     }
   }
 
   private final Map<String, RunQueue> runs = new HashMap<>();
   private final Map<Long, Candidate> queued = new HashMap<>();
-
-  /** The predicted CPU time of each running job, or 0 if another leader admitted it. */
-  private final Map<Long, Long> runningWorkNanos = new HashMap<>();
+  private final Set<Long> runningJobIds = new HashSet<>();
 
   /** The first candidate of each run that is below its limit. */
   private final NavigableSet<Candidate> heads = new TreeSet<>(ORDER);
@@ -61,76 +91,76 @@ public final class AdmissionQueue {
     return Math.clamp(capacity.coreCount(), MIN_JOB_LIMIT, MAX_JOB_LIMIT);
   }
 
+  /** As above, but higher if the workers have too few tasks to stay busy. */
+  public static int getJobLimit(ClusterCapacity capacity, boolean isUnderloaded) {
+    return Math.min(
+        MAX_JOB_LIMIT, getJobLimit(capacity) * (isUnderloaded ? UNDERLOADED_LIMIT_FACTOR : 1));
+  }
+
   public void addCandidate(Candidate candidate) {
-    if (!runningWorkNanos.containsKey(candidate.jobId())
+    if (!runningJobIds.contains(candidate.jobId())
         && queued.putIfAbsent(candidate.jobId(), candidate) == null) {
-      updateRun(
-          candidate.runId(),
-          run ->
-              run.candidates.putJob(
-                  candidate.jobId, candidate, candidate.rank, candidate.work, true));
+      updateRun(candidate.runId(), run -> run.addCandidate(candidate));
     }
   }
 
   /** Removes and returns the next job to admit, which counts as running from now on. */
-  public @Nullable Candidate admitNext(ClusterCapacity capacity) {
-    return admitNext(capacity, getJobLimit(capacity), /* isUnderloaded= */ false);
+  public @Nullable Candidate admitNext(ClusterCapacity capacity, boolean isUnderloaded) {
+    return admitNext(capacity, getJobLimit(capacity, isUnderloaded));
   }
 
-  /**
-   * As above, with {@code jobLimit} for the jobs of normal priority in this queue. {@code
-   * isUnderloaded} tells that the workers have too few tasks to stay busy.
-   */
-  @Nullable Candidate admitNext(ClusterCapacity capacity, int jobLimit, boolean isUnderloaded) {
+  /** As above, with {@code jobLimit} for the jobs of normal priority in this queue. */
+  @Nullable Candidate admitNext(ClusterCapacity capacity, int jobLimit) {
     if (heads.isEmpty()) {
       return null;
     }
-    RunQueue run = requireNonNull(runs.get(heads.first().runId));
-    Candidate next =
-        isUnderloaded && needsLargeJob(run, jobLimit)
-            ? run.candidates.getLastJob()
-            : run.candidates.getNextJob(capacity.coreCount());
-    if (runningWorkNanos.size() >= jobLimit + (next.priority() > 0 ? getJobLimit(capacity) : 0)) {
+    Candidate head = heads.first();
+    int urgentLimit = Math.max(jobLimit, getJobLimit(capacity, true)) + getJobLimit(capacity);
+    if (runningJobIds.size() >= (head.priority() > 0 ? urgentLimit : jobLimit)) {
       return null;
+    }
+    RunQueue run = requireNonNull(runs.get(head.runId));
+    Candidate next = run.candidates.getNextJob(capacity.coreCount());
+    if (run.runningCount + run.candidatesBySize.size() > getJobLimit(capacity)) {
+      next = run.surplusNanos <= 0 ? run.candidatesBySize.first() : next;
+      run.surplusNanos += next.work.cpuNanos() - run.candidates.getMeanWorkNanos();
     }
     markRunning(next.jobId(), next.runId());
     return next;
   }
 
-  /**
-   * Small jobs are bound by the coordinators and large ones by the cores, so a run that exceeds the
-   * job limit ends soonest if its running jobs have the mean size. See journal/placement.md.
-   */
-  private static boolean needsLargeJob(RunQueue run, int jobLimit) {
-    return run.runningCount + run.candidates.getRunnableJobs().size() > jobLimit
-        && run.runningWorkNanos
-            < MIN_MEAN_WORK_FRACTION * run.runningCount * run.candidates.getMeanWorkNanos();
+  int getRunningCount() {
+    return runningJobIds.size();
   }
 
-  int getRunningCount() {
-    return runningWorkNanos.size();
+  int getQueuedCount() {
+    return queued.size();
   }
 
   boolean isEmpty() {
-    return queued.isEmpty() && runningWorkNanos.isEmpty();
+    return queued.isEmpty() && runningJobIds.isEmpty();
   }
 
   public void markRunning(long jobId, String runId) {
-    long workNanos =
-        queued.get(jobId) instanceof Candidate candidate
-            ? candidate.work.cpuNanos()
-            : runningWorkNanos.getOrDefault(jobId, 0L);
-    removeJob(jobId, runId);
-    runningWorkNanos.put(jobId, workNanos);
-    updateRun(runId, run -> run.addRunningJobs(1, workNanos));
+    if (runningJobIds.add(jobId)) {
+      Candidate candidate = queued.remove(jobId);
+      updateRun(
+          runId,
+          run -> {
+            run.runningCount++;
+            if (candidate != null) {
+              run.removeCandidate(candidate);
+            }
+          });
+    }
   }
 
   public void removeJob(long jobId, String runId) {
     Candidate candidate = queued.remove(jobId);
     if (candidate != null) {
-      updateRun(runId, run -> run.candidates.removeJob(jobId));
-    } else if (runningWorkNanos.remove(jobId) instanceof Long workNanos) {
-      updateRun(runId, run -> run.addRunningJobs(-1, -workNanos));
+      updateRun(runId, run -> run.removeCandidate(candidate));
+    } else if (runningJobIds.remove(jobId)) {
+      updateRun(runId, run -> run.runningCount--);
     }
   }
 

@@ -65,11 +65,6 @@ public final class JobQueue<T> {
     return backlogNanos / Math.max(1, entries.size());
   }
 
-  /** Returns the runnable job that ranks last, which is the largest of its run. */
-  T getLastJob() {
-    return runnableByRank.lastEntry().getValue();
-  }
-
   /** Returns a view of the runnable jobs in rank order. */
   public Collection<T> getRunnableJobs() {
     return runnableByRank.values();

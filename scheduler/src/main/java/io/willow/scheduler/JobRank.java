@@ -7,7 +7,7 @@ import io.willow.memory.TaskSpec;
  * so a waiting job eventually precedes every newer one.
  *
  * @param runMillis the submission time, adjusted by the priority; equal for all jobs of a run
- * @param millis {@code runMillis}, adjusted by the job's size
+ * @param millis {@code runMillis}, adjusted by the job's size or by its start time
  */
 public record JobRank(long runMillis, long millis, boolean isInteractive) {
   /** Someone is waiting at a terminal for single statements, so they precede default runs. */
@@ -17,6 +17,9 @@ public record JobRank(long runMillis, long millis, boolean isInteractive) {
 
   /** Keeps the adjustment for size below the five minutes at which a worker preempts a task. */
   private static final long MILLIS_PER_DOUBLING = 5_000;
+
+  /** Keeps jobs that start within seconds of each other from preempting each other. */
+  private static final double WAIT_UNIT_MILLIS = 10_000;
 
   private static final int SKEWED_TASK_FACTOR = 2;
 
@@ -44,9 +47,30 @@ public record JobRank(long runMillis, long millis, boolean isInteractive) {
     return new JobRank(runMillis - boost, millis - boost, isInteractive);
   }
 
+  /**
+   * Returns the rank of a job that starts {@code waitMillis} after its submission, in a run of
+   * {@code runJobCount} jobs. A run that exceeds the job limit keeps the order in which its jobs
+   * start: by size, its large jobs would wait for all small ones, and then end last.
+   */
+  public static JobRank ofStartedJob(
+      long submittedAtMillis,
+      int priority,
+      WorkEstimate work,
+      long waitMillis,
+      int runJobCount,
+      ClusterCapacity capacity) {
+    return runJobCount > AdmissionQueue.getJobLimit(capacity)
+        ? create(submittedAtMillis, priority, Math.max(0, waitMillis) / WAIT_UNIT_MILLIS)
+        : of(submittedAtMillis, priority, work);
+  }
+
   public static JobRank of(long submittedAtMillis, int priority, WorkEstimate work) {
+    return create(submittedAtMillis, priority, work.cpuNanos() / 1e6);
+  }
+
+  private static JobRank create(long submittedAtMillis, int priority, double size) {
     long runMillis = submittedAtMillis - priority * MILLIS_PER_PRIORITY;
-    double doublings = Math.log1p(work.cpuNanos() / 1e6) / Math.log(2);
+    double doublings = Math.log1p(size) / Math.log(2);
     return new JobRank(
         runMillis,
         runMillis + (long) (doublings * MILLIS_PER_DOUBLING),

@@ -27,13 +27,18 @@ public final class WeightedAdmission {
     }
   }
 
+  /** Counts the jobs that wait only for their admission. */
+  public int countQueuedJobs() {
+    return queues.values().stream().mapToInt(AdmissionQueue::getQueuedCount).sum();
+  }
+
   /**
    * Removes and returns the next job to admit, which counts as running from now on. {@code
    * isUnderloaded} tells that the workers have too few tasks to stay busy.
    */
   public AdmissionQueue.@Nullable Candidate admitNext(
       ClusterCapacity capacity, boolean isUnderloaded) {
-    int jobLimit = AdmissionQueue.getJobLimit(capacity);
+    int jobLimit = AdmissionQueue.getJobLimit(capacity, isUnderloaded);
     int freeCount =
         jobLimit - queues.values().stream().mapToInt(AdmissionQueue::getRunningCount).sum();
     int totalWeight = queues.keySet().stream().mapToInt(weights).sum();
@@ -50,9 +55,7 @@ public final class WeightedAdmission {
           entry
               .getValue()
               .admitNext(
-                  capacity,
-                  Math.max(shareCount, entry.getValue().getRunningCount() + freeCount),
-                  isUnderloaded);
+                  capacity, Math.max(shareCount, entry.getValue().getRunningCount() + freeCount));
       if (next != null) {
         return next;
       }

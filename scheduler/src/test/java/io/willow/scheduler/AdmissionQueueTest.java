@@ -2,7 +2,10 @@ package io.willow.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionQueueTest {
@@ -16,11 +19,11 @@ class AdmissionQueueTest {
     queue.addCandidate(createCandidate(2, 10, 0, "limited", 1));
     queue.addCandidate(createCandidate(3, 30, 0, "other", 0));
 
-    assertThat(queue.admitNext(CAPACITY).jobId()).isEqualTo(2);
-    assertThat(queue.admitNext(CAPACITY).jobId()).isEqualTo(3);
-    assertThat(queue.admitNext(CAPACITY)).isNull();
+    assertThat(queue.admitNext(CAPACITY, /* isUnderloaded= */ false).jobId()).isEqualTo(2);
+    assertThat(queue.admitNext(CAPACITY, /* isUnderloaded= */ false).jobId()).isEqualTo(3);
+    assertThat(queue.admitNext(CAPACITY, /* isUnderloaded= */ false)).isNull();
     queue.removeJob(2, "limited");
-    assertThat(queue.admitNext(CAPACITY).jobId()).isEqualTo(1);
+    assertThat(queue.admitNext(CAPACITY, /* isUnderloaded= */ false).jobId()).isEqualTo(1);
   }
 
   @Test
@@ -30,27 +33,65 @@ class AdmissionQueueTest {
     queue.addCandidate(createCandidate(1_000, 0, 0, "night", 0));
     queue.addCandidate(createCandidate(1_001, 60_000, 1, "urgent", 0));
 
-    assertThat(queue.admitNext(CAPACITY).jobId()).isEqualTo(1_001);
-    assertThat(queue.admitNext(CAPACITY)).isNull();
+    assertThat(queue.admitNext(CAPACITY, /* isUnderloaded= */ false).jobId()).isEqualTo(1_001);
+    assertThat(queue.admitNext(CAPACITY, /* isUnderloaded= */ false)).isNull();
   }
 
   @Test
-  void largeJobsJoinSmallOnesOnlyWhileWorkersAreUnderloaded() {
-    assertThat(countAdmittedLargeJobs(/* isUnderloaded= */ false)).isZero();
-    // A tenth of the run's jobs are large.
-    assertThat(countAdmittedLargeJobs(/* isUnderloaded= */ true)).isBetween(8L, 12L);
+  void underloadedWorkersRaiseTheLimitAndUrgentJobsStillExceedIt() {
+    IntStream.range(0, 1_000)
+        .forEach(jobId -> queue.addCandidate(createSizedCandidate(jobId, 1, 0)));
+
+    assertThat(admitJobs(/* isUnderloaded= */ false)).hasSize(128);
+    assertThat(admitJobs(/* isUnderloaded= */ true)).hasSize(3 * 128);
+    queue.addCandidate(createCandidate(1_001, 60_000, 1, "urgent", 0));
+    assertThat(admitJobs(/* isUnderloaded= */ false)).containsExactly(1_001L);
   }
 
-  private static long countAdmittedLargeJobs(boolean isUnderloaded) {
-    AdmissionQueue night = new AdmissionQueue();
-    for (int jobId = 0; jobId < 1_000; jobId++) {
-      WorkEstimate work = new WorkEstimate(jobId % 10 == 0 ? 100_000_000_000L : 1_000_000_000, 0);
-      night.addCandidate(
-          new AdmissionQueue.Candidate(jobId, JobRank.of(0, 0, work), work, 0, "night", 0));
+  @Test
+  void largeRunAdmitsItsLargeJobsInProportion() {
+    IntStream.range(0, 1_000)
+        .forEach(
+            jobId -> queue.addCandidate(createSizedCandidate(jobId, jobId % 10 == 0 ? 100 : 1, 0)));
+
+    for (int round = 0; round < 6; round++) {
+      List<Long> admitted = admitJobs(/* isUnderloaded= */ false);
+      assertThat(admitted.stream().filter(jobId -> jobId % 10 == 0).count()).isBetween(11L, 14L);
+      admitted.forEach(jobId -> queue.removeJob(jobId, "night"));
     }
-    return IntStream.range(0, 100)
-        .filter(_ -> night.admitNext(CAPACITY, 100, isUnderloaded).jobId() % 10 == 0)
-        .count();
+  }
+
+  @Test
+  void largeRunStartsTheFirstJobOfALongChainEarly() {
+    IntStream.range(0, 1_000)
+        .forEach(jobId -> queue.addCandidate(createSizedCandidate(jobId, 1 + jobId % 9, 0)));
+    queue.addCandidate(createSizedCandidate(1_000, 5, 100L << 30));
+
+    assertThat(admitJobs(/* isUnderloaded= */ false)).startsWith(1_000L);
+  }
+
+  @Test
+  void onlyJobsOfALargeRunRankByTheirStart() {
+    WorkEstimate large = new WorkEstimate(100_000_000_000L, 0);
+    assertThat(JobRank.ofStartedJob(0, 0, large, 1_000, 129, CAPACITY).millis())
+        .isLessThan(JobRank.ofStartedJob(0, 0, WorkEstimate.ZERO, 2_000, 129, CAPACITY).millis());
+    assertThat(JobRank.ofStartedJob(0, 0, large, 1_000, 128, CAPACITY).millis())
+        .isGreaterThan(
+            JobRank.ofStartedJob(0, 0, WorkEstimate.ZERO, 2_000, 128, CAPACITY).millis());
+  }
+
+  private List<Long> admitJobs(boolean isUnderloaded) {
+    return Stream.generate(() -> queue.admitNext(CAPACITY, isUnderloaded))
+        .takeWhile(Objects::nonNull)
+        .map(AdmissionQueue.Candidate::jobId)
+        .toList();
+  }
+
+  private static AdmissionQueue.Candidate createSizedCandidate(
+      long jobId, long cpuSeconds, long downstreamBytes) {
+    WorkEstimate work = new WorkEstimate(cpuSeconds * 1_000_000_000, 0);
+    return new AdmissionQueue.Candidate(
+        jobId, JobRank.of(0, 0, work), work, downstreamBytes, 0, "night", 0);
   }
 
   @Test
@@ -65,6 +106,7 @@ class AdmissionQueueTest {
         jobId,
         JobRank.of(submittedAtMillis, priority, WorkEstimate.ZERO),
         WorkEstimate.ZERO,
+        0,
         priority,
         runId,
         maxRunJobs);

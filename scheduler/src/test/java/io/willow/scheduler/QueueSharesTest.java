@@ -149,6 +149,7 @@ class QueueSharesTest {
                             new JobRank(jobId, jobId, false),
                             WorkEstimate.ZERO,
                             0,
+                            0,
                             name,
                             0)));
     LongStream.range(0, 500).forEach(jobId -> addJob.accept("first", jobId));

@@ -8,6 +8,7 @@ import io.willow.scheduler.AdmissionQueue;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.JobQueue;
+import io.willow.scheduler.JobRank;
 import io.willow.scheduler.Packing;
 import io.willow.scheduler.ShuffleAdmission;
 import io.willow.scheduler.StageSizing;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -94,18 +96,33 @@ final class SimulatedCoordinator {
     if (job.unfinishedPredecessorCount == 0) {
       admission.addCandidate(
           new AdmissionQueue.Candidate(
-              job.index, job.rank, job.getRemainingWork(capacity.coreCount()), 0, RUN_ID, 0));
+              job.index,
+              job.rank,
+              job.getRemainingWork(capacity.coreCount()),
+              job.downstreamBytes,
+              0,
+              RUN_ID,
+              0));
     }
   }
 
   void startTasks() {
     List<SimulatedJob> admittedJobs = new ArrayList<>();
-    for (AdmissionQueue.Candidate next; (next = admission.admitNext(capacity)) != null; ) {
+    for (AdmissionQueue.Candidate next;
+        (next = admission.admitNext(capacity, /* isUnderloaded= */ false)) != null; ) {
       admittedJobs.add(jobs.get((int) next.jobId()));
     }
     // Planning takes longer than admission, so each job is sized with all of these running.
     runningJobCount += admittedJobs.size();
     for (SimulatedJob job : admittedJobs) {
+      job.rank =
+          JobRank.ofStartedJob(
+              0,
+              0,
+              job.ownWork,
+              TimeUnit.NANOSECONDS.toMillis(clock.getAsLong()),
+              jobs.size(),
+              capacity);
       job.choosePartitionCount(createSizing(runningJobCount));
       advanceJob(job);
     }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** The stages of one job of a {@link NightSimulation}. */
 final class SimulatedJob implements ShuffleAdmission.Job {
   final int index;
-  final JobRank rank;
+  final WorkEstimate ownWork;
+  JobRank rank;
   final List<SimulatedJob> dependents = new ArrayList<>();
   int unfinishedPredecessorCount;
 
@@ -31,7 +32,7 @@ final class SimulatedJob implements ShuffleAdmission.Job {
   private int partitionCount;
 
   /** The input of the longest chain of jobs that wait for this one. */
-  private long downstreamBytes;
+  long downstreamBytes;
 
   private SimulationResult.Task longestTask = new SimulationResult.Task(0, 0, 0);
 
@@ -60,7 +61,8 @@ final class SimulatedJob implements ShuffleAdmission.Job {
               cluster,
               random.split()));
     }
-    rank = JobRank.of(0, 0, getRemainingWork(1));
+    ownWork = getRemainingWork(1);
+    rank = JobRank.of(0, 0, ownWork);
   }
 
   String getName() {

@@ -118,7 +118,13 @@ public final class DriverFactory {
     }
     graph.predictWork(predictor, state.getProfiles());
     JobRank rank =
-        JobRank.of(run.submittedAtMillis(), run.spec().priority(), graph.getRemainingWork());
+        JobRank.ofStartedJob(
+            run.submittedAtMillis(),
+            run.spec().priority(),
+            graph.getRemainingWork(),
+            loop.getWallClockMillis() - run.submittedAtMillis(),
+            run.jobCount(),
+            workers.getCapacity());
     JobAffinity affinity =
         new JobAffinity(state, workers, graph.getScanBytes(), run.spec().priority());
     JobExecution execution =

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,9 +52,12 @@ public final class JobDispatcher {
 
   /**
    * Short jobs load their coordinator by their rate, however few run at once. The leader shards if
-   * it assigns this multiple of its unsharded jobs within the window: by default 51 a second.
+   * this multiple of its unsharded jobs wait for admission or were assigned within the window: by
+   * default 51 a second.
    */
   private static final long MAX_UNSHARDED_TURNOVER = 4;
+
+  private static final double MAX_IMBALANCE = 1.5;
 
   private static final long RATE_WINDOW_MILLIS = 10_000;
 
@@ -143,12 +147,7 @@ public final class JobDispatcher {
       admission.updateQueue(queueName, queue -> queue.markRunning(job.id(), job.runId()));
       putAssignment(new Command.AssignDriver(job.id(), execution.epoch(), execution.sessionId()));
     } else if (jobs.isReady(job)) {
-      long inputBytes =
-          job.spec().inputs().stream()
-              .map(state.getCatalog()::findTable)
-              .filter(Objects::nonNull)
-              .mapToLong(TableVersion::getSizeBytes)
-              .sum();
+      long inputBytes = streamInputs(job).mapToLong(TableVersion::getSizeBytes).sum();
       WorkEstimate work =
           predictor
               .predictWork(state.getProfiles().getProfile(job.spec().getProfileKey()), inputBytes)
@@ -162,6 +161,7 @@ public final class JobDispatcher {
                       job.id(),
                       rank,
                       work,
+                      job.spec().downstreamBytes(),
                       run.spec().priority(),
                       job.runId(),
                       run.spec().maxJobs())));
@@ -265,16 +265,43 @@ public final class JobDispatcher {
     while (nowMillis - assignmentTimesMillis.getFirst() > RATE_WINDOW_MILLIS) {
       assignmentTimesMillis.removeFirst();
     }
-    boolean isRateLow = assignmentTimesMillis.size() <= MAX_UNSHARDED_TURNOVER * unshardedJobCount;
+    boolean isRateLow =
+        assignmentTimesMillis.size() + admission.countQueuedJobs()
+            <= MAX_UNSHARDED_TURNOVER * unshardedJobCount;
     long sessionId =
         isRateLow
                 && getJobCount(ownSessionId) < unshardedJobCount
                 && liveSessions.contains(ownSessionId)
             ? ownSessionId
-            : Collections.min(liveSessions, Comparator.comparingInt(this::getJobCount));
+            : chooseSession(jobId, liveSessions);
     Command.AssignDriver assignment = new Command.AssignDriver(jobId, epoch, sessionId);
     putAssignment(assignment);
     proposer.propose(assignment);
+  }
+
+  /**
+   * Prefers one coordinator for the readers of a table, since only its jobs share their stages and
+   * its cached footers.
+   */
+  private long chooseSession(long jobId, List<Long> liveSessions) {
+    long leastLoaded = Collections.min(liveSessions, Comparator.comparingInt(this::getJobCount));
+    TableVersion input =
+        Stream.ofNullable(jobs.findJob(jobId))
+            .flatMap(this::streamInputs)
+            .max(Comparator.comparingLong(TableVersion::getSizeBytes))
+            .orElse(null);
+    if (input == null) {
+      return leastLoaded;
+    }
+    List<Long> sorted = liveSessions.stream().distinct().sorted().toList();
+    long preferred = sorted.get(Math.floorMod(input.name().hashCode(), sorted.size()));
+    return getJobCount(preferred) <= MAX_IMBALANCE * getJobCount(leastLoaded)
+        ? preferred
+        : leastLoaded;
+  }
+
+  private Stream<TableVersion> streamInputs(Job job) {
+    return job.spec().inputs().stream().map(state.getCatalog()::findTable).filter(Objects::nonNull);
   }
 
   private int getJobCount(long sessionId) {

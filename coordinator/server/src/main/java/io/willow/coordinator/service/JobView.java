@@ -119,7 +119,7 @@ record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecesso
         ? "The run executes at most " + maxJobs + " jobs at once"
         : "The cluster executes at most "
             + AdmissionQueue.getJobLimit(live.capacity())
-            + " jobs at once";
+            + " jobs at once while its workers are busy";
   }
 
   /** The two times may come from the clocks of different coordinators. */

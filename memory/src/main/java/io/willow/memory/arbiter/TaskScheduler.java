@@ -307,6 +307,10 @@ public final class TaskScheduler {
     }
   }
 
+  public int countRunningTasks() {
+    return tasks.countTasks(RUNNING);
+  }
+
   /** Returns whether {@link #tick} has nothing to do. */
   public boolean isIdle() {
     return tasks.getAdmittedTasks().isEmpty()

@@ -11,6 +11,7 @@ record ExecutorServices(
     PagePool pool,
     PageCache pageCache,
     SchedulerLock schedulerLock,
+    CpuShareMeter cpuShares,
     long[] scratchAddresses,
     Executor blockingExecutor,
     LatencyHistogram grantLatency,

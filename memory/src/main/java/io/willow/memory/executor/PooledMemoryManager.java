@@ -65,6 +65,7 @@ public final class PooledMemoryManager implements MemoryManager {
             pool,
             new PooledPageCache(pool, config.poolBytes()),
             schedulerLock,
+            new CpuShareMeter(schedulerLock::getRunningNanos),
             scratchAddresses,
             platformThreads,
             new LatencyHistogram(),
@@ -256,6 +257,7 @@ public final class PooledMemoryManager implements MemoryManager {
         monitorWakeups.release();
       }
       long nowNanos = schedulerLock.getNowNanos();
+      services.cpuShares().sampleIfDue(nowNanos);
       if (nowNanos - lastReclaimNanos >= RECLAIM_INTERVAL_NANOS) {
         lastReclaimNanos = nowNanos;
         pool.reclaimScarceDiskSpace();

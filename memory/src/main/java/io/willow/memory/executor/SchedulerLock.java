@@ -16,6 +16,7 @@ final class SchedulerLock {
   private final PoolLock lock = new PoolLock();
   private long operationStartNanos;
   private long heldNanos;
+  private long runningNanos;
 
   SchedulerLock(ArbiterSettings settings) {
     scheduler = new TaskScheduler(settings, () -> operationStartNanos);
@@ -29,7 +30,9 @@ final class SchedulerLock {
   <T> T call(Function<TaskScheduler, T> operation) {
     return lock.call(
         () -> {
-          operationStartNanos = getNowNanos();
+          long nowNanos = getNowNanos();
+          runningNanos += (nowNanos - operationStartNanos) * scheduler.countRunningTasks();
+          operationStartNanos = nowNanos;
           try {
             return operation.apply(scheduler);
           } finally {
@@ -49,6 +52,11 @@ final class SchedulerLock {
           operation.accept(lockedScheduler);
           return true;
         });
+  }
+
+  /** Returns the sum of all tasks' time in the state RUNNING. */
+  long getRunningNanos() {
+    return call(_ -> runningNanos);
   }
 
   long getHeldNanos() {

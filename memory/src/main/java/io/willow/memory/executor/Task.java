@@ -55,11 +55,15 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
   /** Guarded by the scheduler's lock. */
   private boolean started;
 
+  /** Taken at the first dispatch, and guarded by the scheduler's lock. */
+  private CpuShareMeter.Sample startSample;
+
   /** Must be called under the scheduler's lock. */
   Task(ExecutorServices services, TaskScheduler scheduler, TaskSpec spec, TaskBody<R> body) {
     this.services = services;
     this.schedulerLock = services.schedulerLock();
     this.spec = spec;
+    this.startSample = services.cpuShares().getRecentSample();
     this.requestDeferred = services.config().stress();
     this.scratch =
         new Scratch(
@@ -141,6 +145,9 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
   @Override
   public void dispatch() {
     schedulerLock.deferWakeup(started ? () -> LockSupport.unpark(thread) : thread::start);
+    if (!started) {
+      startSample = services.cpuShares().getRecentSample();
+    }
     started = true;
   }
 
@@ -397,23 +404,27 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
 
   @Override
   public TaskStatistics getStatistics() {
-    return schedulerLock.call(
-        _ ->
-            new TaskStatistics(
-                spec.name(),
-                scheduled.getState(),
-                scheduled.getMinimumBytes(),
-                getGrantedBytes(),
-                memory.getPeakBytes(),
-                memory.getMemoryCurve(),
-                sumNanos(TaskState.RUNNING),
-                sumNanos(TaskState.QUEUED, TaskState.RUNNABLE),
-                sumNanos(TaskState.WAITING_FOR_DISK),
-                sumNanos(TaskState.WAITING_FOR_INPUT),
-                sumNanos(TaskState.PAUSED, TaskState.WAITING_FOR_GRANT),
-                scheduled.pauseCount(),
-                memory.shrinkCount(),
-                memory.getSpilledBytes()));
+    return schedulerLock.call(_ -> createStatistics());
+  }
+
+  private TaskStatistics createStatistics() {
+    long runningNanos = sumNanos(TaskState.RUNNING);
+    long cpuNanos = (long) (runningNanos * services.cpuShares().getShareSince(startSample));
+    return new TaskStatistics(
+        spec.name(),
+        scheduled.getState(),
+        scheduled.getMinimumBytes(),
+        getGrantedBytes(),
+        memory.getPeakBytes(),
+        memory.getMemoryCurve(),
+        cpuNanos,
+        sumNanos(TaskState.QUEUED, TaskState.RUNNABLE) + runningNanos - cpuNanos,
+        sumNanos(TaskState.WAITING_FOR_DISK),
+        sumNanos(TaskState.WAITING_FOR_INPUT),
+        sumNanos(TaskState.PAUSED, TaskState.WAITING_FOR_GRANT),
+        scheduled.pauseCount(),
+        memory.shrinkCount(),
+        memory.getSpilledBytes());
   }
 
   private long getGrantedBytes() {

@@ -1,0 +1,38 @@
+# Large jobs on overloaded hosts
+
+## Problem
+
+Two jobs over a billion rows took 309 and 316 s on 800 workers of 256 MB with 80 processors, and 17.5 and 15.5 s on 25 large workers with 100.
+The guess was that tasks which only wait for a processor count as long, and that their division adds more load.
+
+## Measurements
+
+`scaling.large_jobs` with 20 million rows, on four loopback hosts with TLS, whose workers were pinned to three processors of a busy machine. The small workers are 20 of 256 MB with 4 cores each,
+and push their shuffles (`coordinator.push-merge-min-sources=8`). A patched build fixed the partition count at the 4,096 of the large run. Each cell is one run, in cold and then in warm JVMs.
+
+| Workers | `user_totals`, worker CPU s | Its shuffle, GB | Its `cpu_seconds` | `sessions`, worker CPU s | Attempts discarded in all four |
+|---|---|---|---|---|---|
+| 4 of 3 GB | 20, 13 | 0.3 | 22, 15 | 8, 5 | Not counted |
+| Small | 133, 50 | 0.7 | 1,349, 498 | 67, 20 | Not counted |
+| Small, 4,096 partitions | 164, 103 | 1.0 | 1,627, 667 | 76, 28 | 53 |
+| The same, with real CPU time | 142, 75 | 1.0 | 96, 45 | 110, 21 | 1 |
+
+Only attempts that discard a second or more are logged, and the last row counts that second in real time. The machine's load was 280 during its cold `sessions`.
+
+**The guess was right, but explains little.** Division is gone, and saves about a quarter of the warm CPU time. The old runs discarded only 4% of their inflated task time.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The carrier thread's CPU clock | A virtual thread can move to another carrier at any lock |
+| **The process's CPU time over its tasks' time on a core** | Chosen. It is 1 on a host that is not overloaded, so nothing changes there |
+| The coordinator ignores idle cores on overloaded hosts | Not built. That flag lasts 30 s, through the tail in which division pays |
+| A low ratio also reports the host as overloaded | Not kept. A paused worker has a low ratio too, and would get the longest timeout. Without it, no attempt was duplicated above |
+
+## What stands in the way
+
+The target is four times the time of large workers. Warm, the small ones take 4 times the CPU time with the partitions of this size, and 4 to 6 times with 4,096. The billion rows were not run again.
+
+1. **Each JVM compiles the same code:** 3 to 4 CPU seconds per worker and job in the first run, and still 16 to 20% of the samples in the second.
+2. **A pushed shuffle has two to three times the bytes,** because its chunks carry their dictionary entries and have no symbol tables, and it is stored twice. So it spills, and the spill threads took 20% of the samples.

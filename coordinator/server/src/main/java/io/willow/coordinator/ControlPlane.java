@@ -507,6 +507,7 @@ public final class ControlPlane {
         runIfLeader(role -> role.inventory().onBlockCorrupt(worker, corrupt.blockId()));
       }
       case WorkerEvent.TaskList tasks -> environment.observer().onTaskList(worker, tasks);
+      case WorkerEvent.TransfersStalled stalled -> workers.recordStalls(worker, stalled);
       case WorkerEvent.Register _ -> workers.closeSession(worker);
     }
   }
@@ -525,6 +526,11 @@ public final class ControlPlane {
     public void onWorkerAvailable(WorkerSession worker) {
       drivers.onWorkerAvailable(worker);
       runIfLeader(role -> role.inventory().onWorkerAvailable(worker));
+    }
+
+    @Override
+    public void onWorkerSlow(WorkerSession worker) {
+      drivers.onWorkerSlow(worker);
     }
 
     @Override

@@ -1,4 +1,5 @@
 package io.willow.rpc.control;
+import io.willow.columnar.Since;
 
 import io.willow.memory.Forecast;
 import io.willow.memory.MemoryStatistics;
@@ -59,6 +60,13 @@ public sealed interface WorkerEvent {
       boolean isHostOverloaded,
       int idleDelayMillis)
       implements WorkerEvent {}
+
+  /**
+   * The rates of the worker's transfers that wait for other hosts nearly all the time. Sent to all
+   * coordinators once or twice a second while there are any.
+   */
+  @Since(9)
+  record TransfersStalled(Map<String, Long> bytesPerSecondByHost) implements WorkerEvent {}
 
   /** The outcome of an attempt, sent as soon as it is known. */
   sealed interface TaskEnded extends WorkerEvent {

@@ -9,7 +9,8 @@ package io.willow.memory;
  * @param grantedBytes the current grant, including the minimum
  * @param peakBytes the most that the task has needed at once, including the minimum
  * @param memoryCurve the need over time, once the task has finished
- * @param cpuNanos time holding a core, without the estimated part in which the host had no processor for it
+ * @param cpuNanos time holding a core, without the estimated part in which the host had no
+ *     processor for it
  * @param queuedNanos time waiting for admission, a core or a processor
  * @param diskWaitNanos time waiting for disk I/O
  * @param inputWaitNanos time in {@link TaskContext#await}

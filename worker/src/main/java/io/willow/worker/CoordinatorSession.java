@@ -116,6 +116,14 @@ final class CoordinatorSession implements AutoCloseable {
     }
   }
 
+  /** Sends nothing to a coordinator of a release below {@code minFeatureLevel}. */
+  void sendIfSupported(WorkerEvent event, int minFeatureLevel) {
+    ChannelSink sink = current;
+    if (sink != null && sink.channel.getFeatureLevel() >= minFeatureLevel) {
+      sink.send(event);
+    }
+  }
+
   /** Never leaves a channel with only the older initial events. */
   synchronized void replaceRegistration(WorkerEvent registration) {
     sendIfConnected(registration);

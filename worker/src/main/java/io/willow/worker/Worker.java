@@ -20,6 +20,7 @@ import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.data.ConnectionPool;
+import io.willow.rpc.data.StallSampler;
 import io.willow.rpc.transport.RpcServer;
 import io.willow.rpc.transport.Transport;
 import io.willow.worker.disk.DataDisk;
@@ -263,6 +264,7 @@ public final class Worker implements AutoCloseable {
   }
 
   private void sendHeartbeats() {
+    StallSampler stalls = new StallSampler(environment.connections());
     long lastOrphanReportNanos = System.nanoTime();
     while (!Thread.currentThread().isInterrupted()) {
       isIdle = !tasks.hasRunningAttempts();
@@ -276,10 +278,18 @@ public final class Worker implements AutoCloseable {
           isIdle && System.nanoTime() - lastJobCommandNanos > LONG_IDLE_DURATION.toNanos();
       idleDelayMillis = isLongIdle ? LONG_IDLE_DELAY_MILLIS : 0;
       broadcastEvent(createHeartbeat());
+      reportStalls(stalls.sampleStalls());
       if (System.nanoTime() - lastOrphanReportNanos > ORPHAN_REPORT_INTERVAL.toNanos()) {
         lastOrphanReportNanos = System.nanoTime();
         reportOrphanedJobs();
       }
+    }
+  }
+
+  private void reportStalls(Map<String, Long> bytesPerSecondByHost) {
+    if (!bytesPerSecondByHost.isEmpty()) {
+      WorkerEvent event = new WorkerEvent.TransfersStalled(bytesPerSecondByHost);
+      sessions.values().forEach(session -> session.sendIfSupported(event, 9));
     }
   }
 

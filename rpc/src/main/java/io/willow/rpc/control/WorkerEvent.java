@@ -1,6 +1,6 @@
 package io.willow.rpc.control;
-import io.willow.columnar.Since;
 
+import io.willow.columnar.Since;
 import io.willow.memory.Forecast;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.TaskStatistics;

@@ -83,6 +83,10 @@ public final class ConnectionPool {
     return lease;
   }
 
+  Iterable<Lease> getLeases() {
+    return leases;
+  }
+
   public int getLeaseCount(String workerId) {
     return leaseCounts.getOrDefault(workerId, 0);
   }
@@ -145,6 +149,14 @@ public final class ConnectionPool {
 
     private Lease(WorkerAddress worker) {
       this.worker = worker;
+    }
+
+    WorkerAddress getWorker() {
+      return worker;
+    }
+
+    @Nullable Connection getConnection() {
+      return current.get();
     }
 
     /** Sends {@code request}. A repeated call replaces the failed connection by a new one. */

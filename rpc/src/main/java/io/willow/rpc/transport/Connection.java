@@ -13,6 +13,7 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -33,6 +34,21 @@ public final class Connection implements AutoCloseable {
 
   private static final long NOT_BLOCKED = Long.MIN_VALUE;
 
+  /** The bytes so far, and the time in reads and writes, including those that are blocked now. */
+  public record Usage(long readBytes, long readNanos, long writtenBytes, long writeNanos) {
+    public Usage minus(Usage earlier) {
+      return new Usage(
+          readBytes - earlier.readBytes,
+          readNanos - earlier.readNanos,
+          writtenBytes - earlier.writtenBytes,
+          writeNanos - earlier.writeNanos);
+    }
+  }
+
+  private final AtomicLong readBytes = new AtomicLong();
+  private final AtomicLong readNanos = new AtomicLong();
+  private final AtomicLong writtenBytes = new AtomicLong();
+  private final AtomicLong writeNanos = new AtomicLong();
   private final SocketChannel socket;
   private final String peerName;
   private final Consumer<Connection> closeListener;
@@ -76,10 +92,13 @@ public final class Connection implements AutoCloseable {
   }
 
   private int readOnce(ByteBuffer target) throws IOException {
-    return tls == null ? socket.read(target) : tls.read(target);
+    int count = tls == null ? socket.read(target) : tls.read(target);
+    readBytes.addAndGet(Math.max(0, count));
+    return count;
   }
 
   private void writeOnce(ByteBuffer... sources) throws IOException {
+    long remainingBytes = sumRemainingBytes(sources);
     writeStartNanos = System.nanoTime();
     try {
       if (tls == null) {
@@ -90,8 +109,31 @@ public final class Connection implements AutoCloseable {
     } catch (IOException e) {
       throw translateFailure(e);
     } finally {
+      writtenBytes.addAndGet(remainingBytes - sumRemainingBytes(sources));
+      writeNanos.addAndGet(getNanosSince(writeStartNanos));
       writeStartNanos = NOT_BLOCKED;
     }
+  }
+
+  private static long sumRemainingBytes(ByteBuffer[] buffers) {
+    long bytes = 0;
+    for (ByteBuffer buffer : buffers) {
+      bytes += buffer.remaining();
+    }
+    return bytes;
+  }
+
+  private static long getNanosSince(long startNanos) {
+    return startNanos == NOT_BLOCKED ? 0 : System.nanoTime() - startNanos;
+  }
+
+  /** Thread-safe. An operation that ends meanwhile may be counted twice or not at all. */
+  public Usage getUsage() {
+    return new Usage(
+        readBytes.get(),
+        readNanos.get() + getNanosSince(readStartNanos),
+        writtenBytes.get(),
+        writeNanos.get() + getNanosSince(writeStartNanos));
   }
 
   /** Returns the highest feature level that both ends support, at which messages are encoded. */
@@ -126,6 +168,7 @@ public final class Connection implements AutoCloseable {
     } catch (IOException e) {
       throw translateFailure(e);
     } finally {
+      readNanos.addAndGet(getNanosSince(readStartNanos));
       readStartNanos = NOT_BLOCKED;
       target.limit(limit);
     }

@@ -194,6 +194,11 @@ public final class MessageChannel<I, O> implements AutoCloseable {
     return new Frame(messages);
   }
 
+  /** See {@link Connection#getFeatureLevel}. */
+  public int getFeatureLevel() {
+    return connection.getFeatureLevel();
+  }
+
   public boolean isOpen() {
     return connection.isOpen();
   }

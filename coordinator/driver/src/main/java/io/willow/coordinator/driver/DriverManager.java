@@ -375,6 +375,11 @@ public final class DriverManager implements WorkerRegistry.Listener {
     drivers.values().forEach(driver -> driver.onWorkerUnavailable(worker));
   }
 
+  @Override
+  public void onWorkerSlow(WorkerSession worker) {
+    drivers.values().forEach(driver -> driver.onWorkerSlow(worker));
+  }
+
   public void onTick() {
     List.copyOf(heldJobIds).forEach(this::reconcileJob);
     updateShares();

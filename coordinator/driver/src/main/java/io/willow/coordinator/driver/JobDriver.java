@@ -322,6 +322,12 @@ public final class JobDriver implements ShuffleAdmission.Job {
     }
   }
 
+  void onWorkerSlow(WorkerSession worker) {
+    if (phase == Phase.RUNNING && requireNonNull(prepared).execution().usesWorker(worker)) {
+      applyIfPrepared(current -> current.execution().onWorkerSlow(worker));
+    }
+  }
+
   void abandonStalledSources() {
     if (phase == Phase.RUNNING) {
       requireNonNull(prepared).sharedStages().abandonStalledSources();

@@ -39,7 +39,13 @@ public final class BlockLocator {
     }
   }
 
+  /** Returns the workers from which a task may read. Slow ones count only if there is no other. */
   public List<WorkerAddress> locateBlock(BlockId blockId) {
-    return findReplicas(blockId).stream().map(worker -> worker.getInfo().address()).toList();
+    List<WorkerSession> replicas = findReplicas(blockId);
+    boolean areAllSlow = replicas.stream().allMatch(WorkerSession::isSlow);
+    return replicas.stream()
+        .filter(worker -> areAllSlow || !worker.isSlow())
+        .map(worker -> worker.getInfo().address())
+        .toList();
   }
 }

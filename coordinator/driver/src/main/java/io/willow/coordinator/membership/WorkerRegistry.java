@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -61,6 +62,9 @@ public final class WorkerRegistry {
     void onWorkerAvailable(WorkerSession worker);
 
     void onWorkerUnavailable(WorkerSession worker);
+
+    /** The worker stays available, but gets no work while it {@link WorkerSession#isSlow}. */
+    void onWorkerSlow(WorkerSession worker);
   }
 
   private final EventLoop loop;
@@ -74,6 +78,7 @@ public final class WorkerRegistry {
   private final Map<String, Long> lossMillisByWorkerId = new HashMap<>();
   private final BackgroundQueue pendingLosses;
   private final FlapDetector flaps = new FlapDetector();
+  private final SlowHosts slowHosts = new SlowHosts();
   private final long startMillis;
   private int inlineLossCount;
   private long lastCheckMillis;
@@ -81,7 +86,7 @@ public final class WorkerRegistry {
   private long lastChangeMillis;
   private long lastCorruptionMillis = Long.MIN_VALUE;
 
-  /** The available workers that are not draining; computed on demand after each change. */
+  /** The available workers that are neither draining nor slow; computed on demand. */
   private @Nullable WorkerTopology topology;
 
   /** Each stage's layout needs it. Computed on demand, and -1 after a change. */
@@ -222,7 +227,7 @@ public final class WorkerRegistry {
                   .filter(worker -> !members.isDraining(worker.id()))
                   .toList(),
               listAvailable().stream()
-                  .filter(worker -> !members.isDraining(worker.getId()))
+                  .filter(worker -> !members.isDraining(worker.getId()) && !worker.isSlow)
                   .toList());
     }
     return topology;
@@ -298,6 +303,7 @@ public final class WorkerRegistry {
       closeSession(previous);
     }
     WorkerSession worker = new WorkerSession(info, channel, loop.getElapsedMillis());
+    worker.isSlow = slowHosts.isAvoided(getHost(worker));
     sessions.put(info.id(), worker);
     setAvailable(worker, true);
     return worker;
@@ -426,6 +432,7 @@ public final class WorkerRegistry {
       available.forEach(worker -> worker.monitor.restartTimeout(nowMillis));
     }
     lastCheckMillis = nowMillis;
+    checkSlowHosts(available, nowMillis);
     placementPolicy.checkSecondRack(nowMillis);
     inlineLossCount = 0;
     List<WorkerSession> overdue =
@@ -447,6 +454,79 @@ public final class WorkerRegistry {
       lastAbortMillis = nowMillis;
       abortTransfers();
     }
+  }
+
+  public void recordStalls(WorkerSession worker, WorkerEvent.TransfersStalled event) {
+    slowHosts.recordStalls(
+        worker.getId(), getHost(worker), event.bytesPerSecondByHost(), loop.getElapsedMillis());
+  }
+
+  private static String getHost(WorkerSession worker) {
+    return worker.getInfo().address().host();
+  }
+
+  private void checkSlowHosts(List<WorkerSession> available, long nowMillis) {
+    for (String host : slowHosts.releaseHosts(host -> isNeeded(host, available), nowMillis)) {
+      LOG.info("{} gets tasks and replicas again", host);
+      setSlow(host, false);
+    }
+    String slowHost =
+        slowHosts.findSlowHost(
+            getTopology().getHostCount(), host -> isPausedOrOverloaded(host, nowMillis), nowMillis);
+    if (slowHost == null || isNeeded(slowHost, available)) {
+      return;
+    }
+    LOG.warn(
+        "Transfers with {} are slow; its work moves elsewhere for {} ms",
+        slowHost,
+        slowHosts.avoidHost(slowHost, nowMillis));
+    List<WorkerSession> slowWorkers = setSlow(slowHost, true);
+    // Scans go on with another replica, and writers without this one.
+    broadcastCommand(
+        new WorkerCommand.AbortTransfers(slowWorkers.stream().map(WorkerSession::getId).toList()));
+    slowWorkers.stream().filter(WorkerSession::isAvailable).forEach(listener::onWorkerSlow);
+  }
+
+  private boolean isPausedOrOverloaded(String host, long nowMillis) {
+    return overloadsByHost.containsKey(host)
+        || getTopology().getHostWorkers(host.toLowerCase(Locale.ROOT)).stream()
+            .allMatch(
+                worker -> worker.monitor.getSilenceMillis(nowMillis) > SlowHosts.REPORT_TTL_MILLIS);
+  }
+
+  /** Returns whether files would get fewer hosts or racks, or tasks less memory, without it. */
+  private boolean isNeeded(String host, List<WorkerSession> available) {
+    List<WorkerInfo> usable =
+        available.stream()
+            .filter(worker -> !worker.isSlow || getHost(worker).equals(host))
+            .filter(worker -> hasDiskSpace(worker) && !members.isDraining(worker.getId()))
+            .map(WorkerSession::getInfo)
+            .toList();
+    List<WorkerInfo> others =
+        usable.stream().filter(worker -> !worker.address().host().equals(host)).toList();
+    return others.stream().map(placementPolicy::getFailureDomain).distinct().count()
+            < PlacementPolicy.MAX_COPY_COUNT
+        || countRacksUpToTwo(others) < countRacksUpToTwo(usable)
+        || findMaxMemoryBytes(others) < findMaxMemoryBytes(usable);
+  }
+
+  private static long countRacksUpToTwo(List<WorkerInfo> workers) {
+    return workers.stream().map(WorkerInfo::getRackKey).distinct().limit(2).count();
+  }
+
+  private static long findMaxMemoryBytes(List<WorkerInfo> workers) {
+    return workers.stream().mapToLong(WorkerInfo::memoryBytes).max().orElse(0);
+  }
+
+  /** Returns the workers of {@code host}. */
+  private List<WorkerSession> setSlow(String host, boolean isSlow) {
+    List<WorkerSession> hostWorkers =
+        sessions.values().stream().filter(worker -> getHost(worker).equals(host)).toList();
+    for (WorkerSession worker : hostWorkers) {
+      worker.isSlow = isSlow;
+      refreshWorker(worker.getId());
+    }
+    return hostWorkers;
   }
 
   private void suspectIfOverdue(WorkerSession worker) {
@@ -556,6 +636,7 @@ public final class WorkerRegistry {
         worker.isAvailable
             && !worker.isLossPending
             && worker.backoffCount == 0
+            && !worker.isSlow
             && !worker.haveAllDisksFailed()
             && !members.isDraining(worker.getId()));
   }

@@ -38,6 +38,9 @@ public final class WorkerSession {
   /** The loss is queued behind others, and the worker gets no tasks meanwhile. */
   boolean isLossPending;
 
+  /** Volatile for the threads that choose a replica to read. */
+  volatile boolean isSlow;
+
   long lastEventMillis;
   long diskFaultMillis = Long.MIN_VALUE;
   int backoffCount;
@@ -132,6 +135,11 @@ public final class WorkerSession {
   /** Returns whether the connection is open and the worker is not suspected of having failed. */
   public boolean isAvailable() {
     return isAvailable;
+  }
+
+  /** Returns whether the worker is avoided for its slow transfers. Its files remain readable. */
+  public boolean isSlow() {
+    return isSlow;
   }
 
   /** Returns whether the connection has ended, as it does when the process exits. */

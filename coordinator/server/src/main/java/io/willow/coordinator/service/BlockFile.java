@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +122,7 @@ public final class BlockFile implements InputFile {
       boolean isConnected = dataClient.hasIdleConnection(replica.getInfo().address());
       sorted.add(isConnected ? 0 : sorted.size(), replica);
     }
+    sorted.sort(Comparator.comparing(WorkerSession::isSlow));
     return sorted;
   }
 

@@ -228,6 +228,11 @@ final class SimulatedWorker extends SimulatedNode {
     }
   }
 
+  void reportStall(SimulatedWorker peer) {
+    WorkerEvent event = new WorkerEvent.TransfersStalled(Map.of(peer.host, 100_000L));
+    channels.values().forEach(channel -> channel.send(event));
+  }
+
   void reportReadError(BlockId blockId) {
     channels.values().forEach(channel -> channel.send(new WorkerEvent.BlockCorrupt(blockId)));
   }

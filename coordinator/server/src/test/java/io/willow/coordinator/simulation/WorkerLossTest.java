@@ -199,6 +199,9 @@ class WorkerLossTest {
           public void onWorkerAvailable(WorkerSession worker) {}
 
           @Override
+          public void onWorkerSlow(WorkerSession worker) {}
+
+          @Override
           public void onWorkerUnavailable(WorkerSession worker) {
             lossCountsByTurn.merge(turnIndex[0], 1, Integer::sum);
           }

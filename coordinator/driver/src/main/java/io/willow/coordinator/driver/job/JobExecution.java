@@ -275,6 +275,11 @@ public final class JobExecution {
     outputs.onWorkerUnavailable(worker);
   }
 
+  public void onWorkerSlow(WorkerSession worker) {
+    merges.onWorkerUnavailable(worker);
+    outputs.onWorkerSlow(worker);
+  }
+
   /** Returns all task slots. Workers keep the job's state for its next driver unless it ended. */
   public void close(boolean hasJobEnded) {
     graph.streamAllStages().forEach(attempts::removeAttempts);

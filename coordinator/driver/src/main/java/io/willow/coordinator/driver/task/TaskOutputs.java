@@ -382,6 +382,34 @@ public final class TaskOutputs {
     return replicaWorkerIds.contains(worker.getId());
   }
 
+  /**
+   * Repeats the attempts and the shuffle output of {@code worker} elsewhere, and restarts the
+   * readers of that output. Its table files stay, since they have their copies.
+   */
+  public void onWorkerSlow(WorkerSession worker) {
+    for (StageExecution stage : graph.getStages()) {
+      for (Task task : List.copyOf(stage.getRunningTasks())) {
+        if (task.attempts.stream().allMatch(attempt -> attempt.worker().equals(worker))) {
+          attempts.cancelAttempts(stage, task);
+        }
+      }
+      List<TaskAttemptId> outputIds =
+          stage.listAllParts().stream()
+              .filter(part -> !stage.consumers.isEmpty() || part.range.isIntermediate())
+              .map(part -> part.output)
+              .filter(output -> output != null && output.worker().equals(worker))
+              .map(output -> requireNonNull(output).id())
+              .toList();
+      if (!outputIds.isEmpty()) {
+        for (StageExecution consumer : stage.consumers) {
+          List.copyOf(consumer.getRunningTasks())
+              .forEach(reader -> attempts.cancelAttempts(consumer, reader));
+        }
+        outputIds.forEach(id -> onOutputUnreadable(id, worker.getId()));
+      }
+    }
+  }
+
   public void onWorkerUnavailable(WorkerSession worker) {
     replicaWorkerIds.remove(worker.getId());
     repairs.abandonCopies(worker.getId());

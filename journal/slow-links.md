@@ -1,0 +1,32 @@
+# Hosts that are slow but alive
+
+## Problem
+
+With one of 25 hosts limited to 20 Mbit/s, 99% of a night's jobs finished as early as before, but the last took 40 s longer. The host sent its heartbeats, so it kept
+getting tasks, and its shuffle output was read at 2.5 MB/s by all jobs together. Speculation does not help: the duplicate of a reader reads from the same host.
+
+## Detection
+
+Workers sample their outgoing data connections twice a second, and report those that were blocked for 80% of the time, with their rate. The coordinator blames the host that such transfers have in common.
+
+| Could be mistaken for a slow link | Why it is not |
+|---|---|
+| The other end is slow | One link blames nobody; it takes two peers |
+| A host serves hundreds of readers | Their rates add up to more than 16 MB/s |
+| A replica syncs to a slow disk | A read counts only while it receives bytes |
+| A pause, or an overloaded host | The host is silent, or reports its run queue |
+| The whole network is slow | Other hosts stall among themselves too |
+
+A host whose spill disk serves under 16 MB/s, while no other does, is taken for slow. Its output is then computed again, which may not be faster. The doubling time bounds how often.
+
+## Response
+
+| Option | Verdict |
+|---|---|
+| Suspect the worker, as if it were silent | Its files would count as missing, be repaired, and be unreadable as a last copy |
+| Abort its transfers all the time, so that the rules for a partition apply | The same for reads of a last copy |
+| Drain it | A drain copies the outputs over the slow link |
+| **Leave it out of the topology, and repeat its attempts and shuffle output once** | Chosen. Commits and the catalog are unaffected |
+| Probe the link before the host returns | Not built. A relapse stalls some tasks for about 4 s, after 30 s, 60 s and so on |
+
+Each coordinator decides by itself from the same reports, and nothing is logged.

@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +45,6 @@ import org.jspecify.annotations.Nullable;
 final class JobPreparation {
   /** The name under which an import reads its source files. */
   private static final String IMPORT_SOURCE = "$import";
-
-  private static final Pattern USE_KEYWORD = Pattern.compile("(?i)\\buse\\b");
-
-  private static final Pattern TEMPORARY_VIEW_KEYWORD =
-      Pattern.compile("(?i)\\b(temp|temporary|cache)\\b");
 
   private final JobPreparer.Request request;
   private final SnapshotContext context;
@@ -90,13 +84,14 @@ final class JobPreparation {
   }
 
   private PreparedJob prepareSql(String sql) {
-    if (USE_KEYWORD.matcher(sql).find()) {
-      checkCurrentCatalog(StatementParser.parseStatement(sql, context.getParameters()));
-    }
     context.prefetchTables();
+    ParsedStatement parsed =
+        SqlPlanner.limitRecursion(() -> StatementParser.parseStatement(sql, context.getParameters()));
+    checkCurrentCatalog(parsed);
     new BranchCheck(context, spec.locks().locations()).checkLaterBranches(sql);
-    Map<String, Schema> formerSchemas = findFormerSchemas(sql);
-    return preparePlanned(SqlPlanner.planStatement(sql, context)).withFormerSchemas(formerSchemas);
+    Map<String, Schema> formerSchemas = findFormerSchemas(parsed);
+    return preparePlanned(SqlPlanner.planStatement(parsed.statement(), parsed.session(), context))
+        .withFormerSchemas(formerSchemas);
   }
 
   private PreparedJob prepareDecoded(ParsedStatement parsed) {
@@ -105,15 +100,13 @@ final class JobPreparation {
     return preparePlanned(SqlPlanner.planStatement(parsed.statement(), parsed.session(), context));
   }
 
-  private Map<String, Schema> findFormerSchemas(String sql) {
+  private Map<String, Schema> findFormerSchemas(ParsedStatement parsed) {
     // An earlier driver may already have changed a table of an outside catalog.
     if (request.job().execution() instanceof Job.Execution execution
         && !execution.externalUse().formerSchemas().isEmpty()) {
       return execution.externalUse().formerSchemas();
     }
-    return TEMPORARY_VIEW_KEYWORD.matcher(sql).find()
-            && StatementParser.parseStatement(sql, context.getParameters()).findFormerSchemaKey()
-                instanceof String key
+    return parsed.findFormerSchemaKey() instanceof String key
         ? FormerSchemas.createEntries(key, request.run().id(), loadTargetSchema())
         : Map.of();
   }

@@ -24,8 +24,42 @@ final class SharingKeys {
   /** Waiting for another job and copying its output cost about as much as scanning this. */
   private static final long MIN_SCAN_BYTES = 32 << 20;
 
-  /** {@code scanBytes} is that of the stage or of its largest direct or indirect producer. */
-  private record Content(byte[] digest, long scanBytes) {}
+  /** Most jobs are too small to share a stage, so a digest is computed on demand. */
+  private static final class Content {
+    final Stage stage;
+    final List<PreparedStage.Scan> scans;
+    final List<Content> producers;
+
+    /** Of the stage, or of its largest direct or indirect producer. */
+    final long scanBytes;
+
+    private byte @Nullable [] digest;
+
+    Content(Stage stage, List<PreparedStage.Scan> scans, List<Content> producers) {
+      this.stage = stage;
+      this.scans = scans;
+      this.producers = producers;
+      scanBytes =
+          Math.max(
+              scans.stream().mapToLong(scan -> scan.splits().getDecodedBytes()).sum(),
+              producers.stream().mapToLong(producer -> producer.scanBytes).max().orElse(0));
+    }
+
+    byte[] getDigest() {
+      if (digest == null) {
+        List<byte[]> parts = new ArrayList<>();
+        parts.add(STAGE_CODEC.encode(new Stage(0, removeStageIds(stage.root()), stage.output())));
+        for (PreparedStage.Scan scan : scans) {
+          parts.add(ByteBuffer.allocate(Long.BYTES).putLong(scan.splits().getFingerprint()).array());
+        }
+        for (Content producer : producers) {
+          parts.add(producer.getDigest());
+        }
+        digest = Fingerprints.computeDigest(parts.stream());
+      }
+      return digest;
+    }
+  }
 
   private final PlannerSettings settings;
 
@@ -41,24 +75,17 @@ final class SharingKeys {
     if (!settings.sharesStages() || !isShareable(stage)) {
       return null;
     }
-    List<byte[]> parts = new ArrayList<>();
-    parts.add(STAGE_CODEC.encode(new Stage(0, removeStageIds(stage.root()), stage.output())));
-    long scanBytes = 0;
-    for (PreparedStage.Scan scan : scans) {
-      parts.add(ByteBuffer.allocate(Long.BYTES).putLong(scan.splits().getFingerprint()).array());
-      scanBytes += scan.splits().getDecodedBytes();
-    }
+    List<Content> producers = new ArrayList<>();
     for (PlanNode.Exchange exchange : stage.listExchanges()) {
       if (!(contents.get(exchange.stageId()) instanceof Content producer)) {
         return null;
       }
-      parts.add(producer.digest());
-      scanBytes = Math.max(scanBytes, producer.scanBytes());
+      producers.add(producer);
     }
-    byte[] digest = Fingerprints.computeDigest(parts.stream());
-    contents.put(stage.id(), new Content(digest, scanBytes));
-    return scanBytes >= MIN_SCAN_BYTES / settings.sizeFactor()
-        ? HexFormat.of().formatHex(digest)
+    Content content = new Content(stage, scans, producers);
+    contents.put(stage.id(), content);
+    return content.scanBytes >= MIN_SCAN_BYTES / settings.sizeFactor()
+        ? HexFormat.of().formatHex(content.getDigest())
         : null;
   }
 

@@ -130,7 +130,7 @@ public final class HivePartitions {
         case DOUBLE -> Double.valueOf(text);
         case DECIMAL -> new BigDecimal(text);
         case VARCHAR -> text;
-        case DATE -> LocalDate.parse(text);
+        case DATE -> parseDate(text);
         case TIMESTAMP, TIMESTAMP_NTZ -> LocalDateTime.parse(text.replace(' ', 'T'));
         case BINARY -> {
           // Only Iceberg tables have such partitions, whose text is a SQL constant.
@@ -148,6 +148,18 @@ public final class HivePartitions {
           "'" + text + "' is not a value of partition column " + column,
           e);
     }
+  }
+
+  /** Pruning parses each partition's date for each scan, and a formatter takes 20 times as long. */
+  private static LocalDate parseDate(String text) {
+    boolean isPlain = text.length() == "2027-01-01".length();
+    for (int offset = 0; isPlain && offset < text.length(); offset++) {
+      char character = text.charAt(offset);
+      isPlain = offset == 4 || offset == 7 ? character == '-' : character >= '0' && character <= '9';
+    }
+    return isPlain
+        ? LocalDate.of(Integer.parseInt(text, 0, 4, 10), Integer.parseInt(text, 5, 7, 10), Integer.parseInt(text, 8, 10, 10))
+        : LocalDate.parse(text);
   }
 
   /** Returns what a file's {@code values} prove about {@code columns}. */

@@ -8,7 +8,6 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.expression.EvaluationMode;
 import io.willow.plan.function.Signature.Binding;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -405,19 +404,19 @@ public enum ScalarFunction {
    * @throws WillowException if no signature accepts the arguments
    */
   public Binding bind(List<? extends @Nullable DataType> argumentTypes, boolean isAnsi) {
-    return signatures.stream()
-        .flatMap(signature -> signature.bind(argumentTypes, isAnsi).stream())
-        .min(Comparator.comparingInt(Binding::castCost))
-        .orElseThrow(
-            () ->
-                new WillowException(
-                    ErrorCode.INVALID_QUERY,
-                    "Cannot call %s with argument types %s; expected %s"
-                        .formatted(
-                            displayName(),
-                            argumentTypes,
-                            signatures.stream()
-                                .map(Signature::toString)
-                                .collect(joining(" or ")))));
+    Binding cheapest = null;
+    for (Signature signature : signatures) {
+      if (signature.bind(argumentTypes, isAnsi).orElse(null) instanceof Binding binding
+          && (cheapest == null || binding.castCost() < cheapest.castCost())) {
+        cheapest = binding;
+      }
+    }
+    if (cheapest == null) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "Cannot call %s with argument types %s; expected %s"
+              .formatted(displayName(), argumentTypes, signatures.stream().map(Signature::toString).collect(joining(" or "))));
+    }
+    return cheapest;
   }
 }

@@ -27,16 +27,20 @@ public final class Signature {
   public record Binding(List<DataType> parameterTypes, DataType returnType, int castCost) {}
 
   private final List<String> parameters;
+  private final List<String> patterns;
+  private final int minArgumentCount;
   private final String result;
 
   Signature(String declaration) {
     String[] sides = declaration.split(" -> ");
     parameters = sides[0].isEmpty() ? List.of() : List.of(sides[0].split(", "));
+    patterns = parameters.stream().map(parameter -> parameter.replace("...", "").replace("?", "")).toList();
+    minArgumentCount = (int) parameters.stream().filter(parameter -> !parameter.contains("?")).count();
     result = sides[1];
   }
 
   public int minArgumentCount() {
-    return (int) parameters.stream().filter(parameter -> !parameter.contains("?")).count();
+    return minArgumentCount;
   }
 
   public int maxArgumentCount() {
@@ -75,8 +79,7 @@ public final class Signature {
   }
 
   private String getPattern(int argumentIndex) {
-    String parameter = parameters.get(Math.min(argumentIndex, parameters.size() - 1));
-    return parameter.replace("...", "").replace("?", "");
+    return patterns.get(Math.min(argumentIndex, patterns.size() - 1));
   }
 
   /** Widens the variables in {@code pattern} to cover {@code type}; returns false if impossible. */

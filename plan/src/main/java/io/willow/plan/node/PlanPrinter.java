@@ -141,24 +141,35 @@ public final class PlanPrinter {
   }
 
   private static String formatExpressions(List<? extends Expression> expressions) {
-    return expressions.stream()
-        .map(PlanPrinter::formatExpression)
-        .collect(Collectors.joining(", ", "(", ")"));
+    return appendExpressions(new StringBuilder(), expressions).toString();
   }
 
   private static String formatExpression(Expression expression) {
+    return appendExpression(new StringBuilder(), expression).toString();
+  }
+
+  private static StringBuilder appendExpressions(StringBuilder text, List<? extends Expression> expressions) {
+    text.append('(');
+    for (int index = 0; index < expressions.size(); index++) {
+      appendExpression(index == 0 ? text : text.append(", "), expressions.get(index));
+    }
+    return text.append(')');
+  }
+
+  private static StringBuilder appendExpression(StringBuilder text, Expression expression) {
     return switch (expression) {
-      case Expression.ColumnReference column -> "#" + column.index();
+      case Expression.ColumnReference column -> text.append('#').append(column.index());
       case Expression.Literal literal ->
-          switch (literal.value()) {
+          text.append(switch (literal.value()) {
             case null -> "NULL";
-            case String text -> "'" + text + "'";
+            case String string -> "'" + string + "'";
             case byte[] bytes -> "X'" + HexFormat.of().formatHex(bytes) + "'";
             case Object value -> value.toString();
-          };
+          });
       case Expression.Call call ->
-          (call.function() == ScalarFunction.CAST ? call.type() : call.function())
-              + formatExpressions(call.arguments());
+          appendExpressions(
+              text.append(call.function() == ScalarFunction.CAST ? call.type() : call.function()),
+              call.arguments());
     };
   }
 }

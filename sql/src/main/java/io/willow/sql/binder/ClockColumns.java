@@ -22,6 +22,8 @@ final class ClockColumns {
   private static final Pattern CLOCK_FUNCTION =
       Pattern.compile("(?i)now|curdate|current_date|(current_|local|unix_)timestamp");
 
+  private static final Pattern CLOCK_KEYWORD = Pattern.compile("(?i)current_(date|timestamp)");
+
   private ClockColumns() {}
 
   static boolean readsClock(ExpressionNode item) {
@@ -33,7 +35,7 @@ final class ClockColumns {
                       call.arguments().isEmpty() && CLOCK_FUNCTION.matcher(call.name()).matches();
                   case ExpressionNode.ColumnName name ->
                       name.isSimple()
-                          && name.parts().getFirst().matches("(?i)current_(date|timestamp)");
+                          && CLOCK_KEYWORD.matcher(name.parts().getFirst()).matches();
                   default -> false;
                 });
   }

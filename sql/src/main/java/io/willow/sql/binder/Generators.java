@@ -1,4 +1,5 @@
 package io.willow.sql.binder;
+import java.util.regex.Pattern;
 
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createLong;
@@ -33,6 +34,8 @@ public final class Generators {
 
   private static final long MAX_RANGE_ROWS = 1L << 50;
 
+  private static final Pattern NAME = Pattern.compile("stack|json_tuple|(inline|(pos)?explode)(_outer)?");
+
   private Generators() {}
 
   public static boolean isGenerator(ExpressionNode node) {
@@ -40,7 +43,7 @@ public final class Generators {
   }
 
   static boolean isGeneratorName(String name) {
-    return name.matches("stack|json_tuple|(inline|(pos)?explode)(_outer)?");
+    return NAME.matcher(name).matches();
   }
 
   /** Extends the binder's relation, and returns it with only the generated columns named. */

@@ -1,4 +1,6 @@
 package io.willow.sql.logical;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -64,18 +66,18 @@ public final class Expressions {
 
   /** Resolves the function's signature and casts the arguments to it. */
   public static Expression createCall(ScalarFunction function, List<Expression> arguments) {
+    List<@Nullable DataType> types = new ArrayList<>(arguments.size());
+    for (Expression argument : arguments) {
+      types.add(isVoid(argument) ? null : argument.type());
+    }
     Signature.Binding binding =
         function.bind(
-            arguments.stream()
-                .map(argument -> argument.type().equals(DataType.VOID) ? null : argument.type())
-                .toList(),
-            Dialect.getCurrent().isAnsi());
+            types, Dialect.getCurrent().isAnsi());
     TimestampParameters.recordFlow(flow -> flow.addCall(function, arguments, binding));
-    List<Expression> castArguments =
-        IntStream.range(0, arguments.size())
-            .mapToObj(
-                index -> createCast(arguments.get(index), binding.parameterTypes().get(index)))
-            .toList();
+    List<Expression> castArguments = new ArrayList<>(arguments.size());
+    for (Expression argument : arguments) {
+      castArguments.add(createCast(argument, binding.parameterTypes().get(castArguments.size())));
+    }
     return createTypedCall(function, castArguments, binding.returnType());
   }
 
@@ -235,7 +237,18 @@ public final class Expressions {
     if (!indexes.keySet().containsAll(findColumns(expressions.stream()))) {
       throw new IllegalStateException(expressions + " read a column outside " + layout);
     }
-    return Lists.map(expressions, expression -> substitute(expression, indexes));
+    // Unlike substitute, this does not hash each call with all its arguments.
+    return Lists.map(expressions, expression -> replaceColumns(expression, indexes));
+  }
+
+  private static Expression replaceColumns(Expression expression, Map<ColumnReference, ColumnReference> replacements) {
+    if (expression instanceof Call call) {
+      return new Call(
+          call.function(),
+          Lists.map(call.arguments(), argument -> replaceColumns(argument, replacements)),
+          call.type());
+    }
+    return expression instanceof ColumnReference column ? replacements.getOrDefault(column, column) : expression;
   }
 
   public static int countNodes(Expression expression) {

@@ -228,6 +228,9 @@ record ConstantBuilder(ParseContext context) {
   }
 
   private Literal parseNumber(ParserRuleContext tree, String text) {
+    if (isSmallInteger(text)) {
+      return new Literal(Integer.valueOf(text), DataType.INTEGER);
+    }
     Matcher matcher = NUMBER.matcher(text);
     if (!matcher.matches()) {
       throw createInvalidLiteral(tree);
@@ -262,6 +265,15 @@ record ConstantBuilder(ParseContext context) {
     } catch (IllegalArgumentException | ArithmeticException outOfRange) {
       throw createInvalidLiteral(tree);
     }
+  }
+
+  /** Most numbers have at most nine digits and nothing else, and so need no pattern. */
+  private static boolean isSmallInteger(String text) {
+    boolean isSmall = !text.isEmpty() && text.length() <= 9;
+    for (int offset = 0; isSmall && offset < text.length(); offset++) {
+      isSmall = text.charAt(offset) >= '0' && text.charAt(offset) <= '9';
+    }
+    return isSmall;
   }
 
   private RuntimeException createInvalidLiteral(ParserRuleContext tree) {

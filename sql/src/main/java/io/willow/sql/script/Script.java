@@ -1,4 +1,5 @@
 package io.willow.sql.script;
+import java.util.Locale;
 
 import static java.util.Objects.requireNonNull;
 
@@ -198,6 +199,8 @@ public record Script(
       }
       boolean mayCache =
           Stream.concat(Stream.of(script), parameters.values().stream())
+              // The search for a literal is many times faster than the pattern.
+              .filter(text -> text.toLowerCase(Locale.ROOT).contains("cache"))
               .anyMatch(CACHE_KEYWORD.asPredicate());
       if (statements.size() == 1 && statements.getFirst().branches.size() == 1 && !mayCache) {
         return whole;

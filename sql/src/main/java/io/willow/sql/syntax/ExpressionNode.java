@@ -1,4 +1,5 @@
 package io.willow.sql.syntax;
+import java.util.ArrayList;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
@@ -18,11 +19,18 @@ public sealed interface ExpressionNode extends Node {
 
   /** Returns this expression and its parts, without those inside subqueries. */
   default Stream<ExpressionNode> streamOwnNodes() {
-    return Stream.concat(
-        Stream.of(this),
-        listChildren().stream()
-            .filter(ExpressionNode.class::isInstance)
-            .flatMap(child -> ((ExpressionNode) child).streamOwnNodes()));
+    List<ExpressionNode> nodes = new ArrayList<>();
+    collectOwnNodes(nodes);
+    return nodes.stream();
+  }
+
+  private void collectOwnNodes(List<ExpressionNode> nodes) {
+    nodes.add(this);
+    for (Node child : listChildren()) {
+      if (child instanceof ExpressionNode expression) {
+        expression.collectOwnNodes(nodes);
+      }
+    }
   }
 
   /** Returns the fields of {@code (a, b)}, or else this expression alone. */

@@ -38,6 +38,10 @@ public record SourceText(String text, boolean hasSingleFileHint) {
   }
 
   public static int countLineBreaks(String text) {
-    return (int) text.chars().filter(character -> character == '\n').count();
+    int count = 0;
+    for (int offset = text.indexOf('\n'); offset >= 0; offset = text.indexOf('\n', offset + 1)) {
+      count++;
+    }
+    return count;
   }
 }

@@ -262,7 +262,9 @@ public final class FileCatalog {
         missing.put(index, key);
       }
     }
-    if (!missing.isEmpty()) {
+    if (missing.size() == 1) {
+      missing.forEach((index, key) -> found[index] = getFooter(key));
+    } else if (!missing.isEmpty()) {
       ConcurrentIo.map(
               missing.entrySet().stream(),
               entry -> Map.entry(entry.getKey(), getFooter(entry.getValue())))

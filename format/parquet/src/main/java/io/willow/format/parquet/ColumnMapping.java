@@ -1,4 +1,5 @@
 package io.willow.format.parquet;
+import java.util.BitSet;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
@@ -32,8 +33,11 @@ public record ColumnMapping(List<Source> sources) {
       Map<String, String> partitionValues) {
     Map<String, ColumnNode> nodes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     Set<String> ambiguousNames = new HashSet<>();
+    BitSet nameLengths = findNameLengths(columns);
     for (ColumnNode node : fileColumns) {
-      if (nodes.putIfAbsent(node.name(), node) instanceof ColumnNode first) {
+      // Sorting the names of all columns would cost more than planning the splits of the file.
+      if (nameLengths.get(node.name().length())
+          && nodes.putIfAbsent(node.name(), node) instanceof ColumnNode first) {
         ambiguousNames.add(first.name());
       }
     }
@@ -60,6 +64,18 @@ public record ColumnMapping(List<Source> sources) {
       }
     }
     return new ColumnMapping(sources);
+  }
+
+  /** Returns the lengths of the names that {@link #findNode} may look up for {@code columns}. */
+  private static BitSet findNameLengths(Schema columns) {
+    BitSet lengths = new BitSet();
+    for (Field column : columns.fields()) {
+      String name = column.name();
+      for (int end = name.length(); end >= 0; end = name.lastIndexOf(FieldMapping.PATH_SEPARATOR, end - 1)) {
+        lengths.set(end);
+      }
+    }
+    return lengths;
   }
 
   /** {@code name} is that of a column, or the path of a struct field. */

@@ -10,7 +10,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +36,6 @@ public record PreparedStage(
     boolean needsWholeKeys,
     @Nullable String sharingKey,
     String descriptionWithoutLiterals) {
-
-  /** Matches the literals in a plan's text, and the digits in table names, but no column index. */
-  private static final Pattern LITERAL = Pattern.compile("'[^']*'|(?<![#\\d])\\d+");
 
   /** Bounds the splits in a task's message and on its worker's heap. */
   private static final long MAX_ASSIGNMENT_BYTES = 48 << 10;
@@ -88,7 +84,25 @@ public record PreparedStage(
         isNondeterministic,
         needsWholeKeys,
         sharingKey,
-        LITERAL.matcher(description).replaceAll(""));
+        removeLiterals(description));
+  }
+
+  /** Removes the literals of a plan's text, and the digits in table names, but no column index. */
+  private static String removeLiterals(String description) {
+    StringBuilder kept = new StringBuilder(description.length());
+    boolean isColumnIndex = false;
+    for (int offset = 0; offset < description.length(); offset++) {
+      char character = description.charAt(offset);
+      boolean isDigit = character >= '0' && character <= '9';
+      isColumnIndex = character == '#' || (isColumnIndex && isDigit);
+      int closingOffset = character == '\'' ? description.indexOf('\'', offset + 1) : -1;
+      if (closingOffset >= 0) {
+        offset = closingOffset;
+      } else if (isColumnIndex || !isDigit) {
+        kept.append(character);
+      }
+    }
+    return kept.toString();
   }
 
   public long getMinimumBytes(WorkerInfo worker) {

@@ -96,6 +96,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   private static final int MAX_SPLIT_COUNT = 16_384;
 
   private static final int MAX_CONCURRENT_TABLES = 16;
+  private static final int MAX_SEQUENTIAL_MANAGED_TABLES = 4;
   private static final String JAR_KEY_PREFIX = "$jar:";
 
   /** A long listing on a virtual thread would keep a carrier from heartbeats and Raft. */
@@ -211,7 +212,9 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
         scansByTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(scan);
       }
     }
-    if (scansByTable.size() > 1) {
+    // The optimizer has usually read the footers of managed tables, so threads would only add cost.
+    boolean areAllManaged = scansByTable.keySet().stream().allMatch(ManagedTable.class::isInstance);
+    if (scansByTable.size() > (areAllManaged ? MAX_SEQUENTIAL_MANAGED_TABLES : 1)) {
       scansByTable.values().stream()
           .map(
               tableScans ->
@@ -811,7 +814,11 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
 
   @Override
   public double estimateScannedFraction(PlanNode.Scan scan) {
-    long scannedRows = planSplits(scan).getRowCount();
+    // Outside tables must be listed, which the job's own scan should not repeat.
+    long scannedRows =
+        getTable(scan.table()) instanceof ManagedTable managed
+            ? managed.countScannedRows(createScanRequest(scan))
+            : planSplits(scan).getRowCount();
     return (double) scannedRows / Math.max(1, getTable(scan.table()).getMetadata().rowCount());
   }
 

@@ -22,6 +22,11 @@ public final class HistoryWriter implements AutoCloseable {
   /** Each commit rewrites the changed pages of the tree, so fewer commits write less. */
   private static final long COMMIT_INTERVAL_MILLIS = 200;
 
+  /** A busy cluster's batches share a commit. The peers get their jobs without this delay. */
+  private static final int MAX_BATCHES_PER_COMMIT = 5;
+
+  private static final int MIN_BUSY_BATCH_JOBS = 4;
+
   /** Several seconds of the highest commit rate. Beyond it the disk is stuck, and records drop. */
   private static final int MAX_QUEUED_RECORDS = 16_384;
 
@@ -37,6 +42,9 @@ public final class HistoryWriter implements AutoCloseable {
   // Confined to the executor's thread.
   private final List<EncodedJob> unsentJobs = new ArrayList<>();
   private long unsentBytes;
+  private int batchJobCount;
+  private boolean hasNewRun;
+  private int uncommittedBatchCount;
 
   /** {@code replicator} sends jobs to the other coordinators, and may block briefly. */
   public HistoryWriter(HistoryStore store, Consumer<List<EncodedJob>> replicator) {
@@ -58,6 +66,7 @@ public final class HistoryWriter implements AutoCloseable {
           RunRecord run = record.get();
           if (!runs.hasRun(run)) {
             runs.saveRun(run);
+            hasNewRun = true;
           }
         });
   }
@@ -67,6 +76,7 @@ public final class HistoryWriter implements AutoCloseable {
         () -> {
           EncodedJob job = EncodedJob.of(detail);
           new JobHistory(store).saveJob(job);
+          batchJobCount++;
           unsentJobs.add(job);
           unsentBytes += job.detail().length;
           if (unsentBytes > MAX_MESSAGE_BYTES) {
@@ -76,7 +86,10 @@ public final class HistoryWriter implements AutoCloseable {
   }
 
   public void addJobsOfPeer(List<EncodedJob> jobs) {
-    queueWrite(() -> jobs.forEach(new JobHistory(store)::saveJob));
+    queueWrite(() -> {
+      jobs.forEach(new JobHistory(store)::saveJob);
+      batchJobCount += jobs.size();
+    });
   }
 
   public void addSamples(String workerId, List<MemorySample> samples) {
@@ -89,10 +102,15 @@ public final class HistoryWriter implements AutoCloseable {
 
   private void writeBatch() {
     try {
+      batchJobCount = 0;
+      hasNewRun = false;
       for (int count = writes.size(); count > 0; count--) {
         writes.remove().run();
       }
-      store.commitChanges();
+      if (hasNewRun || batchJobCount < MIN_BUSY_BATCH_JOBS || ++uncommittedBatchCount == MAX_BATCHES_PER_COMMIT) {
+        uncommittedBatchCount = 0;
+        store.commitChanges();
+      }
       sendJobs();
     } catch (RuntimeException e) {
       LOG.error("Cannot write the history", e);
@@ -110,6 +128,9 @@ public final class HistoryWriter implements AutoCloseable {
   @Override
   public void close() {
     executor.close();
+    if (uncommittedBatchCount > 0) {
+      store.commitChanges();
+    }
     store.close();
   }
 }

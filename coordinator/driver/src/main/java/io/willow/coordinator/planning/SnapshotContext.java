@@ -127,6 +127,7 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   private final Map<String, Set<String>> selectedFiles = new HashMap<>();
 
   private final Map<TableSpec, String> fileTableNames = new HashMap<>();
+  private volatile @Nullable SessionSettings sessionSettings;
 
   private record ScanKey(String table, List<Field> columns, List<Expression> filters) {
     static ScanKey of(PlanNode.Scan scan) {
@@ -226,7 +227,17 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   }
 
   private ZoneId findTimeZone() {
-    return SparkValues.parseZone(parseSettings().createDialect(Instant.EPOCH).timeZone());
+    return SparkValues.parseZone(getSessionSettings().createDialect(Instant.EPOCH).timeZone());
+  }
+
+  /** Connectors ask for each table, from several threads. */
+  private SessionSettings getSessionSettings() {
+    SessionSettings parsed = sessionSettings;
+    if (parsed == null) {
+      parsed = parseSettings();
+      sessionSettings = parsed;
+    }
+    return parsed;
   }
 
   private SessionSettings parseSettings() {
@@ -245,11 +256,11 @@ sealed class SnapshotContext implements PlanningContext permits DryRunContext {
   }
 
   boolean readsHiveSubdirectories(String format) {
-    return hasSession() && parseSettings().readsHiveSubdirectories(format);
+    return hasSession() && getSessionSettings().readsHiveSubdirectories(format);
   }
 
   private boolean matchesOrcColumnsByPosition() {
-    return hasSession() && parseSettings().matchesOrcColumnsByPosition();
+    return hasSession() && getSessionSettings().matchesOrcColumnsByPosition();
   }
 
   private boolean hasSession() {

@@ -151,7 +151,8 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
   /** Returns whether this type or a type nested in it satisfies {@code predicate}. */
   public boolean containsType(Predicate<DataType> predicate) {
     return predicate.test(this)
-        || (!children.isEmpty() && children.stream().anyMatch(child -> child.type().containsType(predicate)));
+        || (!children.isEmpty()
+            && children.stream().anyMatch(child -> child.type().containsType(predicate)));
   }
 
   public boolean isNested() {

@@ -155,10 +155,14 @@ public final class HivePartitions {
     boolean isPlain = text.length() == "2027-01-01".length();
     for (int offset = 0; isPlain && offset < text.length(); offset++) {
       char character = text.charAt(offset);
-      isPlain = offset == 4 || offset == 7 ? character == '-' : character >= '0' && character <= '9';
+      isPlain =
+          offset == 4 || offset == 7 ? character == '-' : character >= '0' && character <= '9';
     }
     return isPlain
-        ? LocalDate.of(Integer.parseInt(text, 0, 4, 10), Integer.parseInt(text, 5, 7, 10), Integer.parseInt(text, 8, 10, 10))
+        ? LocalDate.of(
+            Integer.parseInt(text, 0, 4, 10),
+            Integer.parseInt(text, 5, 7, 10),
+            Integer.parseInt(text, 8, 10, 10))
         : LocalDate.parse(text);
   }
 

@@ -415,7 +415,10 @@ public enum ScalarFunction {
       throw new WillowException(
           ErrorCode.INVALID_QUERY,
           "Cannot call %s with argument types %s; expected %s"
-              .formatted(displayName(), argumentTypes, signatures.stream().map(Signature::toString).collect(joining(" or "))));
+              .formatted(
+                  displayName(),
+                  argumentTypes,
+                  signatures.stream().map(Signature::toString).collect(joining(" or "))));
     }
     return cheapest;
   }

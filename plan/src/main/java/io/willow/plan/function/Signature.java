@@ -34,8 +34,12 @@ public final class Signature {
   Signature(String declaration) {
     String[] sides = declaration.split(" -> ");
     parameters = sides[0].isEmpty() ? List.of() : List.of(sides[0].split(", "));
-    patterns = parameters.stream().map(parameter -> parameter.replace("...", "").replace("?", "")).toList();
-    minArgumentCount = (int) parameters.stream().filter(parameter -> !parameter.contains("?")).count();
+    patterns =
+        parameters.stream()
+            .map(parameter -> parameter.replace("...", "").replace("?", ""))
+            .toList();
+    minArgumentCount =
+        (int) parameters.stream().filter(parameter -> !parameter.contains("?")).count();
     result = sides[1];
   }
 

@@ -148,7 +148,8 @@ public final class PlanPrinter {
     return appendExpression(new StringBuilder(), expression).toString();
   }
 
-  private static StringBuilder appendExpressions(StringBuilder text, List<? extends Expression> expressions) {
+  private static StringBuilder appendExpressions(
+      StringBuilder text, List<? extends Expression> expressions) {
     text.append('(');
     for (int index = 0; index < expressions.size(); index++) {
       appendExpression(index == 0 ? text : text.append(", "), expressions.get(index));
@@ -160,12 +161,13 @@ public final class PlanPrinter {
     return switch (expression) {
       case Expression.ColumnReference column -> text.append('#').append(column.index());
       case Expression.Literal literal ->
-          text.append(switch (literal.value()) {
-            case null -> "NULL";
-            case String string -> "'" + string + "'";
-            case byte[] bytes -> "X'" + HexFormat.of().formatHex(bytes) + "'";
-            case Object value -> value.toString();
-          });
+          text.append(
+              switch (literal.value()) {
+                case null -> "NULL";
+                case String string -> "'" + string + "'";
+                case byte[] bytes -> "X'" + HexFormat.of().formatHex(bytes) + "'";
+                case Object value -> value.toString();
+              });
       case Expression.Call call ->
           appendExpressions(
               text.append(call.function() == ScalarFunction.CAST ? call.type() : call.function()),

@@ -34,8 +34,7 @@ final class ClockColumns {
                   case ExpressionNode.FunctionCall call ->
                       call.arguments().isEmpty() && CLOCK_FUNCTION.matcher(call.name()).matches();
                   case ExpressionNode.ColumnName name ->
-                      name.isSimple()
-                          && CLOCK_KEYWORD.matcher(name.parts().getFirst()).matches();
+                      name.isSimple() && CLOCK_KEYWORD.matcher(name.parts().getFirst()).matches();
                   default -> false;
                 });
   }

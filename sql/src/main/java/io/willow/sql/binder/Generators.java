@@ -1,5 +1,4 @@
 package io.willow.sql.binder;
-import java.util.regex.Pattern;
 
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createLong;
@@ -26,6 +25,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Binds the functions that produce rows, such as {@code explode} and {@code range}. */
@@ -34,7 +34,8 @@ public final class Generators {
 
   private static final long MAX_RANGE_ROWS = 1L << 50;
 
-  private static final Pattern NAME = Pattern.compile("stack|json_tuple|(inline|(pos)?explode)(_outer)?");
+  private static final Pattern NAME =
+      Pattern.compile("stack|json_tuple|(inline|(pos)?explode)(_outer)?");
 
   private Generators() {}
 

@@ -1,6 +1,4 @@
 package io.willow.sql.logical;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -15,6 +13,7 @@ import io.willow.plan.function.Signature;
 import io.willow.plan.function.TypeCoercion;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Project;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds, inspects and rewrites expressions. */
 public final class Expressions {
@@ -70,9 +70,7 @@ public final class Expressions {
     for (Expression argument : arguments) {
       types.add(isVoid(argument) ? null : argument.type());
     }
-    Signature.Binding binding =
-        function.bind(
-            types, Dialect.getCurrent().isAnsi());
+    Signature.Binding binding = function.bind(types, Dialect.getCurrent().isAnsi());
     TimestampParameters.recordFlow(flow -> flow.addCall(function, arguments, binding));
     List<Expression> castArguments = new ArrayList<>(arguments.size());
     for (Expression argument : arguments) {
@@ -241,14 +239,17 @@ public final class Expressions {
     return Lists.map(expressions, expression -> replaceColumns(expression, indexes));
   }
 
-  private static Expression replaceColumns(Expression expression, Map<ColumnReference, ColumnReference> replacements) {
+  private static Expression replaceColumns(
+      Expression expression, Map<ColumnReference, ColumnReference> replacements) {
     if (expression instanceof Call call) {
       return new Call(
           call.function(),
           Lists.map(call.arguments(), argument -> replaceColumns(argument, replacements)),
           call.type());
     }
-    return expression instanceof ColumnReference column ? replacements.getOrDefault(column, column) : expression;
+    return expression instanceof ColumnReference column
+        ? replacements.getOrDefault(column, column)
+        : expression;
   }
 
   public static int countNodes(Expression expression) {

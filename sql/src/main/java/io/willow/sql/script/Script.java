@@ -1,5 +1,4 @@
 package io.willow.sql.script;
-import java.util.Locale;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import io.willow.sql.syntax.Statement;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;

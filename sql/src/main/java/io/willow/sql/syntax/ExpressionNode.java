@@ -1,11 +1,11 @@
 package io.willow.sql.syntax;
-import java.util.ArrayList;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.plan.expression.Expression;
 import io.willow.plan.expression.Expression.Literal;
 import io.willow.plan.function.UserCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

@@ -86,7 +86,8 @@ final class JobPreparation {
   private PreparedJob prepareSql(String sql) {
     context.prefetchTables();
     ParsedStatement parsed =
-        SqlPlanner.limitRecursion(() -> StatementParser.parseStatement(sql, context.getParameters()));
+        SqlPlanner.limitRecursion(
+            () -> StatementParser.parseStatement(sql, context.getParameters()));
     checkCurrentCatalog(parsed);
     new BranchCheck(context, spec.locks().locations()).checkLaterBranches(sql);
     Map<String, Schema> formerSchemas = findFormerSchemas(parsed);

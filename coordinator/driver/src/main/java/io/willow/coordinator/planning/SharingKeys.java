@@ -50,7 +50,8 @@ final class SharingKeys {
         List<byte[]> parts = new ArrayList<>();
         parts.add(STAGE_CODEC.encode(new Stage(0, removeStageIds(stage.root()), stage.output())));
         for (PreparedStage.Scan scan : scans) {
-          parts.add(ByteBuffer.allocate(Long.BYTES).putLong(scan.splits().getFingerprint()).array());
+          parts.add(
+              ByteBuffer.allocate(Long.BYTES).putLong(scan.splits().getFingerprint()).array());
         }
         for (Content producer : producers) {
           parts.add(producer.getDigest());

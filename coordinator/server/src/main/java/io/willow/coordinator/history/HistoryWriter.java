@@ -86,10 +86,11 @@ public final class HistoryWriter implements AutoCloseable {
   }
 
   public void addJobsOfPeer(List<EncodedJob> jobs) {
-    queueWrite(() -> {
-      jobs.forEach(new JobHistory(store)::saveJob);
-      batchJobCount += jobs.size();
-    });
+    queueWrite(
+        () -> {
+          jobs.forEach(new JobHistory(store)::saveJob);
+          batchJobCount += jobs.size();
+        });
   }
 
   public void addSamples(String workerId, List<MemorySample> samples) {
@@ -107,7 +108,9 @@ public final class HistoryWriter implements AutoCloseable {
       for (int count = writes.size(); count > 0; count--) {
         writes.remove().run();
       }
-      if (hasNewRun || batchJobCount < MIN_BUSY_BATCH_JOBS || ++uncommittedBatchCount == MAX_BATCHES_PER_COMMIT) {
+      if (hasNewRun
+          || batchJobCount < MIN_BUSY_BATCH_JOBS
+          || ++uncommittedBatchCount == MAX_BATCHES_PER_COMMIT) {
         uncommittedBatchCount = 0;
         store.commitChanges();
       }

@@ -46,7 +46,7 @@ public final class FileCatalog {
 
   private static final int MAX_PROFILED_FILES = 32;
 
-  /** The footers of more files are also processed concurrently if they are cached. */
+  /** The footers of more attached files are also processed concurrently if they are cached. */
   private static final int MAX_SEQUENTIAL_FILES = 64;
 
   /** Jobs replace stored files constantly, and the footers of deleted ones would fill the cache. */
@@ -249,7 +249,7 @@ public final class FileCatalog {
   /** Maps in order. Using a cached footer costs far less than handing it to another thread. */
   private <R> Stream<R> mapFooters(
       List<TableFile> files, BiFunction<TableFile, FileMetadata, R> mapper) {
-    if (files.size() > MAX_SEQUENTIAL_FILES) {
+    if (files.size() > MAX_SEQUENTIAL_FILES && !files.stream().allMatch(this::isCachedStoredFile)) {
       return ConcurrentIo.map(files.stream(), file -> mapper.apply(file, getFooter(file)));
     }
     FileMetadata[] found = new FileMetadata[files.size()];
@@ -272,6 +272,11 @@ public final class FileCatalog {
     }
     return IntStream.range(0, found.length)
         .mapToObj(index -> mapper.apply(files.get(index), found[index]));
+  }
+
+  /** The key of such a file takes no system call. */
+  private boolean isCachedStoredFile(TableFile file) {
+    return file.file().version().isEmpty() && footers.asMap().containsKey(FooterKey.of(file));
   }
 
   private FileMetadata getFooter(TableFile file) {

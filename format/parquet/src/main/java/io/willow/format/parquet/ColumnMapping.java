@@ -1,5 +1,4 @@
 package io.willow.format.parquet;
-import java.util.BitSet;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
@@ -14,6 +13,7 @@ import io.willow.plan.file.DataFile;
 import io.willow.plan.file.FieldMapping;
 import io.willow.plan.file.MetadataColumns;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +71,9 @@ public record ColumnMapping(List<Source> sources) {
     BitSet lengths = new BitSet();
     for (Field column : columns.fields()) {
       String name = column.name();
-      for (int end = name.length(); end >= 0; end = name.lastIndexOf(FieldMapping.PATH_SEPARATOR, end - 1)) {
+      for (int end = name.length();
+          end >= 0;
+          end = name.lastIndexOf(FieldMapping.PATH_SEPARATOR, end - 1)) {
         lengths.set(end);
       }
     }

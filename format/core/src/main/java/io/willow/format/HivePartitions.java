@@ -156,7 +156,7 @@ public final class HivePartitions {
     for (int offset = 0; isPlain && offset < text.length(); offset++) {
       char character = text.charAt(offset);
       isPlain =
-          offset == 4 || offset == 7 ? character == '-' : character >= '0' && character <= '9';
+          (offset == 4 || offset == 7) ? character == '-' : (character >= '0' && character <= '9');
     }
     return isPlain
         ? LocalDate.of(

@@ -13,7 +13,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.security.DigestInputStream;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -40,6 +44,11 @@ public final class AttachmentStore {
 
   private static final String PARTIAL_FILE_NAME = "partial";
 
+  /** Covers the transfers of one catch-up. Later, silent damage is again worth a read. */
+  private static final Duration VERIFICATION_LIFETIME = Duration.ofMinutes(10);
+
+  private record Verification(long sizeBytes, FileTime modifiedTime, long timeNanos) {}
+
   private final Path directory;
 
   /** A single member's second copy, like its {@link LogMirror}. */
@@ -60,6 +69,17 @@ public final class AttachmentStore {
   /** Part of a snapshot that the leader is sending. */
   @GuardedBy("this")
   private final Set<String> reservedIds = new HashSet<>();
+
+  /** By id, the number of running transfers to followers that include the file. */
+  @GuardedBy("this")
+  private final Map<String, Integer> transferCounts = new HashMap<>();
+
+  /**
+   * The files that a transfer has verified and synced. If each transfer read all files again, the
+   * leader could purge the entries after its snapshot every time.
+   */
+  @GuardedBy("this")
+  private final Map<String, Verification> verifications = new HashMap<>();
 
   /** Used by the state outside the order of the log. */
   @GuardedBy("this")
@@ -158,18 +178,47 @@ public final class AttachmentStore {
     pinnedIds.addAll(ids);
   }
 
+  synchronized void retainSentFiles(List<String> ids) {
+    ids.forEach(id -> transferCounts.merge(id, 1, Integer::sum));
+  }
+
+  synchronized void releaseSentFiles(List<String> ids) {
+    ids.forEach(
+        id -> transferCounts.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1));
+  }
+
   /** Returns those of the leader's {@code ids} that it must send, and keeps the others. */
   synchronized List<String> reserveFiles(List<String> ids) throws IOException {
     reservedIds.addAll(ids);
     List<String> missingIds = new ArrayList<>();
     for (String id : ids) {
+      if (isVerified(id)) {
+        continue;
+      }
       if (isIntact(directory, id)) {
         syncDirectory(directory, List.of(id));
+        recordVerification(id);
       } else {
         missingIds.add(id);
       }
     }
     return missingIds;
+  }
+
+  @GuardedBy("this")
+  private boolean isVerified(String id) throws IOException {
+    return verifications.get(id) instanceof Verification last
+        && System.nanoTime() - last.timeNanos() < VERIFICATION_LIFETIME.toNanos()
+        && Files.exists(getPath(id))
+        && Files.size(getPath(id)) == last.sizeBytes()
+        && Files.getLastModifiedTime(getPath(id)).equals(last.modifiedTime());
+  }
+
+  @GuardedBy("this")
+  private void recordVerification(String id) throws IOException {
+    Path file = getPath(id);
+    verifications.put(
+        id, new Verification(Files.size(file), Files.getLastModifiedTime(file), System.nanoTime()));
   }
 
   /** A file arrives in order. Parts that two senders have mixed fail the check of its hash. */
@@ -193,6 +242,7 @@ public final class AttachmentStore {
       StorageSync.syncPath(partial);
       Files.move(partial, getPath(id), ATOMIC_MOVE);
       syncDirectory(directory, List.of());
+      recordVerification(id);
     }
   }
 
@@ -316,7 +366,9 @@ public final class AttachmentStore {
         if (!storedIds.contains(id)
             && !recentIds.contains(id)
             && !reservedIds.contains(id)
+            && !transferCounts.containsKey(id)
             && !pinnedIds.contains(id)) {
+          verifications.remove(id);
           syncedIds.remove(id);
           Files.delete(file);
         }

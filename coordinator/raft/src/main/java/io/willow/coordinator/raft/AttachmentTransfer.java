@@ -24,6 +24,15 @@ record AttachmentTransfer(AttachmentStore store, PeerTransport transport) {
 
   /** An interrupted transfer continues with the files that the follower still lacks. */
   void sendFiles(String peerId, List<String> ids) throws IOException {
+    store.retainSentFiles(ids);
+    try {
+      sendMissingFiles(peerId, ids);
+    } finally {
+      store.releaseSentFiles(ids);
+    }
+  }
+
+  private void sendMissingFiles(String peerId, List<String> ids) throws IOException {
     for (int start = 0; start < ids.size(); start += IDS_PER_CALL) {
       byte[] batch = encodeIds(ids.subList(start, Math.min(start + IDS_PER_CALL, ids.size())));
       for (String id :

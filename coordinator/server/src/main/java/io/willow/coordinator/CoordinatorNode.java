@@ -22,6 +22,7 @@ import io.willow.coordinator.raft.RaftNode;
 import io.willow.coordinator.raft.SnapshotContent;
 import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.request.TokenAuthenticator;
+import io.willow.coordinator.runtime.ApplyBacklog;
 import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.ReplicatedLog;
 import io.willow.coordinator.runtime.StateCodec;
@@ -117,6 +118,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final KnownCoordinators coordinators;
   private final PeerNetwork peers;
   private final RaftNode raft;
+  private final ApplyBacklog backlog = new ApplyBacklog();
   private final AttachedBlobs blobs;
   private final ControlPlane controlPlane;
   private final EventLoopClient access;
@@ -492,6 +494,7 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   void closeLog() throws IOException {
+    backlog.close();
     raft.close();
   }
 
@@ -500,7 +503,7 @@ public final class CoordinatorNode implements AutoCloseable {
     while (!servers.isEmpty()) {
       servers.pop().close();
     }
-    raft.close();
+    closeLog();
     historyWriter.close();
     monitor.close();
     transport.close();
@@ -558,11 +561,16 @@ public final class CoordinatorNode implements AutoCloseable {
       LogEntry entry = decodeOrStop(StateCodec.ENTRY, bytes);
       int version = StateCodec.readVersion(bytes);
       blobs.writeBlobs(entry);
+      int entryBytes = bytes.length;
+      backlog.addEntry(entryBytes);
       loop.execute(
           () -> {
             controlPlane.applyEntry(entry);
             controlPlane.runInLogOrder(
-                () -> viewMarker.onEntryApplied(controlPlane.getState().getCatalog(), version));
+                () -> {
+viewMarker.onEntryApplied(controlPlane.getState().getCatalog(), version);
+backlog.removeEntry(entryBytes);
+});
           });
     }
 

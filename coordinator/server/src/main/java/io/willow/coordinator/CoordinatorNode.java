@@ -568,9 +568,9 @@ public final class CoordinatorNode implements AutoCloseable {
             controlPlane.applyEntry(entry);
             controlPlane.runInLogOrder(
                 () -> {
-viewMarker.onEntryApplied(controlPlane.getState().getCatalog(), version);
-backlog.removeEntry(entryBytes);
-});
+                  viewMarker.onEntryApplied(controlPlane.getState().getCatalog(), version);
+                  backlog.removeEntry(entryBytes);
+                });
           });
     }
 

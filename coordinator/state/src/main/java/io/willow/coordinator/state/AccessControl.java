@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.sql.access.AccessChange;
@@ -216,21 +217,33 @@ public final class AccessControl {
       return;
     }
     boolean isDatabase = securable.kind() == Securable.Kind.DATABASE;
-    if (isDatabase) {
-      listSecurables(Securable.Kind.TABLE, securable.name() + ".").stream()
-          .filter(table -> TableScope.getDatabase(table.name()).equals(securable.name()))
-          .forEach(table -> dropSecurable(table, jobs));
-    }
+    Map<String, Securable> objectsByName =
+        (isDatabase
+                ? listSecurables(Securable.Kind.TABLE, securable.name() + ".").stream()
+                    .filter(table -> TableScope.getDatabase(table.name()).equals(securable.name()))
+                : Stream.of(securable))
+            .collect(Collectors.toMap(Securable::name, object -> object));
     retainedGrants.keySet().removeIf(jobs::hasEnded);
     for (Job job : jobs.listRunningJobs()) {
-      if (!job.spec().owner().isAdministrator()
-          && (isDatabase
-              || job.spec().inputs().contains(securable.name())
-              || requireNonNull(job.execution()).snapshot().containsKey(securable.name()))) {
-        retainEntry(job.id(), new Entry(securable, listGrants(securable)));
+      if (!job.spec().owner().isAdministrator()) {
+        Stream.concat(
+                selectUsedNames(job, objectsByName.keySet()).map(objectsByName::get),
+                isDatabase ? Stream.of(securable) : Stream.empty())
+            .forEach(object -> retainEntry(job.id(), new Entry(object, listGrants(object))));
       }
     }
+    objectsByName.values().forEach(grants::remove);
     grants.remove(securable);
+  }
+
+  /** Visits only the smaller of {@code names} and the running job's snapshot. May repeat a name. */
+  private static Stream<String> selectUsedNames(Job job, Set<String> names) {
+    Set<String> pinnedNames = requireNonNull(job.execution()).snapshot().keySet();
+    return Stream.concat(
+        job.spec().inputs().stream().filter(names::contains),
+        names.size() < pinnedNames.size()
+            ? names.stream().filter(pinnedNames::contains)
+            : pinnedNames.stream().filter(names::contains));
   }
 
   private void retainEntry(long jobId, Entry entry) {

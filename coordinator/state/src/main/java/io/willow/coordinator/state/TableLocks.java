@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.willow.coordinator.dependency.LocationLock;
@@ -40,12 +41,12 @@ final class TableLocks {
   /** A job overtakes at most this many jobs in one queue, which bounds the cost of a check. */
   private static final int MAX_OVERTAKEN_JOBS = 128;
 
-  private final Map<String, LockQueue> readers = new HashMap<>();
-  private final Map<String, LockQueue> writers = new HashMap<>();
+  private final NamedQueues readers = new NamedQueues();
+  private final NamedQueues writers = new NamedQueues();
 
-  private final Map<String, LockQueue> compactions = new HashMap<>();
-  private final Map<String, LockQueue> databaseCreations = new HashMap<>();
-  private final Map<String, LockQueue> nameHolders = new HashMap<>();
+  private final NamedQueues compactions = new NamedQueues();
+  private final NamedQueues databaseCreations = new NamedQueues();
+  private final NamedQueues nameHolders = new NamedQueues();
   private final LocationQueues locationReaders = new LocationQueues();
   private final LocationQueues locationWriters = new LocationQueues();
 
@@ -60,22 +61,18 @@ final class TableLocks {
       nextStatementIds.put(job.getPredecessorId(), job.id());
     }
     for (String input : job.spec().inputs()) {
-      readers
-          .computeIfAbsent(input, _ -> new LockQueue())
-          .addJob(job.id(), getReadScope(job, input));
+      readers.addJob(input, job.id(), getReadScope(job, input));
     }
     for (String target : job.spec().listTargets()) {
-      getWriteQueues(job)
-          .computeIfAbsent(target, _ -> new LockQueue())
-          .addJob(job.id(), job.spec().locks().writeScope());
+      getWriteQueues(job).addJob(target, job.id(), job.spec().locks().writeScope());
     }
     for (String name : job.spec().locks().getOrdering().held()) {
-      nameHolders.computeIfAbsent(name, _ -> new LockQueue()).addJob(job.id(), RowScope.ALL);
+      nameHolders.addJob(name, job.id(), RowScope.ALL);
     }
     job.spec().locks().locations().forEach(lock -> getIndex(lock).addJob(job.id(), lock));
   }
 
-  private Map<String, LockQueue> getWriteQueues(Job job) {
+  private NamedQueues getWriteQueues(Job job) {
     if (DatabaseTargets.isCreateTarget(job.spec().target())) {
       return databaseCreations;
     }
@@ -83,7 +80,7 @@ final class TableLocks {
   }
 
   boolean hasCompaction(String table) {
-    return compactions.containsKey(table);
+    return compactions.findQueue(table) != null;
   }
 
   private LocationQueues getIndex(LocationLock lock) {
@@ -102,7 +99,7 @@ final class TableLocks {
   }
 
   NavigableSet<Long> getWriters(String table) {
-    return getQueue(writers, table).navigableKeySet();
+    return writers.getScopes(table).navigableKeySet();
   }
 
   /** Returns the id of an earlier job for which {@code job} waits, or null. */
@@ -111,25 +108,25 @@ final class TableLocks {
       return blocker;
     }
     for (String name : job.spec().locks().getOrdering().awaited()) {
-      if (getQueue(nameHolders, name).lowerKey(job.id()) instanceof Long holder) {
+      if (nameHolders.getScopes(name).lowerKey(job.id()) instanceof Long holder) {
         return holder;
       }
     }
     for (String input : job.spec().inputs()) {
-      if (findConflict(getQueue(writers, input), job, getReadScope(job, input))
+      if (findConflict(writers.getScopes(input), job, getReadScope(job, input))
           instanceof Long writer) {
         return writer;
       }
     }
     for (String target : job.spec().listTargets()) {
       for (var queues : List.of(writers, readers)) {
-        if (findConflict(getQueue(queues, target), job, job.spec().locks().writeScope())
+        if (findConflict(queues.getScopes(target), job, job.spec().locks().writeScope())
             instanceof Long blocker) {
           return blocker;
         }
       }
       if (job.spec().locks().writeScope().equals(RowScope.ALL)
-          && getQueue(compactions, target).lowerKey(job.id()) instanceof Long compaction) {
+          && compactions.getScopes(target).lowerKey(job.id()) instanceof Long compaction) {
         return compaction;
       }
     }
@@ -142,26 +139,18 @@ final class TableLocks {
   }
 
   Stream<Long> streamDatabaseWriters(String dropTarget) {
-    return streamDatabaseNames(dropTarget, Stream.of(writers))
+    return writers.streamDatabaseNames(dropTarget)
         .filter(name -> !name.equals(dropTarget))
         .flatMap(name -> getWriters(name).stream());
   }
 
-  private static Stream<String> streamDatabaseNames(
-      String dropTarget, Stream<Map<String, LockQueue>> queues) {
-    return queues
-        .flatMap(queuesByName -> queuesByName.keySet().stream())
-        .filter(name -> DatabaseTargets.findDropTarget(name).equals(dropTarget))
-        .distinct();
-  }
-
   /** Returns the names in the database of {@code dropTarget} that unfinished jobs use. */
   List<String> listDatabaseNames(String dropTarget) {
-    return streamDatabaseNames(dropTarget, Stream.of(readers, writers)).sorted().toList();
+    return Stream.of(readers, writers).flatMap(queues -> queues.streamDatabaseNames(dropTarget)).distinct().sorted().toList();
   }
 
   NavigableSet<Long> getDatabaseCreations(String dropTarget) {
-    return getQueue(databaseCreations, DatabaseTargets.findCreateTarget(dropTarget))
+    return databaseCreations.getScopes(DatabaseTargets.findCreateTarget(dropTarget))
         .navigableKeySet();
   }
 
@@ -169,16 +158,12 @@ final class TableLocks {
     Stream<NavigableMap<Long, RowScope>> conflictingQueues =
         DatabaseTargets.isDropTarget(job.spec().target())
             ? Stream.of(readers, writers, compactions, databaseCreations)
-                .flatMap(queues -> queues.entrySet().stream())
-                .filter(
-                    queue ->
-                        DatabaseTargets.findDropTarget(queue.getKey()).equals(job.spec().target()))
-                .map(queue -> queue.getValue().getScopes())
+                .flatMap(queues -> queues.streamDatabaseNames(requireNonNull(job.spec().target())).map(queues::getScopes))
             : Stream.concat(job.spec().inputs().stream(), job.spec().listTargets().stream())
-                .map(name -> getQueue(writers, DatabaseTargets.findDropTarget(name)));
+                .map(name -> writers.getScopes(DatabaseTargets.findDropTarget(name)));
     return Stream.concat(
             conflictingQueues,
-            job.spec().inputs().stream().map(input -> getQueue(databaseCreations, input)))
+            job.spec().inputs().stream().map(input -> databaseCreations.getScopes(input)))
         .map(queue -> queue.lowerKey(job.id()))
         .filter(Objects::nonNull)
         .max(Long::compare)
@@ -219,15 +204,15 @@ final class TableLocks {
     }
     for (String target : job.spec().listTargets()) {
       // As DROP TABLE is skipped, so that a retry still finds the failed job's tables.
-      if (writers.get(DatabaseTargets.findDropTarget(target)) instanceof LockQueue drops) {
+      if (writers.findQueue(DatabaseTargets.findDropTarget(target)) instanceof LockQueue drops) {
         drops.visitOverlappingJobs(job.id(), Long.MAX_VALUE, RowScope.ALL, visitor);
       }
       long endId =
-          writers.get(target) instanceof LockQueue queue
+          writers.findQueue(target) instanceof LockQueue queue
               ? queue.findCoveringJob(job.id(), scope, endsDependency)
               : Long.MAX_VALUE;
       for (var queues : List.of(writers, readers)) {
-        if (queues.get(target) instanceof LockQueue queue) {
+        if (queues.findQueue(target) instanceof LockQueue queue) {
           queue.visitOverlappingJobs(job.id(), endId, scope, visitor);
         }
       }
@@ -240,7 +225,7 @@ final class TableLocks {
 
   /** Releases the read locks and returns the jobs that may have become ready. */
   List<Long> releaseReadLocks(Job job) {
-    job.spec().inputs().forEach(input -> dequeue(readers, input, job.id()));
+    job.spec().inputs().forEach(input -> readers.removeJob(input, job.id()));
     releaseLocations(job, false);
     return List.copyOf(requireNonNullElse(waiters.remove(job.id()), Set.of()));
   }
@@ -248,8 +233,8 @@ final class TableLocks {
   /** Releases every lock and returns the jobs that may have become ready. */
   List<Long> releaseAllLocks(Job job) {
     nextStatementIds.remove(job.getPredecessorId());
-    job.spec().listTargets().forEach(target -> dequeue(getWriteQueues(job), target, job.id()));
-    job.spec().locks().getOrdering().held().forEach(name -> dequeue(nameHolders, name, job.id()));
+    job.spec().listTargets().forEach(target -> getWriteQueues(job).removeJob(target, job.id()));
+    job.spec().locks().getOrdering().held().forEach(name -> nameHolders.removeJob(name, job.id()));
     releaseLocations(job, true);
     return releaseReadLocks(job);
   }
@@ -260,21 +245,5 @@ final class TableLocks {
         getIndex(lock).removeJob(job.id(), lock);
       }
     }
-  }
-
-  private static NavigableMap<Long, RowScope> getQueue(
-      Map<String, LockQueue> queues, String table) {
-    return queues.get(table) instanceof LockQueue queue
-        ? queue.getScopes()
-        : Collections.emptyNavigableMap();
-  }
-
-  private static void dequeue(Map<String, LockQueue> queues, String table, long jobId) {
-    queues.computeIfPresent(
-        table,
-        (_, queue) -> {
-          queue.removeJob(jobId);
-          return queue.isEmpty() ? null : queue;
-        });
   }
 }

@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
@@ -67,6 +68,31 @@ class AccessControlTest {
         new CatalogChange.CreateDatabase("staging", Map.of()));
 
     assertThat(state.getAccessControl().listGrants(database)).hasSize(expectedGrantCount);
+  }
+
+  @Test
+  void dropOfADatabaseVisitsEachRunningJobOnce() {
+    WorkCounters.assertLinearGrowth(
+        30,
+        count -> {
+          Securable database = Securable.ofDatabase("d" + sequence);
+          Securable read = Securable.ofTable(database.name() + ".t0");
+          List<Long> readerIds = new ArrayList<>();
+          for (int index = 0; index < count; index++) {
+            Securable table = Securable.ofTable(database.name() + ".t" + index);
+            commitJob(startJob("ann", table.name(), new AccessChange.Create(table)), new CatalogChange.None());
+            readerIds.add(startJob("bob", "copy" + index, List.of(read.name())));
+          }
+          long dropId = startJob("ann", "drop", new AccessChange.Drop(database));
+
+          long bytes =
+              WorkCounters.measureAllocatedBytes(() -> commitJob(dropId, new CatalogChange.None()));
+          assertThat(state.getAccessControl().listGrants(read)).isEmpty();
+          assertThat(state.getAccessControl().listGrants(read, readerIds.getLast()))
+              .containsExactly(new Grant(read, "ann", Privilege.OWNERSHIP));
+          readerIds.forEach(jobId -> commitJob(jobId, new CatalogChange.None()));
+          return bytes;
+        });
   }
 
   @Test
@@ -138,11 +164,15 @@ class AccessControlTest {
 
   /** The job reads {@link #TABLE}. */
   private long startJob(String user, String target, AccessChange... changes) {
+    return startJob(user, target, List.of("t"), changes);
+  }
+
+  private long startJob(String user, String target, List<String> inputs, AccessChange... changes) {
     long jobId = state.getJobs().getNextJobId();
     applyCommand(
         new Command.SubmitRun(
             RunSpec.createDefault("run-" + jobId).withOwner(new Identity(user)),
-            List.of(new JobSpec(target, new JobSpec.Sql(""), target, List.of("t"), 0))));
+            List.of(new JobSpec(target, new JobSpec.Sql(""), target, inputs, 0))));
     applyCommand(new Command.AssignDriver(jobId, 1, 1));
     applyCommand(
         new Command.SetExternalUse(

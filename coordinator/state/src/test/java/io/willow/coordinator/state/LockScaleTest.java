@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import io.willow.sql.DatabaseTargets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
@@ -73,6 +74,18 @@ class LockScaleTest {
                   () -> builder.applyCommand(new Command.CancelJob(builder.submitRun(jobs), "")));
           assertThat(builder.getState().getJobs().getUnfinishedJobCount()).isZero();
           return bytes;
+        });
+  }
+
+  @Test
+  void dropsOfDatabasesAreQueuedWithLinearWork() {
+    WorkCounters.assertLinearGrowth(
+        200,
+        count -> {
+          List<JobSpec> jobs = new ArrayList<>();
+          addJobs(jobs, count, index -> StateBuilder.createJob("tenant_" + index + ".t"));
+          addJobs(jobs, count, index -> StateBuilder.createJob(DatabaseTargets.formatDropTarget("tenant_" + index)));
+          return WorkCounters.measureAllocatedBytes(() -> new StateBuilder().submitRun(jobs));
         });
   }
 

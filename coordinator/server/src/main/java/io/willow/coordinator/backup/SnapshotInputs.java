@@ -1,5 +1,6 @@
 package io.willow.coordinator.backup;
 
+import java.util.HashMap;
 import io.willow.columnar.Field;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.ClusterState;
@@ -19,22 +20,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the inputs in a running job's snapshot with the current tables. */
 public final class SnapshotInputs {
-  private SnapshotInputs() {}
+  private final Catalog catalog;
+  private final Map<Long, LostSegments> lostSegmentsByCurrentId = new HashMap<>();
+  private final LostSegments allSegments = new LostSegments(null);
+
+  private SnapshotInputs(Catalog catalog) {
+    this.catalog = catalog;
+  }
 
   /**
    * Returns the newest running job whose failure would lose rows, or 0. A restore keeps it, and the
    * earlier running jobs, which include every reader of the rows that it replaces.
    */
   public static long findLastKeptJobId(ClusterState state) {
-    return state.getJobs().listRunningJobs().stream()
-        .filter(job -> hasLastCopy(job, state.getCatalog()))
+    return state.getJobs().listRunningJobs().reversed().stream()
+        .filter(new SnapshotInputs(state.getCatalog())::hasLastCopy)
         .mapToLong(Job::id)
-        .max()
+        .findFirst()
         .orElse(0);
   }
 
   /** Returns false only if the job stores no value that its input tables have since lost. */
-  private static boolean hasLastCopy(Job job, Catalog catalog) {
+  private boolean hasLastCopy(Job job) {
     JobSpec spec = job.spec();
     if (!(job.execution() instanceof Job.Execution execution)
         || spec.target() == null
@@ -60,7 +67,7 @@ public final class SnapshotInputs {
                     spec.locks().getReadScope(input.getKey())));
   }
 
-  private static boolean mayHaveLostValues(
+  private boolean mayHaveLostValues(
       TableVersion pinned, @Nullable TableVersion current, RowScope readRows) {
     if (current != null && current.id() == pinned.id()) {
       return false;
@@ -77,20 +84,18 @@ public final class SnapshotInputs {
         && (current == null || !current.history().containsAll(pinned.history()))) {
       return true;
     }
-    Set<Segment> keptSegments =
+    LostSegments lostSegments =
         current != null && keepsColumns(pinned, current)
-            ? Set.copyOf(current.segments())
-            : Set.of();
-    return pinned.segments().stream()
-        .anyMatch(
-            segment -> !keptSegments.contains(segment) && readRows.mayOverlap(getRows(segment)));
+            ? lostSegmentsByCurrentId.computeIfAbsent(current.id(), _ -> new LostSegments(current))
+            : allSegments;
+    return lostSegments.mayOverlap(pinned, readRows);
   }
 
   private static boolean keepsColumns(TableVersion earlier, TableVersion later) {
     return earlier.definition() instanceof TableDefinition.Managed first
         && later.definition() instanceof TableDefinition.Managed second
-        && listFilePaths(second.schema().fields(), second.fields())
-            .containsAll(listFilePaths(first.schema().fields(), first.fields()));
+        && (first.equals(second) || listFilePaths(second.schema().fields(), second.fields())
+            .containsAll(listFilePaths(first.schema().fields(), first.fields())));
   }
 
   /** Returns the path in the files of each column and nested field, which is never reused. */
@@ -106,12 +111,5 @@ public final class SnapshotInputs {
           .forEach(child -> paths.add(name + FieldMapping.PATH_SEPARATOR + child));
     }
     return paths;
-  }
-
-  private static RowScope getRows(Segment segment) {
-    return RowScope.parseDirectoryNames(
-        segment.getPartitionValues().entrySet().stream()
-            .map(entry -> entry.getKey() + "=" + entry.getValue())
-            .toList());
   }
 }

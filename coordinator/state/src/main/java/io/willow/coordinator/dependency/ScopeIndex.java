@@ -1,5 +1,6 @@
 package io.willow.coordinator.dependency;
 
+import java.util.function.Predicate;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.naturalOrder;
 import static java.util.Comparator.nullsFirst;
@@ -136,6 +137,11 @@ public final class ScopeIndex<K extends Comparable<K>, V> {
       nodes = matches;
     }
     return nodes.stream().map(node -> node.entries).toList();
+  }
+
+  /** Returns whether {@code filter} accepts an entry of the groups of {@link #findGroups}. */
+  public boolean hasOverlappingEntry(RowScope scope, Predicate<V> filter) {
+    return findGroups(scope).stream().flatMap(group -> group.values().stream()).anyMatch(filter);
   }
 
   private void addMatches(

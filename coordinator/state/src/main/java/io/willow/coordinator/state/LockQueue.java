@@ -136,9 +136,7 @@ final class LockQueue {
   }
 
   boolean hasOverlappingJob(RowScope scope) {
-    return getIndex(scope.ranges().keySet()).findGroups(scope).stream()
-        .flatMap(group -> group.values().stream())
-        .anyMatch(scope::mayOverlap);
+    return getIndex(scope.ranges().keySet()).hasOverlappingEntry(scope, scope::mayOverlap);
   }
 
   private ScopeIndex<Long, RowScope> getIndex(Set<String> columns) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public record SegmentList(List<SegmentPage> pages, @Nullable CatalogStore store) {
   public static final SegmentList EMPTY = new SegmentList(List.of(), null);
 
-  List<Segment> readPage(SegmentPage page) {
+  public List<Segment> readPage(SegmentPage page) {
     return page.readSegments(Objects.requireNonNull(store));
   }
 

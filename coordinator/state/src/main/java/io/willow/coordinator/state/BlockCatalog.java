@@ -265,7 +265,7 @@ public final class BlockCatalog {
       int copyCount = entry.manifest.getReplicaCount(entry.index);
       countFile(copyCount, 1);
       countFile(isPresent ? copyCount - 1 : copyCount + 1, -1);
-      manifests.markChanged(entry.manifest);
+      manifests.markReplicasChanged(entry.manifest);
       digests.get(registerWorker(workerId)).updateBlock(blockId, isPresent);
       listener.onReplicaChanged(blockId, workerId, isPresent);
     }
@@ -290,6 +290,7 @@ public final class BlockCatalog {
   }
 
   Snapshot createSnapshot() {
+    manifests.writeAllChanges();
     return new Snapshot(
         nextManifestId,
         List.copyOf(workerIds),

@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import java.util.SequencedSet;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
@@ -27,6 +28,8 @@ final class ManifestStore {
   /** About 15 MB. */
   private static final int MAX_CACHED_FILES = 200_000;
 
+  private static final int MAX_DEFERRED_MANIFESTS = 16;
+
   /** The ids of a job's manifests, in ascending order. */
   record JobIndex(List<Long> manifestIds) {}
 
@@ -46,6 +49,12 @@ final class ManifestStore {
   private final Map<Long, Handle> handles = new HashMap<>();
   private final ReferenceQueue<Manifest> collected = new ReferenceQueue<>();
   private final Set<Manifest> changed = new LinkedHashSet<>();
+
+  /**
+   * Those whose replicas alone have changed, oldest change first. No other thread reads replicas,
+   * and a repair changes one manifest thousands of times.
+   */
+  private final SequencedSet<Manifest> deferred = new LinkedHashSet<>();
 
   /** The least recently used comes first. */
   private final SequencedMap<Long, CachedJob> cachedJobs = new LinkedHashMap<>();
@@ -136,6 +145,7 @@ final class ManifestStore {
     manifestIds.remove(manifest.id);
     setManifestIds(manifest.getJobId(), manifestIds);
     changed.remove(manifest);
+    deferred.remove(manifest);
     handles.remove(manifest.id);
     store.deleteRecord(MANIFESTS, manifest.id);
   }
@@ -144,9 +154,23 @@ final class ManifestStore {
     changed.add(manifest);
   }
 
-  /** Call before another thread may read a new manifest, and before a snapshot. */
+  void markReplicasChanged(Manifest manifest) {
+    deferred.addLast(manifest);
+  }
+
+  /** Call before another thread may read a new manifest. */
   void writeChanges() {
+    while (deferred.size() > MAX_DEFERRED_MANIFESTS) {
+      changed.add(deferred.removeFirst());
+    }
     changed.forEach(manifest -> store.putRecord(MANIFESTS, manifest.id, manifest.getStoredForm()));
     changed.clear();
+  }
+
+  /** Call before a snapshot. */
+  void writeAllChanges() {
+    changed.addAll(deferred);
+    deferred.clear();
+    writeChanges();
   }
 }

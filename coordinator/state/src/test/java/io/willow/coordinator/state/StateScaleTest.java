@@ -170,9 +170,6 @@ class StateScaleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each repaired copy encodes the manifest of all files of its job",
-      withExceptions = AssertionError.class)
   void repairOfAJobsFilesIsLinear() {
     WorkCounters.assertLinearGrowth(
         200,

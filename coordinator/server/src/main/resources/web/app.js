@@ -9,6 +9,9 @@ const REFRESH_MILLIS = 2000;
 const REQUEST_TIMEOUT_MILLIS = 8000;
 const MAX_FETCHED_JOBS = 25000;
 
+/** The analysis of a run lists all its jobs, so a large one is refreshed less often. */
+const REFRESHED_JOBS_PER_MILLISECOND = 4;
+
 /** Data that is older than this is marked, even while its request has neither failed nor timed out. */
 const STALE_MILLIS = 5000;
 
@@ -44,6 +47,7 @@ async function loadPage({ hash, state }) {
   }
   if (kind === "#run") {
     const analysis = await fetchJson(`run-analyses/${id}`);
+    state.refreshMillis = Math.max(REFRESH_MILLIS, analysis.jobs.length / REFRESHED_JOBS_PER_MILLISECOND);
     return () => renderRun(analysis, state);
   }
   if (kind === "#worker") {
@@ -65,9 +69,13 @@ async function loadPage({ hash, state }) {
   ];
 }
 
+function getRefreshMillis() {
+  return page.state.refreshMillis ?? REFRESH_MILLIS;
+}
+
 function renderBanner() {
   const ageMillis = Date.now() - page.loadedAtMillis;
-  const isStale = page.error !== null || ageMillis > STALE_MILLIS;
+  const isStale = page.error !== null || ageMillis > STALE_MILLIS * (getRefreshMillis() / REFRESH_MILLIS);
   const coordinators = listNodes(cluster, "coordinator");
   const others = coordinators.filter((node) => new URL(node.url).host !== location.host);
   const listIds = (state) => coordinators.filter((node) => describeState(node) === state).map((node) => node.id);
@@ -135,5 +143,5 @@ await openPage();
 setInterval(renderBanner, 1000);
 for (;;) {
   await new Promise((resolve) => setTimeout(resolve, REFRESH_MILLIS));
-  if (!document.hidden) await refreshPage();
+  if (!document.hidden && Date.now() - page.loadedAtMillis >= getRefreshMillis() - REFRESH_MILLIS) await refreshPage();
 }

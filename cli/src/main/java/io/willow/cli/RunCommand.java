@@ -1,5 +1,9 @@
 package io.willow.cli;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.gson.JsonElement;
@@ -37,6 +41,9 @@ import picocli.CommandLine.Parameters;
 final class RunCommand implements Callable<Integer> {
   /** Long enough to outlast a restart of all coordinators. */
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(10);
+
+  /** Each request waits for a log entry, which concurrent ones share. */
+  private static final int CONCURRENT_DETAIL_REQUESTS = 16;
 
   @Mixin ClusterOption cluster = new ClusterOption();
 
@@ -130,22 +137,26 @@ final class RunCommand implements Callable<Integer> {
     System.err.printf("Submitting %d jobs as run %s%n", request.jobs().size(), runId);
     submissionClient.submitRun(request);
     // A coordinator keeps the stages of recent jobs only, so they are read as each job ends.
-    Map<String, JobDetail> details = new HashMap<>();
+    Map<String, CompletableFuture<JobDetail>> details = new HashMap<>();
+    ExecutorService executor =
+        Executors.newFixedThreadPool(
+            CONCURRENT_DETAIL_REQUESTS, Thread.ofPlatform().daemon().factory());
     RunReport report =
         RunProgress.awaitRun(
             client,
             runId,
             job -> {
               if (reportsStages) {
-                details.put(job.id(), client.getJob(job.id()));
+                details.put(job.id(), CompletableFuture.supplyAsync(() -> client.getJob(job.id()), executor));
               }
             });
+    executor.shutdown();
     if (reportFile != null) {
       JsonObject json = Json.GSON.toJsonTree(report).getAsJsonObject();
       if (reportsStages) {
         for (JsonElement job : json.getAsJsonArray("jobs")) {
           JobDetail detail =
-              requireNonNull(details.get(job.getAsJsonObject().get("id").getAsString()));
+              joinDetail(requireNonNull(details.get(job.getAsJsonObject().get("id").getAsString())));
           job.getAsJsonObject().add("inputs", Json.GSON.toJsonTree(detail.inputs()));
           job.getAsJsonObject().add("outputs", Json.GSON.toJsonTree(detail.outputs()));
           job.getAsJsonObject().add("stages", Json.GSON.toJsonTree(detail.stages()));
@@ -155,6 +166,14 @@ final class RunCommand implements Callable<Integer> {
           reportFile, Json.GSON.newBuilder().setPrettyPrinting().create().toJson(json) + "\n");
     }
     return RunProgress.countJobs(report, JobState.COMMITTED) == report.jobs().size() ? 0 : 1;
+  }
+
+  private static JobDetail joinDetail(CompletableFuture<JobDetail> detail) {
+    try {
+      return detail.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
   }
 
   /** Only a finished run can be retried. An unknown id is submitted as a new run. */

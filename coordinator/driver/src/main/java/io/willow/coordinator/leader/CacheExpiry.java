@@ -1,5 +1,6 @@
 package io.willow.coordinator.leader;
 
+import io.willow.coordinator.state.Run;
 import io.willow.api.JobState;
 import io.willow.api.RunIds;
 import io.willow.coordinator.state.ClusterState;
@@ -58,26 +59,27 @@ public final class CacheExpiry {
     nextCheckMillis = elapsedMillis + CHECK_INTERVAL_MILLIS;
     lastUseMillisByTable.keySet().removeIf(table -> state.getCatalog().findTable(table) == null);
     readerIdsByTable.keySet().retainAll(lastUseMillisByTable.keySet());
+    Map<String, UncommittedJobs> jobsByRunId = new HashMap<>();
     return state.getCatalog().listTables(CacheOwner.TABLE_PREFIX).stream()
         .filter(table -> CacheOwner.isCacheTable(table.name()))
-        .filter(table -> isExpired(table, elapsedMillis))
-        .filter(table -> state.getJobs().listUnfinishedWriters(table.name()).isEmpty())
+        .filter(table -> isExpired(table, elapsedMillis, jobsByRunId))
+        .filter(table -> !state.getJobs().hasUnfinishedWriter(table.name()))
         .map(table -> createDrop(table.name(), Identity.ADMINISTRATOR))
         .toList();
   }
 
-  private boolean isExpired(TableVersion table, long elapsedMillis) {
+  private boolean isExpired(TableVersion table, long elapsedMillis, Map<String, UncommittedJobs> jobsByRunId) {
     long idleMillis =
         elapsedMillis - lastUseMillisByTable.computeIfAbsent(table.name(), _ -> elapsedMillis);
     if (!CacheOwner.RUN.ownsTable(table.name())) {
       return idleMillis > SESSION_IDLE_TIMEOUT.toMillis();
     }
-    return !(findUncommittedReader(table) instanceof Job reader)
+    return !(findUncommittedReader(table, jobsByRunId) instanceof Job reader)
         || (reader.outcome() != null && idleMillis > RETRY_TIMEOUT.toMillis());
   }
 
   /** Returns the last job of the table's file that needs it now, or would in a retry. */
-  private @Nullable Job findUncommittedReader(TableVersion table) {
+  private @Nullable Job findUncommittedReader(TableVersion table, Map<String, UncommittedJobs> jobsByRunId) {
     JobTable jobs = state.getJobs();
     if (jobs.findJob(readerIdsByTable.getOrDefault(table.name(), 0L)) instanceof Job known
         && known.getState() != JobState.COMMITTED) {
@@ -86,26 +88,50 @@ public final class CacheExpiry {
     if (!(jobs.findJob(table.id()) instanceof Job writer)) {
       return null;
     }
-    Job reader =
-        jobs.getRun(writer)
-            .getAttemptJobIds()
-            .filter(jobId -> jobId > writer.id())
-            .mapToObj(jobs::getJob)
-            .filter(job -> job.getState() != JobState.COMMITTED && mayRead(job, table, writer))
-            .reduce((_, later) -> later)
-            .orElse(null);
-    readerIdsByTable.put(table.name(), reader == null ? 0 : reader.id());
-    return reader;
+    long readerId =
+        jobsByRunId
+            .computeIfAbsent(writer.runId(), _ -> new UncommittedJobs(jobs, jobs.getRun(writer)))
+            .findLastReaderId(table.name(), writer);
+    readerIdsByTable.put(table.name(), readerId);
+    return jobs.findJob(readerId);
   }
 
-  /** An invalid statement has no inputs, but its correction may read the table. */
-  private static boolean mayRead(Job job, TableVersion table, Job writer) {
-    return job.spec().inputs().contains(table.name())
-        || (job.getState() == JobState.FAILED
-            && job.spec().inputs().isEmpty()
-            && job.spec().origin() instanceof JobSpec.Origin origin
-            && writer.spec().origin() instanceof JobSpec.Origin writerOrigin
-            && origin.fileKey().equals(writerOrigin.fileKey()));
+  /** The uncommitted jobs of a run's latest attempt, from one scan for all its cached views. */
+  private static final class UncommittedJobs {
+    private final Map<String, Long> lastReaderIdsByTable = new HashMap<>();
+
+    /** An invalid statement has no inputs, but its correction may read the tables of its file. */
+    private final Map<String, Long> lastInvalidIdsByFile = new HashMap<>();
+
+    UncommittedJobs(JobTable jobs, Run run) {
+      run.getAttemptJobIds()
+          .mapToObj(jobs::getJob)
+          .filter(job -> job.getState() != JobState.COMMITTED)
+          .forEach(this::addJob);
+    }
+
+    private void addJob(Job job) {
+      List<String> inputs = job.spec().inputs();
+      inputs.stream()
+          .filter(CacheOwner::isCacheTable)
+          .forEach(table -> lastReaderIdsByTable.put(table, job.id()));
+      if (job.getState() == JobState.FAILED
+          && inputs.isEmpty()
+          && job.spec().origin() instanceof JobSpec.Origin origin) {
+        lastInvalidIdsByFile.put(origin.fileKey(), job.id());
+      }
+    }
+
+    /** Returns 0 unless a job after {@code writer} may read {@code table}. */
+    long findLastReaderId(String table, Job writer) {
+      long jobId =
+          Math.max(
+              lastReaderIdsByTable.getOrDefault(table, 0L),
+              writer.spec().origin() instanceof JobSpec.Origin origin
+                  ? lastInvalidIdsByFile.getOrDefault(origin.fileKey(), 0L)
+                  : 0);
+      return jobId > writer.id() ? jobId : 0;
+    }
   }
 
   /** The job waits for the table's queued readers, and running ones keep their snapshot. */

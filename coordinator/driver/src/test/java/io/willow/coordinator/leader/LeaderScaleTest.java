@@ -25,9 +25,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** How the periodic work of the event loop grows with jobs and files. */
 class LeaderScaleTest {
   @Test
-  @ExpectedToFail(
-      value = "The first check after a start reads the whole run for each cached view",
-      withExceptions = AssertionError.class)
   void firstExpiryCheckIsLinear() {
     WorkCounters.assertLinearGrowth(
         20,

@@ -27,6 +27,9 @@ public final class EventLoopClient {
 
   private static final int TARGET_BATCH_BYTES = 512 << 10;
 
+  /** Bounds the share of the loop that the waiters of {@link #pollUntil} take. */
+  private static final int POLLED_WAITERS_PER_MILLISECOND = 32;
+
   private final ThreadEventLoop loop;
   private final Proposer proposer;
   private final Supplier<@Nullable String> leaderId;
@@ -35,6 +38,8 @@ public final class EventLoopClient {
   /** Each returns true once its waiter is done. Confined to the loop. */
   private final List<BooleanSupplier> waiters = new ArrayList<>();
 
+  private final List<BooleanSupplier> polledWaiters = new ArrayList<>();
+  private boolean isPollScheduled;
   private long leaderSeenAtMillis;
 
   /**
@@ -56,6 +61,15 @@ public final class EventLoopClient {
     }
     if (!waiters.isEmpty()) {
       evaluation.request();
+    }
+    if (!polledWaiters.isEmpty() && !isPollScheduled) {
+      isPollScheduled = true;
+      loop.schedule(
+          polledWaiters.size() / POLLED_WAITERS_PER_MILLISECOND,
+          () -> {
+            isPollScheduled = false;
+            polledWaiters.removeIf(BooleanSupplier::getAsBoolean);
+          });
     }
   }
 
@@ -144,8 +158,20 @@ public final class EventLoopClient {
 
   /** Returns whether {@code condition} held within the timeout. */
   public boolean waitUntil(BooleanSupplier condition, long timeoutMillis) {
+    return waitUntil(waiters, condition, timeoutMillis);
+  }
+
+  /**
+   * Like {@link #waitUntil}, for the long polls of thousands of clients. The more of them wait, the
+   * less often their conditions are evaluated.
+   */
+  public boolean pollUntil(BooleanSupplier condition, long timeoutMillis) {
+    return waitUntil(polledWaiters, condition, timeoutMillis);
+  }
+
+  private boolean waitUntil(List<BooleanSupplier> queue, BooleanSupplier condition, long timeoutMillis) {
     long startMillis = loop.getElapsedMillis();
-    return waitForValue(
+    return waitForValue(queue,
         () -> {
           boolean holds = condition.getAsBoolean();
           return holds || loop.getElapsedMillis() - startMillis >= timeoutMillis
@@ -156,6 +182,10 @@ public final class EventLoopClient {
 
   /** Waits until {@code query} returns a value or throws, or this coordinator loses its quorum. */
   public <T> T waitForValue(Supplier<Optional<T>> query) {
+    return waitForValue(waiters, query);
+  }
+
+  private <T> T waitForValue(List<BooleanSupplier> queue, Supplier<Optional<T>> query) {
     CompletableFuture<T> result = new CompletableFuture<>();
     BooleanSupplier waiter =
         () -> {
@@ -170,7 +200,7 @@ public final class EventLoopClient {
     loop.execute(
         () -> {
           if (!waiter.getAsBoolean()) {
-            waiters.add(waiter);
+            queue.add(waiter);
           }
         });
     try {

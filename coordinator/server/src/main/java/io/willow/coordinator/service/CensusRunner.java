@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class CensusRunner {
   private static final Duration MAX_RESULT_AGE = Duration.ofMinutes(10);
 
+  /** The pause after a census, in multiples of its duration, so that probes leave the loop idle. */
+  private static final int PAUSE_FACTOR = 4;
+
   /** What must not have changed since a census began, if it serves a later request. */
   record Conditions(long memberChangeCount, Set<WorkerSession> availableWorkers) {}
 
@@ -42,6 +45,7 @@ final class CensusRunner {
   private CompletableFuture<@Nullable Census> running = CompletableFuture.completedFuture(null);
 
   private volatile @Nullable Census latest;
+  private volatile long pauseEndNanos = System.nanoTime();
 
   CensusRunner(Supplier<Census> counter, Duration maxWait) {
     this.counter = counter;
@@ -68,9 +72,18 @@ final class CensusRunner {
     return new Conditions(state.getMembers().getChangeCount(), Set.copyOf(workers.listAvailable()));
   }
 
-  /** Starts a census unless one runs, and returns the newest one under {@code conditions}. */
+  /**
+   * Starts a census unless one runs or has just ended, and returns the newest one under {@code
+   * conditions}.
+   */
   Optional<Census> findRecentCensus(Conditions conditions) {
-    startIfIdle().copy().completeOnTimeout(null, maxWait.toMillis(), TimeUnit.MILLISECONDS).join();
+    if (System.nanoTime() - pauseEndNanos >= 0 || findLatest(conditions).isEmpty()) {
+      startIfIdle().copy().completeOnTimeout(null, maxWait.toMillis(), TimeUnit.MILLISECONDS).join();
+    }
+    return findLatest(conditions);
+  }
+
+  private Optional<Census> findLatest(Conditions conditions) {
     return Optional.ofNullable(latest)
         .filter(census -> census.conditions().equals(conditions))
         .filter(census -> System.nanoTime() - census.endNanos() < MAX_RESULT_AGE.toNanos());
@@ -81,7 +94,12 @@ final class CensusRunner {
       running =
           CompletableFuture.supplyAsync(
               () -> {
+                long startNanos = System.nanoTime();
                 latest = counter.get();
+                long endNanos = System.nanoTime();
+                pauseEndNanos =
+                    endNanos
+                        + Math.min(PAUSE_FACTOR * (endNanos - startNanos), MAX_RESULT_AGE.toNanos() / 2);
                 return latest;
               },
               Thread::startVirtualThread);

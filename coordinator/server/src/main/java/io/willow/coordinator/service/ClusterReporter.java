@@ -35,8 +35,8 @@ public final class ClusterReporter {
       "Its drain waits, because its failed disk may hold files that lack copies. Repair the disk, or"
           + " drop the tables that lack files and cancel the jobs that read them";
 
-  /** Even with one file in each manifest, counting these takes about a second. */
-  private static final long MAX_AWAITED_CENSUS_FILES = 50_000;
+  /** Even with one file in each manifest, counting these takes about 20 ms of the loop. */
+  private static final long MAX_AWAITED_CENSUS_FILES = 5_000;
 
   private final CensusRunner censusRunner;
   private final EventLoopClient access;

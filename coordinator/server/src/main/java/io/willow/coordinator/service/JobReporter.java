@@ -108,8 +108,8 @@ final class JobReporter {
   }
 
   private @Nullable JobView findView(String idOrName) {
-    Identity user = Caller.getUser();
-    return access.readLatest(() -> findJob(state.getJobs(), idOrName, user)).orElse(null);
+    access.commit(new Command.Barrier());
+    return findJob(idOrName, Caller.getUser()).orElse(null);
   }
 
   private JobDetail loadDetail(String idOrName, @Nullable JobView view) {
@@ -189,8 +189,7 @@ final class JobReporter {
         .applyOnce(
             () -> {
               long jobId =
-                  access
-                      .callOnLoop(() -> findJob(state.getJobs(), idOrName, user))
+                  findJob(idOrName, user)
                       .orElseThrow(() -> createNotFoundError(idOrName))
                       .job()
                       .id();
@@ -205,17 +204,27 @@ final class JobReporter {
     return user.canAccessJobsOf(job.spec().owner().userName());
   }
 
-  private static Optional<JobView> findJob(JobTable jobs, String idOrName, Identity user) {
-    return Optional.ofNullable(
-            idOrName.matches(JOB_ID_PATTERN) ? jobs.findJob(Long.parseLong(idOrName)) : null)
-        .filter(job -> isVisible(job, user))
+  private Optional<JobView> findJob(String idOrName, Identity user) {
+    return (idOrName.matches(JOB_ID_PATTERN)
+            ? findJobById(Long.parseLong(idOrName), user)
+            : Optional.<JobView>empty())
         .or(
             () ->
-                jobs.getJobs().stream()
+                // Thousands of jobs may have the name, so they are decompressed off the loop.
+                access.callOnLoop(() -> state.getJobs().listNameCandidates(idOrName)).stream()
                     .filter(
                         job -> job.spec().name().equalsIgnoreCase(idOrName) && isVisible(job, user))
-                    .findFirst())
-        .map(job -> JobView.of(jobs, job.withSpec(jobs.getBlobs().loadStatement(job.spec()))));
+                    .flatMap(job -> findJobById(job.id(), user).stream())
+                    .findFirst());
+  }
+
+  private Optional<JobView> findJobById(long jobId, Identity user) {
+    JobTable jobs = state.getJobs();
+    return access.callOnLoop(
+        () ->
+            Optional.ofNullable(jobs.findJob(jobId))
+                .filter(job -> isVisible(job, user))
+                .map(job -> JobView.of(jobs, job.withSpec(jobs.getBlobs().loadStatement(job.spec())))));
   }
 
   private static ApiException createNotFoundError(String idOrName) {

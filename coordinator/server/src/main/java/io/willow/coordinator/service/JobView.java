@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blocker an earlier job for which the queued job waits
  * @param predecessor the job of the file's preceding statement
+ * @param isRunAtLimit as many jobs of the run are running as it allows
  */
-record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecessor, boolean isHeld) {
+record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecessor, boolean isHeld, boolean isRunAtLimit) {
   static final int MAX_VIEWS_PER_TURN = 512;
 
   static JobView of(JobTable jobs, Job job) {
@@ -38,7 +39,8 @@ record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecesso
             ? jobs.findBlocker(job)
             : null,
         jobs.findJob(job.getPredecessorId()),
-        jobs.isHeld(job.id()));
+        jobs.isHeld(job.id()),
+ run.spec().maxJobs() > 0 && jobs.countRunningJobs(run) >= run.spec().maxJobs());
   }
 
   /** {@code jobs} are those of the finished {@code run}. Needs no event loop. */
@@ -49,7 +51,7 @@ record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecesso
         .map(
             job ->
                 new JobView(
-                    job, run, null, jobsById.get(job.getPredecessorId()), /* isHeld= */ false))
+                    job, run, null, jobsById.get(job.getPredecessorId()), /* isHeld= */ false, /* isRunAtLimit= */ false))
         .toList();
   }
 
@@ -114,9 +116,8 @@ record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecesso
     if (job.execution() != null) {
       return progress == null ? null : progress.waitReason();
     }
-    int maxJobs = run.spec().maxJobs();
-    return maxJobs > 0 && live.runningJobCountsByRunId().getOrDefault(job.runId(), 0L) >= maxJobs
-        ? "The run executes at most " + maxJobs + " jobs at once"
+    return isRunAtLimit
+        ? "The run executes at most " + run.spec().maxJobs() + " jobs at once"
         : "The cluster executes at most "
             + AdmissionQueue.getJobLimit(live.capacity())
             + " jobs at once while its workers are busy";

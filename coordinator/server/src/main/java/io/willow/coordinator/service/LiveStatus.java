@@ -12,24 +12,9 @@ import java.util.stream.Collectors;
 record LiveStatus(
     long nowMillis,
     ClusterCapacity capacity,
-    Map<String, Long> runningJobCountsByRunId,
     Map<Long, JobProgress> progressByJobId) {
-  /** Call on the event loop. */
-  static LiveStatus of(
-      long nowMillis,
-      WorkerRegistry workers,
-      JobTable jobs,
-      Map<Long, JobProgress> progressByJobId) {
-    return new LiveStatus(
-        nowMillis,
-        workers.getCapacity(),
-        jobs.listRunningJobs().stream()
-            .collect(Collectors.groupingBy(Job::runId, Collectors.counting())),
-        progressByJobId);
-  }
-
   /** Suffices for jobs that have ended. */
   static LiveStatus ofEndedJobs(WorkerRegistry workers, Map<Long, JobProgress> progressByJobId) {
-    return new LiveStatus(0, workers.getCapacity(), Map.of(), progressByJobId);
+    return new LiveStatus(0, workers.getCapacity(), progressByJobId);
   }
 }

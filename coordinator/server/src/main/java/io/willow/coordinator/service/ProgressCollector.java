@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 
 /** Gathers what the drivers on all coordinators know of their jobs. */
 final class ProgressCollector {
+  private static final int MIN_SHARED_JOB_COUNT = 64;
+
+  private final SharedResults<PeerRequest, Map<Long, JobProgress>> sharedProgress = new SharedResults<>(MIN_SHARED_JOB_COUNT);
   private final EventLoopClient access;
   private final ClusterState state;
   private final WorkerRegistry workers;
@@ -34,20 +37,29 @@ final class ProgressCollector {
     this.peers = peers;
   }
 
-  /** Returns the progress, without stages, of every running job whose coordinator answers. */
+  /**
+   * Returns the progress, without stages, of every running job whose coordinator answers. With
+   * thousands of them it is up to about a second old, since each may have a client that polls.
+   */
   LiveStatus collectStatus() {
+    int jobCount = access.callOnLoop(state.getJobs()::getRunningJobCount);
+    PeerRequest request = new PeerRequest.ListProgress();
+    return createStatus(
+        sharedProgress.getResult(request, jobCount, () -> listProgress(request, jobCount)));
+  }
+
+  private Map<Long, JobProgress> listProgress(PeerRequest request, int runningJobCount) {
     Map<Long, JobProgress> progress = new HashMap<>();
     access.callOnLoop(() -> drivers.listProgress()).forEach(job -> progress.put(job.jobId(), job));
-    if (access.callOnLoop(() -> state.getJobs().getRunningJobCount()) > progress.size()) {
-      requestProgress(new PeerRequest.ListProgress())
-          .forEach(job -> progress.putIfAbsent(job.jobId(), job));
+    if (runningJobCount > progress.size()) {
+      requestProgress(request).forEach(job -> progress.putIfAbsent(job.jobId(), job));
     }
-    return createStatus(progress);
+    return progress;
   }
 
   LiveStatus createStatus(Map<Long, JobProgress> progress) {
-    return access.callOnLoop(
-        () -> LiveStatus.of(System.currentTimeMillis(), workers, state.getJobs(), progress));
+    return new LiveStatus(
+        System.currentTimeMillis(), access.callOnLoop(workers::getCapacity), progress);
   }
 
   /** Returns the progress, with stages, of a job that runs or has just ended. */

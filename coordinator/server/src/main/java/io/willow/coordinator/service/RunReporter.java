@@ -35,6 +35,12 @@ final class RunReporter {
   private static final int MAX_CACHED_JOBS =
       JobTable.MAX_UNFINISHED_JOBS + JobTextLimit.MAX_RUN_JOBS;
 
+  private static final int MIN_SHARED_JOB_COUNT = 2_000;
+
+  /** A shared analysis never hides the end or the retry of its run. */
+  private record AnalysisKey(long firstJobId, String runId, int attempt, boolean isFinished) {}
+
+  private final SharedResults<AnalysisKey, RunAnalysis> analyses = new SharedResults<>(MIN_SHARED_JOB_COUNT);
   private final EventLoopClient access;
   private final ClusterState state;
   private final ProgressCollector collector;
@@ -65,7 +71,7 @@ final class RunReporter {
     // Another coordinator may already have confirmed the run's submission or its retry.
     access.commit(new Command.Barrier());
     Identity user = Caller.getUser();
-    if (!access.waitUntil(
+    if (!access.pollUntil(
         () -> findRun(runId).filter(run -> isVisible(run, user)).map(Run::isFinished).orElse(true),
         waitMillis)) {
       // Another coordinator may already have reported the run as finished.
@@ -75,7 +81,20 @@ final class RunReporter {
   }
 
   RunAnalysis analyzeRun(String runId) {
-    access.commit(new Command.Barrier());
+    Identity user = Caller.getUser();
+    return access
+        .readLatest(() -> findRun(runId))
+        .filter(run -> isVisible(run, user))
+        .map(
+            run ->
+                analyses.getResult(
+                    new AnalysisKey(run.firstJobId(), runId, run.attempt(), run.isFinished()),
+                    run.earlierJobIds().size() + run.jobCount(),
+                    () -> createAnalysis(runId)))
+        .orElseGet(() -> createAnalysis(runId));
+  }
+
+  private RunAnalysis createAnalysis(String runId) {
     RunRecord run = loadRecord(runId);
     return run.compareWith(
         history

@@ -1,5 +1,6 @@
 package io.willow.coordinator.service;
 
+import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.coordinator.service.CensusRunner.Census;
@@ -38,5 +39,27 @@ class CensusRunnerTest {
 
     assertThat(runner.findRecentCensus(conditions)).isPresent();
     assertThat(runner.findRecentCensus(new Conditions(2, Set.of()))).isEmpty();
+  }
+
+  @Test
+  void requestsRightAfterACensusStartNoOther() {
+    Conditions conditions = new Conditions(1, Set.of());
+    AtomicInteger startCount = new AtomicInteger();
+    CensusRunner runner =
+        new CensusRunner(
+            () -> {
+              startCount.incrementAndGet();
+              // The duration of the census, which sets the length of the pause.
+              LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+              return new Census(
+                  conditions, Set.of(), new UnderReplicatedFiles(), System.nanoTime());
+            },
+            Duration.ofMinutes(1));
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(runner.findRecentCensus(conditions)).isPresent();
+    }
+
+    assertThat(startCount).hasValueLessThan(10);
   }
 }

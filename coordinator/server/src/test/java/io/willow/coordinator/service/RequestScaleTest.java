@@ -169,9 +169,6 @@ class RequestScaleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each poll of an unfinished run visits all running jobs",
-      withExceptions = AssertionError.class)
   void pollOfARunIsIndependentOfOtherRuns() {
     WorkCounters.assertNoGrowth(
         400,
@@ -186,13 +183,9 @@ class RequestScaleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each refresh of a finished run's page decodes and analyzes all its jobs",
-      withExceptions = AssertionError.class)
   void refreshOfAFinishedRunIsIndependentOfItsSize() {
-    // Below 64, no job is compressed, so a garbage collection cannot raise the smaller count.
     WorkCounters.assertNoGrowth(
-        60,
+        2_000,
         jobCount -> {
           CoordinatorService service = createServiceWithFinishedRun(jobCount);
           return measureRepeatedRequest(() -> service.analyzeRun("run-1"));
@@ -200,9 +193,6 @@ class RequestScaleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A lookup by name decodes all retained jobs on the event loop",
-      withExceptions = AssertionError.class)
   void lookupOfAnUnknownNameIsIndependentOfTheRetainedJobs() {
     WorkCounters.assertNoGrowth(
         200,
@@ -228,9 +218,9 @@ class RequestScaleTest {
     return new Coordinator(builder).service;
   }
 
+  /** Returns the least of several counts, since a shared result may expire between two requests. */
   private long measureRepeatedRequest(Runnable request) {
-    request.run();
-    return measureRequest(request);
+    return IntStream.range(0, 5).mapToLong(_ -> measureRequest(request)).min().orElseThrow();
   }
 
   /** Returns the bytes that this thread and the event loop allocate for {@code request}. */

@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
@@ -26,9 +27,18 @@ final class JobStore {
 
   private static final int STRING_OVERHEAD_BYTES = 40;
 
-  private final NavigableMap<Long, Supplier<Job>> jobs = new TreeMap<>();
+  /** {@code nameHash} lets a search by name skip a job without decompressing it. */
+  private record StoredJob(int nameHash, Supplier<Job> loader) implements Supplier<Job> {
+    @Override
+    public Job get() {
+      return loader.get();
+    }
+  }
+
+  private final NavigableMap<Long, StoredJob> jobs = new TreeMap<>();
   private final NavigableSet<Long> unfinishedIds = new TreeSet<>();
   private final NavigableSet<Long> runningIds = new TreeSet<>();
+  private final Map<String, Integer> runningCountsByRunId = new HashMap<>();
   private final Map<RunRetention.Category, RecordCompressor<Job>> compressors =
       new EnumMap<>(RunRetention.Category.class);
   private long nextId = 1;
@@ -85,20 +95,41 @@ final class JobStore {
   }
 
   void putJob(Job job) {
-    Supplier<Job> previous = jobs.put(job.id(), () -> job);
+    Supplier<Job> previous = jobs.put(job.id(), new StoredJob(hashName(job.spec().name()), () -> job));
     unfinishedCharacterCount +=
         countUnfinishedCharacters(job)
             - (previous == null ? 0 : countUnfinishedCharacters(previous.get()));
     setMembership(unfinishedIds, job.id(), job.outcome() == null);
-    setMembership(runningIds, job.id(), job.getState() == JobState.RUNNING);
+    boolean isRunning = job.getState() == JobState.RUNNING;
+    if (setMembership(runningIds, job.id(), isRunning)) {
+      runningCountsByRunId.merge(
+          job.runId(), isRunning ? 1 : -1, (count, delta) -> count + delta == 0 ? null : count + delta);
+    }
   }
 
-  private static void setMembership(Set<Long> ids, long jobId, boolean isMember) {
-    if (isMember) {
-      ids.add(jobId);
-    } else {
-      ids.remove(jobId);
-    }
+  int countRunningJobs(String runId) {
+    return runningCountsByRunId.getOrDefault(runId, 0);
+  }
+
+  /**
+   * Returns an immutable list, newest first, of the jobs that have {@code name} in any case, and
+   * rarely of others.
+   */
+  List<Job> listNameCandidates(String name) {
+    int hash = hashName(name);
+    return new LazyList<>(
+        jobs.descendingMap().values().stream().filter(job -> job.nameHash() == hash).toList());
+  }
+
+  /** Folds the case as {@link String#equalsIgnoreCase} does. */
+  private static int hashName(String name) {
+    return name.codePoints()
+        .reduce(0, (hash, point) -> 31 * hash + Character.toLowerCase(Character.toUpperCase(point)));
+  }
+
+  /** Returns whether {@code ids} has changed. */
+  private static boolean setMembership(Set<Long> ids, long jobId, boolean isMember) {
+    return isMember ? ids.add(jobId) : ids.remove(jobId);
   }
 
   /** Replaces the record of the unfinished {@code job} by a smaller one, and returns that. */
@@ -120,9 +151,9 @@ final class JobStore {
   void putCompressedJob(Job job, RunRetention.Category category) {
     jobs.put(
         job.id(),
-        compressors
+        new StoredJob(hashName(job.spec().name()), compressors
             .computeIfAbsent(category, _ -> new RecordCompressor<>(Job.class))
-            .addRecord(job));
+            .addRecord(job)));
   }
 
   /** The job must have ended. */
@@ -134,6 +165,7 @@ final class JobStore {
     jobs.clear();
     unfinishedIds.clear();
     runningIds.clear();
+    runningCountsByRunId.clear();
     nextId = nextJobId;
     unfinishedCharacterCount = 0;
   }

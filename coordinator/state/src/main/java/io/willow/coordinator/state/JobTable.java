@@ -74,6 +74,11 @@ public final class JobTable {
     return jobs.listJobs(0).reversed();
   }
 
+  /** See {@link JobStore#listNameCandidates}. Any thread may read the result. */
+  public List<Job> listNameCandidates(String name) {
+    return jobs.listNameCandidates(name);
+  }
+
   /** Returns the queued and running jobs, newest first. */
   public List<Job> listUnfinishedJobs() {
     return jobs.getUnfinishedIds().reversed().stream().map(this::getJob).toList();
@@ -160,6 +165,10 @@ public final class JobTable {
     return jobs.getRunningIds().size();
   }
 
+  public int countRunningJobs(Run run) {
+    return jobs.countRunningJobs(run.spec().id());
+  }
+
   public int getUnfinishedJobCount() {
     return jobs.getUnfinishedIds().size();
   }
@@ -193,7 +202,15 @@ public final class JobTable {
   }
 
   public List<Job> listUnfinishedWriters(String table) {
-    return readyQueue.getLocks().getWriters(table).stream().map(this::getJob).toList();
+    return listUnfinishedWritersAfter(table, 0);
+  }
+
+  public List<Job> listUnfinishedWritersAfter(String table, long jobId) {
+    return readyQueue.getLocks().getWriters(table).tailSet(jobId, false).stream().map(this::getJob).toList();
+  }
+
+  public boolean hasUnfinishedWriter(String table) {
+    return !readyQueue.getLocks().getWriters(table).isEmpty();
   }
 
   /** Returns whether an unfinished, earlier job of another user may create a name in a database. */

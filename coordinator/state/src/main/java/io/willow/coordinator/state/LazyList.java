@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 final class LazyList<T> extends AbstractList<T> {
   private final List<Supplier<T>> records;
 
-  LazyList(Collection<Supplier<T>> records) {
+  LazyList(Collection<? extends Supplier<T>> records) {
     this.records = List.copyOf(records);
   }
 

@@ -1,5 +1,7 @@
 package io.willow.coordinator.submission;
 
+import io.willow.coordinator.state.JobTable;
+import static java.util.Objects.requireNonNullElseGet;
 import io.willow.api.ApiException;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.catalog.CatalogManager;
@@ -38,26 +40,33 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the tables and locations behind names, including those that queued jobs will define. */
 public final class DefinitionLoader {
-  /** Avoids parsing the statements that cannot create a view or a function. */
-  private static final Pattern VIEW_KEYWORD = Pattern.compile("(?i)\\b(view|function)\\b");
+  /** Avoids parsing the statements that cannot create a stored view or function. */
+  private static final Pattern VIEW_KEYWORD =
+      Pattern.compile("(?i)\\b(?<!\\b(temp|temporary|lateral) )(view|function)\\b");
 
-  private record PendingWrite(
-      JobSpec.Statement statement, Map<String, String> parameters, List<String> inputs) {
+  private record PendingWrite(Job job, Map<String, String> parameters, PendingWriters writers) {
     boolean createsView(BlobReader reader) {
       try {
-        return switch (statement) {
-          case JobSpec.Sql(String sql) ->
-              VIEW_KEYWORD.matcher(sql).find()
-                  && SqlPlanner.summarizeStatement(sql, parameters).createsView();
-          case JobSpec.Encoded encoded ->
-              EncodedStatements.summarizeStatement(encoded, parameters).createsView();
-          case JobSpec.StoredSql stored ->
-              new PendingWrite(stored.readSql(reader), parameters, inputs).createsView(reader);
-          default -> false;
-        };
+        boolean createsView = createsView(job.spec().statement(), reader);
+        if (!createsView) {
+          writers.excludeView(job.id());
+        }
+        return createsView;
       } catch (WillowException | IOException formerSyntaxOrExpiredBlob) {
         return true;
       }
+    }
+
+    private boolean createsView(JobSpec.Statement statement, BlobReader reader) throws IOException {
+      return switch (statement) {
+        case JobSpec.Sql(String sql) ->
+            VIEW_KEYWORD.matcher(sql).find()
+                && SqlPlanner.summarizeStatement(sql, parameters).createsView();
+        case JobSpec.Encoded encoded ->
+            EncodedStatements.summarizeStatement(encoded, parameters).createsView();
+        case JobSpec.StoredSql stored -> createsView(stored.readSql(reader), reader);
+        default -> false;
+      };
     }
   }
 
@@ -69,6 +78,10 @@ public final class DefinitionLoader {
       Set<String> locations) {}
 
   private static final int NAMES_PER_TURN = 64;
+  private static final int MIN_RETAINED_WRITER_COUNT = 32;
+
+  /** For the names with many unfinished writers. Confined to the event loop. */
+  private final Map<String, PendingWriters> writersByName = new HashMap<>();
 
   private final EventLoopClient access;
   private final ClusterState state;
@@ -115,7 +128,7 @@ public final class DefinitionLoader {
         List<String> inputs = new ArrayList<>(definitions.storedInputs());
         definitions.writes().stream()
             .filter(write -> write.createsView(state.getJobs().getBlobs().getReader()))
-            .forEach(write -> inputs.addAll(write.inputs()));
+            .forEach(write -> inputs.addAll(write.job().spec().inputs()));
         if (externalEntries.get(definitions.name()) instanceof ExternalEntry entry) {
           Optional.ofNullable(entry.view())
               .map(ExternalViews::listInputs)
@@ -174,9 +187,9 @@ public final class DefinitionLoader {
             return CacheScope.NameKind.UNKNOWN;
           }
           if (table.definition() instanceof TableDefinition.View view) {
-            return state.getJobs().listUnfinishedWriters(name).isEmpty()
-                ? CacheScope.NameKind.createView(view.referencedTables())
-                : CacheScope.NameKind.UNKNOWN;
+            return state.getJobs().hasUnfinishedWriter(name)
+                ? CacheScope.NameKind.UNKNOWN
+                : CacheScope.NameKind.createView(view.referencedTables());
           }
           return findDefinitions(name).locations().isEmpty()
               ? CacheScope.NameKind.TABLE
@@ -207,38 +220,30 @@ public final class DefinitionLoader {
     if (state.getCatalog().findRecord(name) instanceof TableRecord record) {
       locations.addAll(catalogs.getFileConnector().listLocations(record));
     }
-    for (Job job : state.getJobs().listUnfinishedWriters(name)) {
-      List<LocationLock> locks =
-          job.spec().locks().locations().stream().filter(lock -> lock.name().equals(name)).toList();
-      // The read locks of a job that reads its target can be globs, which are not its locations.
-      boolean writesFiles = locks.stream().anyMatch(LocationLock::isWrite);
-      locks.stream()
-          .filter(lock -> lock.isWrite() == writesFiles)
-          .forEach(lock -> locations.add(lock.location()));
-    }
+    locations.addAll(getWriters(name).listLocations());
     List<String> storedInputs = new ArrayList<>();
     List<PendingWrite> writes = new ArrayList<>();
     for (String source :
-        Catalog.expandViews(List.of(name), target -> listRenameSources(state, target))) {
+        Catalog.expandViews(List.of(name), target -> getWriters(target).listRenameSources())) {
       storedInputs.addAll(state.getCatalog().getViewInputs(source));
-      for (Job job : state.getJobs().listUnfinishedWriters(source)) {
-        writes.add(
-            new PendingWrite(
-                job.spec().statement(),
-                state.getJobs().getRun(job).spec().parameters(),
-                job.spec().inputs()));
+      PendingWriters writers = getWriters(source);
+      for (Job job : writers.listViewCandidates()) {
+        writes.add(new PendingWrite(job, state.getJobs().getRun(job).spec().parameters(), writers));
       }
     }
     return new Definitions(
         name, state.getCatalog().findTable(name), storedInputs, writes, locations);
   }
 
-  /** Returns the names that unfinished jobs rename to {@code name}. */
-  private static List<String> listRenameSources(ClusterState state, String name) {
-    return state.getJobs().listUnfinishedWriters(name).stream()
-        .map(Job::spec)
-        .filter(job -> name.equals(job.locks().secondTarget()))
-        .map(job -> job.listTargets().getFirst())
-        .toList();
+  private PendingWriters getWriters(String name) {
+    JobTable jobs = state.getJobs();
+    PendingWriters writers =
+        requireNonNullElseGet(writersByName.get(name), () -> new PendingWriters(jobs, name));
+    writers.update();
+    if (writers.getVisitedCount() >= MIN_RETAINED_WRITER_COUNT
+        && writersByName.putIfAbsent(name, writers) == null) {
+      writersByName.keySet().removeIf(retained -> !jobs.hasUnfinishedWriter(retained));
+    }
+    return writers;
   }
 }

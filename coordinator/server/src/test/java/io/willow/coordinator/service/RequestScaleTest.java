@@ -1,5 +1,8 @@
 package io.willow.coordinator.service;
 
+import io.willow.coordinator.dependency.LocationLock;
+import io.willow.coordinator.state.Command;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.coordinator.ConnectorWiring;
@@ -135,12 +138,44 @@ class RequestScaleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each query parses all queued writers of its table that have the word VIEW",
-      withExceptions = AssertionError.class)
   void queryParsesNoQueuedWriterAgain() {
     assertThat(measureDefinitionLookup("view"))
         .isLessThanOrEqualTo(2 * measureDefinitionLookup("text"));
+  }
+
+  @Test
+  void repeatedQueryIsIndependentOfTheQueuedWriters() {
+    WorkCounters.assertNoGrowth(
+        100,
+        writerCount -> {
+          StateBuilder builder = new StateBuilder();
+          builder.submitRun(Collections.nCopies(writerCount, StateBuilder.createJob("t")));
+          DefinitionLoader definitions = new Coordinator(builder).definitions;
+          return measureRepeatedRequest(() -> definitions.loadDefinitions(List.of("t")));
+        });
+  }
+
+  @Test
+  void retainedWritersFollowTheQueue() {
+    StateBuilder builder = new StateBuilder();
+    builder.submitRun(Collections.nCopies(100, StateBuilder.createJob("t")));
+    DefinitionLoader definitions = new Coordinator(builder).definitions;
+    Supplier<JobSpec> reader =
+        () -> definitions.addQueryLocks(StateBuilder.createJob(null, "t"));
+    assertThat(reader.get().inputs()).containsExactly("t");
+
+    String sql = "CREATE TEMPORARY VIEW v AS TABLE source; -- temporary\nCREATE VIEW t AS TABLE source";
+    long viewId =
+        builder.submitRun(
+            List.of(
+                new JobSpec("t", new JobSpec.Sql(sql), "t", List.of("source"), 0)
+                    .withLocationLocks(List.of(new LocationLock("t", "/files", true)))));
+    assertThat(reader.get().inputs()).containsExactlyInAnyOrder("t", "source");
+    assertThat(reader.get().locks().locations()).contains(new LocationLock("t", "/files", false));
+
+    builder.applyCommand(new Command.CancelJob(viewId, "cancelled"));
+    assertThat(reader.get().inputs()).containsExactly("t");
+    assertThat(reader.get().locks().locations()).isEmpty();
   }
 
   /** Returns the bytes that a lookup allocates if all writers have {@code word} in their text. */

@@ -79,6 +79,14 @@ public interface CommitLog {
   default void delayQueries() {}
 
   /**
+   * Returns whether an attempt that begins now would probably wait for another job. It does not
+   * wait for the log.
+   */
+  default boolean mayWaitForReaders(boolean removesFiles) {
+    return removesFiles;
+  }
+
+  /**
    * Returns those of {@code jobIds}, as in {@link JobContext#id}, that are known to need no
    * recovery.
    */

@@ -532,32 +532,49 @@ final class DirectoryWrite implements ExternalTransaction {
           .toList()
           .forEach(file -> added.put(file.getKey(), file.getValue()));
     }
-    for (long version = firstVersion; ; version = applyLaterCommit(version)) {
-      List<DataFile> removed = replacedFiles.list(partitions).map(FileEntry::toDataFile).toList();
-      validation.checkDirectories(added.keySet(), removed);
-      String definitionLocation = definitions.getLocation(replacedId, version + 1, job.id());
-      if (definition != null) {
-        intent.put(DEFINITION, definitionLocation);
-      }
-      // A later driver takes the next version before it goes on, so this attempt cannot follow it.
-      commitLog.beginAttempt(DirectoryConnector.NAME, new TreeMap<>(intent));
-      if (definition != null) {
-        definitions.writeDefinition(definitionLocation, definition);
-      }
-      if (!removed.isEmpty()) {
-        // Running jobs may have listed these files.
-        commitLog.excludeReaders();
-        if (commitLog.isCancelled()) {
-          throw new InterruptedIOException("The job was cancelled before its commit");
+    long version = firstVersion;
+    for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+      List<DataFile> removed;
+      try (CommitLease lease = CommitLease.acquire(store, table.location())) {
+        if (!isFirstAttempt || lease.hasWaited()) {
+          long checkedVersion = version;
+          version = isFirstAttempt ? log.applyLatestCommit() : applyLaterCommit(version);
+          // The cluster from which the job was restored may have committed it meanwhile.
+          if (job.mayBeRestored() && log.isAppliedAfter(checkedVersion, job.id())) {
+            return;
+          }
+        }
+        removed = replacedFiles.list(partitions).map(FileEntry::toDataFile).toList();
+        validation.checkDirectories(added.keySet(), removed);
+        if (commitLog.mayWaitForReaders(!removed.isEmpty())) {
+          // A reader may need the lease for its own commit.
+          lease.release();
+        }
+        String definitionLocation = definitions.getLocation(replacedId, version + 1, job.id());
+        if (definition != null) {
+          intent.put(DEFINITION, definitionLocation);
+        }
+        // A later driver takes the next version before it goes on, so this attempt cannot follow it.
+        commitLog.beginAttempt(DirectoryConnector.NAME, new TreeMap<>(intent));
+        if (definition != null) {
+          definitions.writeDefinition(definitionLocation, definition);
+        }
+        if (!removed.isEmpty()) {
+          // Running jobs may have listed these files.
+          commitLog.excludeReaders();
+          if (commitLog.isCancelled()) {
+            throw new InterruptedIOException("The job was cancelled before its commit");
+          }
+        }
+        if (!log.tryCommit(version, job.id(), added, removed)) {
+          continue;
         }
       }
-      if (log.tryCommit(version, job.id(), added, removed)) {
-        // Its writer may use such a name again, while a proxy still has a copy of the deletion.
-        if (removed.stream().anyMatch(file -> !UNIQUE_NAME.matcher(file.location()).find())) {
-          store.awaitDelayedDeletions(table.location());
-        }
-        return;
+      // Its writer may use such a name again, while a proxy still has a copy of the deletion.
+      if (removed.stream().anyMatch(file -> !UNIQUE_NAME.matcher(file.location()).find())) {
+        store.awaitDelayedDeletions(table.location());
       }
+      return;
     }
   }
 

@@ -39,9 +39,6 @@ class CommitContentionTest {
   @TempDir Path root;
 
   @Test
-  @ExpectedToFail(
-      value = "All jobs race for each version of the directory, and every loser starts again",
-      withExceptions = AssertionError.class)
   void concurrentCommitsMakeALinearNumberOfAttempts() throws Exception {
     assertThat(countAttempts(20)).isLessThanOrEqualTo(15 * countAttempts(2));
   }
@@ -101,7 +98,7 @@ class CommitContentionTest {
     public void beginAttempt(String connector, Map<String, String> intent) {
       attemptCount.incrementAndGet();
       try {
-        rounds.awaitAdvanceInterruptibly(rounds.arrive(), 2, TimeUnit.MINUTES);
+        rounds.awaitAdvanceInterruptibly(rounds.arrive(), 1, TimeUnit.SECONDS);
       } catch (TimeoutException _) {
         // Jobs that queue for their commit never attempt together.
         rounds.forceTermination();

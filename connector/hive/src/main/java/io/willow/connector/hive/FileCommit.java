@@ -258,6 +258,11 @@ record FileCommit(
       }
     }
 
+    @Override
+    public boolean mayWaitForReaders(boolean removesFiles) {
+      return delegate.mayWaitForReaders(removesFiles || excludesQueries);
+    }
+
     /** The queries that this job has delayed must run before it waits for them. */
     private void admitQueries() {
       intent.remove(EXCLUSION_MILLIS);

@@ -40,6 +40,11 @@ abstract class ForwardingCommitLog implements CommitLog {
   }
 
   @Override
+  public boolean mayWaitForReaders(boolean removesFiles) {
+    return delegate.mayWaitForReaders(removesFiles);
+  }
+
+  @Override
   public Set<String> selectSettledJobs(Set<String> jobIds) {
     return delegate.selectSettledJobs(jobIds);
   }

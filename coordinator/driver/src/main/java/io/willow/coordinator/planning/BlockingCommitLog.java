@@ -66,6 +66,11 @@ record BlockingCommitLog(DriverLog log, Function<String, Set<String>> directoryF
   }
 
   @Override
+  public boolean mayWaitForReaders(boolean removesFiles) {
+    return removesFiles && ThreadEventLoop.joinUnwrapped(log.hasReaders());
+  }
+
+  @Override
   public Set<String> selectSettledJobs(Set<String> jobIds) {
     Set<String> settled = new HashSet<>(jobIds);
     ThreadEventLoop.joinUnwrapped(log.listCommittingJobs())

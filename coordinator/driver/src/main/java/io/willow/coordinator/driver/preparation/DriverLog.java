@@ -212,6 +212,15 @@ public final class DriverLog {
         .thenCompose(_ -> result);
   }
 
+  /** Returns whether {@link #awaitReaders} would wait, according to the local state. */
+  public CompletableFuture<Boolean> hasReaders() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            state.getJobs().listRunningJobs().stream()
+                .anyMatch(other -> usesTarget(other) && !needsNoWait(other)),
+        loop);
+  }
+
   /** After a failover, a job whose pending commit has not taken effect runs again. */
   private boolean needsNoWait(Job reader) {
     return findCancellation() != null
@@ -344,6 +353,7 @@ public final class DriverLog {
   private boolean usesTarget(Job other) {
     String target = requireNonNull(job.spec().target());
     return (other.id() < job.id() || other.spec().target() == null)
+        && !onlyWritesOtherPartitions(other, target)
         && (target.equals(other.spec().target())
             || other.spec().inputs().contains(target)
             || other
@@ -352,6 +362,17 @@ public final class DriverLog {
                 .conflictsWith(job.spec().getAccessSet(), Conflict.READS_LOCATION)
             || hasPinnedLocation(other, target)
             || mayReadExternalTable(other, target));
+  }
+
+  /** Partitions of an outside catalog may share a directory, so this holds only in Willow's own. */
+  private boolean onlyWritesOtherPartitions(Job other, String target) {
+    return target.equals(other.spec().target())
+        && state.getCatalog().findRecord(target) != null
+        && !other.spec().locks().writeScope().mayOverlap(job.spec().locks().writeScope())
+        && !other
+            .spec()
+            .getAccessSet()
+            .conflictsWith(job.spec().getAccessSet(), Conflict.READS_TABLE, Conflict.READS_LOCATION);
   }
 
   /**

@@ -1,9 +1,5 @@
 package io.willow.cli;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.gson.JsonElement;
@@ -29,6 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -147,7 +147,9 @@ final class RunCommand implements Callable<Integer> {
             runId,
             job -> {
               if (reportsStages) {
-                details.put(job.id(), CompletableFuture.supplyAsync(() -> client.getJob(job.id()), executor));
+                details.put(
+                    job.id(),
+                    CompletableFuture.supplyAsync(() -> client.getJob(job.id()), executor));
               }
             });
     executor.shutdown();
@@ -156,7 +158,8 @@ final class RunCommand implements Callable<Integer> {
       if (reportsStages) {
         for (JsonElement job : json.getAsJsonArray("jobs")) {
           JobDetail detail =
-              joinDetail(requireNonNull(details.get(job.getAsJsonObject().get("id").getAsString())));
+              joinDetail(
+                  requireNonNull(details.get(job.getAsJsonObject().get("id").getAsString())));
           job.getAsJsonObject().add("inputs", Json.GSON.toJsonTree(detail.inputs()));
           job.getAsJsonObject().add("outputs", Json.GSON.toJsonTree(detail.outputs()));
           job.getAsJsonObject().add("stages", Json.GSON.toJsonTree(detail.stages()));

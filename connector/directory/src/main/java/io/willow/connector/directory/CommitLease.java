@@ -9,8 +9,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets the jobs of one coordinator attempt their commits to one directory in turn, because all but one
- * of the attempts for a version are wasted. Only the {@link DirectoryLog} provides exclusion: a
+ * Lets the jobs of one coordinator attempt their commits to one directory in turn, because all but
+ * one of the attempts for a version are wasted. Only the {@link DirectoryLog} provides exclusion: a
  * lease expires, so a job that hangs stops no other.
  */
 final class CommitLease implements AutoCloseable {

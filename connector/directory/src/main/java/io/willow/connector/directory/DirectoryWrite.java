@@ -554,7 +554,8 @@ final class DirectoryWrite implements ExternalTransaction {
         if (definition != null) {
           intent.put(DEFINITION, definitionLocation);
         }
-        // A later driver takes the next version before it goes on, so this attempt cannot follow it.
+        // A later driver takes the next version before it goes on, so this attempt cannot follow
+        // it.
         commitLog.beginAttempt(DirectoryConnector.NAME, new TreeMap<>(intent));
         if (definition != null) {
           definitions.writeDefinition(definitionLocation, definition);

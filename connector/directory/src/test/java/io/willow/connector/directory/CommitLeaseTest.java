@@ -1,15 +1,13 @@
 package io.willow.connector.directory;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.io.IOException;
-import io.willow.filesystem.ExternalStorage;
-import io.willow.filesystem.FileStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.FileStore;
+import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CommitLeaseTest {
   @Test

@@ -1,6 +1,5 @@
 package io.willow.coordinator.leader;
 
-import io.willow.coordinator.state.Run;
 import io.willow.api.JobState;
 import io.willow.api.RunIds;
 import io.willow.coordinator.state.ClusterState;
@@ -9,6 +8,7 @@ import io.willow.coordinator.state.Identity;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.JobTable;
+import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.sql.session.CacheOwner;
@@ -68,7 +68,8 @@ public final class CacheExpiry {
         .toList();
   }
 
-  private boolean isExpired(TableVersion table, long elapsedMillis, Map<String, UncommittedJobs> jobsByRunId) {
+  private boolean isExpired(
+      TableVersion table, long elapsedMillis, Map<String, UncommittedJobs> jobsByRunId) {
     long idleMillis =
         elapsedMillis - lastUseMillisByTable.computeIfAbsent(table.name(), _ -> elapsedMillis);
     if (!CacheOwner.RUN.ownsTable(table.name())) {
@@ -79,7 +80,8 @@ public final class CacheExpiry {
   }
 
   /** Returns the last job of the table's file that needs it now, or would in a retry. */
-  private @Nullable Job findUncommittedReader(TableVersion table, Map<String, UncommittedJobs> jobsByRunId) {
+  private @Nullable Job findUncommittedReader(
+      TableVersion table, Map<String, UncommittedJobs> jobsByRunId) {
     JobTable jobs = state.getJobs();
     if (jobs.findJob(readerIdsByTable.getOrDefault(table.name(), 0L)) instanceof Job known
         && known.getState() != JobState.COMMITTED) {

@@ -1,17 +1,16 @@
 package io.willow.coordinator.backup;
 
-import java.util.HashMap;
 import io.willow.columnar.Field;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
-import io.willow.coordinator.state.Segment;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.plan.file.FieldMapping;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -94,8 +93,9 @@ public final class SnapshotInputs {
   private static boolean keepsColumns(TableVersion earlier, TableVersion later) {
     return earlier.definition() instanceof TableDefinition.Managed first
         && later.definition() instanceof TableDefinition.Managed second
-        && (first.equals(second) || listFilePaths(second.schema().fields(), second.fields())
-            .containsAll(listFilePaths(first.schema().fields(), first.fields())));
+        && (first.equals(second)
+            || listFilePaths(second.schema().fields(), second.fields())
+                .containsAll(listFilePaths(first.schema().fields(), first.fields())));
   }
 
   /** Returns the path in the files of each column and nested field, which is never reused. */

@@ -169,9 +169,11 @@ public final class EventLoopClient {
     return waitUntil(polledWaiters, condition, timeoutMillis);
   }
 
-  private boolean waitUntil(List<BooleanSupplier> queue, BooleanSupplier condition, long timeoutMillis) {
+  private boolean waitUntil(
+      List<BooleanSupplier> queue, BooleanSupplier condition, long timeoutMillis) {
     long startMillis = loop.getElapsedMillis();
-    return waitForValue(queue,
+    return waitForValue(
+        queue,
         () -> {
           boolean holds = condition.getAsBoolean();
           return holds || loop.getElapsedMillis() - startMillis >= timeoutMillis

@@ -78,7 +78,10 @@ final class CensusRunner {
    */
   Optional<Census> findRecentCensus(Conditions conditions) {
     if (System.nanoTime() - pauseEndNanos >= 0 || findLatest(conditions).isEmpty()) {
-      startIfIdle().copy().completeOnTimeout(null, maxWait.toMillis(), TimeUnit.MILLISECONDS).join();
+      startIfIdle()
+          .copy()
+          .completeOnTimeout(null, maxWait.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
     }
     return findLatest(conditions);
   }
@@ -99,7 +102,8 @@ final class CensusRunner {
                 long endNanos = System.nanoTime();
                 pauseEndNanos =
                     endNanos
-                        + Math.min(PAUSE_FACTOR * (endNanos - startNanos), MAX_RESULT_AGE.toNanos() / 2);
+                        + Math.min(
+                            PAUSE_FACTOR * (endNanos - startNanos), MAX_RESULT_AGE.toNanos() / 2);
                 return latest;
               },
               Thread::startVirtualThread);

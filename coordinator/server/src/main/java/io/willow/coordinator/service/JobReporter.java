@@ -224,7 +224,9 @@ final class JobReporter {
         () ->
             Optional.ofNullable(jobs.findJob(jobId))
                 .filter(job -> isVisible(job, user))
-                .map(job -> JobView.of(jobs, job.withSpec(jobs.getBlobs().loadStatement(job.spec())))));
+                .map(
+                    job ->
+                        JobView.of(jobs, job.withSpec(jobs.getBlobs().loadStatement(job.spec())))));
   }
 
   private static ApiException createNotFoundError(String idOrName) {

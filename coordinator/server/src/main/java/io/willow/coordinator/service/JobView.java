@@ -23,7 +23,13 @@ import org.jspecify.annotations.Nullable;
  * @param predecessor the job of the file's preceding statement
  * @param isRunAtLimit as many jobs of the run are running as it allows
  */
-record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecessor, boolean isHeld, boolean isRunAtLimit) {
+record JobView(
+    Job job,
+    Run run,
+    @Nullable Job blocker,
+    @Nullable Job predecessor,
+    boolean isHeld,
+    boolean isRunAtLimit) {
   static final int MAX_VIEWS_PER_TURN = 512;
 
   static JobView of(JobTable jobs, Job job) {
@@ -40,7 +46,7 @@ record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecesso
             : null,
         jobs.findJob(job.getPredecessorId()),
         jobs.isHeld(job.id()),
- run.spec().maxJobs() > 0 && jobs.countRunningJobs(run) >= run.spec().maxJobs());
+        run.spec().maxJobs() > 0 && jobs.countRunningJobs(run) >= run.spec().maxJobs());
   }
 
   /** {@code jobs} are those of the finished {@code run}. Needs no event loop. */
@@ -51,7 +57,12 @@ record JobView(Job job, Run run, @Nullable Job blocker, @Nullable Job predecesso
         .map(
             job ->
                 new JobView(
-                    job, run, null, jobsById.get(job.getPredecessorId()), /* isHeld= */ false, /* isRunAtLimit= */ false))
+                    job,
+                    run,
+                    null,
+                    jobsById.get(job.getPredecessorId()),
+                    /* isHeld= */ false,
+                    /* isRunAtLimit= */ false))
         .toList();
   }
 

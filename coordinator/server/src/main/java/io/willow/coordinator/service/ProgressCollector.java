@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 final class ProgressCollector {
   private static final int MIN_SHARED_JOB_COUNT = 64;
 
-  private final SharedResults<PeerRequest, Map<Long, JobProgress>> sharedProgress = new SharedResults<>(MIN_SHARED_JOB_COUNT);
+  private final SharedResults<PeerRequest, Map<Long, JobProgress>> sharedProgress =
+      new SharedResults<>(MIN_SHARED_JOB_COUNT);
   private final EventLoopClient access;
   private final ClusterState state;
   private final WorkerRegistry workers;

@@ -40,7 +40,8 @@ final class RunReporter {
   /** A shared analysis never hides the end or the retry of its run. */
   private record AnalysisKey(long firstJobId, String runId, int attempt, boolean isFinished) {}
 
-  private final SharedResults<AnalysisKey, RunAnalysis> analyses = new SharedResults<>(MIN_SHARED_JOB_COUNT);
+  private final SharedResults<AnalysisKey, RunAnalysis> analyses =
+      new SharedResults<>(MIN_SHARED_JOB_COUNT);
   private final EventLoopClient access;
   private final ClusterState state;
   private final ProgressCollector collector;

@@ -1,11 +1,10 @@
 package io.willow.coordinator.submission;
 
-import io.willow.coordinator.state.JobTable;
 import static java.util.Objects.requireNonNullElseGet;
+
 import io.willow.api.ApiException;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.catalog.CatalogManager;
-import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.planning.EncodedStatements;
 import io.willow.coordinator.planning.NameDefinitions;
 import io.willow.coordinator.request.EventLoopClient;
@@ -14,6 +13,7 @@ import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.JobTable;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.spi.ExternalCatalog;

@@ -1,15 +1,15 @@
 package io.willow.coordinator.backup;
 
-import java.util.Map;
-import java.util.List;
-import io.willow.coordinator.state.JobSpec;
-import io.willow.spi.RowScope;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.StateBuilder;
 import io.willow.coordinator.state.WorkCounters;
+import io.willow.spi.RowScope;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SnapshotInputsTest {
   @Test

@@ -1,12 +1,10 @@
 package io.willow.coordinator.service;
 
-import io.willow.coordinator.dependency.LocationLock;
-import io.willow.coordinator.state.Command;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.coordinator.ConnectorWiring;
 import io.willow.coordinator.catalog.CatalogManager;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.history.HistoryStore;
 import io.willow.coordinator.membership.WorkerRegistry;
@@ -16,6 +14,7 @@ import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.runtime.ReplicatedLog;
 import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.StateBuilder;
@@ -38,6 +37,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
@@ -45,7 +45,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the work of one request grows with the jobs and tables of the cluster. */
 @ExtendWith(AdministratorCaller.class)
@@ -160,11 +159,11 @@ class RequestScaleTest {
     StateBuilder builder = new StateBuilder();
     builder.submitRun(Collections.nCopies(100, StateBuilder.createJob("t")));
     DefinitionLoader definitions = new Coordinator(builder).definitions;
-    Supplier<JobSpec> reader =
-        () -> definitions.addQueryLocks(StateBuilder.createJob(null, "t"));
+    Supplier<JobSpec> reader = () -> definitions.addQueryLocks(StateBuilder.createJob(null, "t"));
     assertThat(reader.get().inputs()).containsExactly("t");
 
-    String sql = "CREATE TEMPORARY VIEW v AS TABLE source; -- temporary\nCREATE VIEW t AS TABLE source";
+    String sql =
+        "CREATE TEMPORARY VIEW v AS TABLE source; -- temporary\nCREATE VIEW t AS TABLE source";
     long viewId =
         builder.submitRun(
             List.of(

@@ -1,6 +1,5 @@
 package io.willow.coordinator.state;
 
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.sql.access.AccessChange;
@@ -18,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**

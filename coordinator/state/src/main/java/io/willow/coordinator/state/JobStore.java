@@ -1,12 +1,12 @@
 package io.willow.coordinator.state;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
 import io.willow.spi.RowScope;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -95,7 +95,8 @@ final class JobStore {
   }
 
   void putJob(Job job) {
-    Supplier<Job> previous = jobs.put(job.id(), new StoredJob(hashName(job.spec().name()), () -> job));
+    Supplier<Job> previous =
+        jobs.put(job.id(), new StoredJob(hashName(job.spec().name()), () -> job));
     unfinishedCharacterCount +=
         countUnfinishedCharacters(job)
             - (previous == null ? 0 : countUnfinishedCharacters(previous.get()));
@@ -103,7 +104,9 @@ final class JobStore {
     boolean isRunning = job.getState() == JobState.RUNNING;
     if (setMembership(runningIds, job.id(), isRunning)) {
       runningCountsByRunId.merge(
-          job.runId(), isRunning ? 1 : -1, (count, delta) -> count + delta == 0 ? null : count + delta);
+          job.runId(),
+          isRunning ? 1 : -1,
+          (count, delta) -> count + delta == 0 ? null : count + delta);
     }
   }
 
@@ -124,7 +127,8 @@ final class JobStore {
   /** Folds the case as {@link String#equalsIgnoreCase} does. */
   private static int hashName(String name) {
     return name.codePoints()
-        .reduce(0, (hash, point) -> 31 * hash + Character.toLowerCase(Character.toUpperCase(point)));
+        .reduce(
+            0, (hash, point) -> 31 * hash + Character.toLowerCase(Character.toUpperCase(point)));
   }
 
   /** Returns whether {@code ids} has changed. */
@@ -151,9 +155,11 @@ final class JobStore {
   void putCompressedJob(Job job, RunRetention.Category category) {
     jobs.put(
         job.id(),
-        new StoredJob(hashName(job.spec().name()), compressors
-            .computeIfAbsent(category, _ -> new RecordCompressor<>(Job.class))
-            .addRecord(job)));
+        new StoredJob(
+            hashName(job.spec().name()),
+            compressors
+                .computeIfAbsent(category, _ -> new RecordCompressor<>(Job.class))
+                .addRecord(job)));
   }
 
   /** The job must have ended. */

@@ -206,7 +206,9 @@ public final class JobTable {
   }
 
   public List<Job> listUnfinishedWritersAfter(String table, long jobId) {
-    return readyQueue.getLocks().getWriters(table).tailSet(jobId, false).stream().map(this::getJob).toList();
+    return readyQueue.getLocks().getWriters(table).tailSet(jobId, false).stream()
+        .map(this::getJob)
+        .toList();
   }
 
   public boolean hasUnfinishedWriter(String table) {

@@ -7,7 +7,6 @@ import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.RowScope;
 import io.willow.sql.DatabaseTargets;
 import io.willow.sql.OrderingNames;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -139,18 +138,24 @@ final class TableLocks {
   }
 
   Stream<Long> streamDatabaseWriters(String dropTarget) {
-    return writers.streamDatabaseNames(dropTarget)
+    return writers
+        .streamDatabaseNames(dropTarget)
         .filter(name -> !name.equals(dropTarget))
         .flatMap(name -> getWriters(name).stream());
   }
 
   /** Returns the names in the database of {@code dropTarget} that unfinished jobs use. */
   List<String> listDatabaseNames(String dropTarget) {
-    return Stream.of(readers, writers).flatMap(queues -> queues.streamDatabaseNames(dropTarget)).distinct().sorted().toList();
+    return Stream.of(readers, writers)
+        .flatMap(queues -> queues.streamDatabaseNames(dropTarget))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   NavigableSet<Long> getDatabaseCreations(String dropTarget) {
-    return databaseCreations.getScopes(DatabaseTargets.findCreateTarget(dropTarget))
+    return databaseCreations
+        .getScopes(DatabaseTargets.findCreateTarget(dropTarget))
         .navigableKeySet();
   }
 
@@ -158,7 +163,11 @@ final class TableLocks {
     Stream<NavigableMap<Long, RowScope>> conflictingQueues =
         DatabaseTargets.isDropTarget(job.spec().target())
             ? Stream.of(readers, writers, compactions, databaseCreations)
-                .flatMap(queues -> queues.streamDatabaseNames(requireNonNull(job.spec().target())).map(queues::getScopes))
+                .flatMap(
+                    queues ->
+                        queues
+                            .streamDatabaseNames(requireNonNull(job.spec().target()))
+                            .map(queues::getScopes))
             : Stream.concat(job.spec().inputs().stream(), job.spec().listTargets().stream())
                 .map(name -> writers.getScopes(DatabaseTargets.findDropTarget(name)));
     return Stream.concat(

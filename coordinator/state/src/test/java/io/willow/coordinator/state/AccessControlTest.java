@@ -1,6 +1,5 @@
 package io.willow.coordinator.state;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
@@ -15,6 +14,7 @@ import io.willow.sql.access.AccessChange;
 import io.willow.sql.access.Grant;
 import io.willow.sql.access.Privilege;
 import io.willow.sql.access.Securable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,7 +80,9 @@ class AccessControlTest {
           List<Long> readerIds = new ArrayList<>();
           for (int index = 0; index < count; index++) {
             Securable table = Securable.ofTable(database.name() + ".t" + index);
-            commitJob(startJob("ann", table.name(), new AccessChange.Create(table)), new CatalogChange.None());
+            commitJob(
+                startJob("ann", table.name(), new AccessChange.Create(table)),
+                new CatalogChange.None());
             readerIds.add(startJob("bob", "copy" + index, List.of(read.name())));
           }
           long dropId = startJob("ann", "drop", new AccessChange.Drop(database));

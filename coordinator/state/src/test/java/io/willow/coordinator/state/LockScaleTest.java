@@ -1,11 +1,11 @@
 package io.willow.coordinator.state;
 
-import io.willow.sql.DatabaseTargets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.RowScope;
+import io.willow.sql.DatabaseTargets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +84,10 @@ class LockScaleTest {
         count -> {
           List<JobSpec> jobs = new ArrayList<>();
           addJobs(jobs, count, index -> StateBuilder.createJob("tenant_" + index + ".t"));
-          addJobs(jobs, count, index -> StateBuilder.createJob(DatabaseTargets.formatDropTarget("tenant_" + index)));
+          addJobs(
+              jobs,
+              count,
+              index -> StateBuilder.createJob(DatabaseTargets.formatDropTarget("tenant_" + index)));
           return WorkCounters.measureAllocatedBytes(() -> new StateBuilder().submitRun(jobs));
         });
   }

@@ -372,7 +372,8 @@ public final class DriverLog {
         && !other
             .spec()
             .getAccessSet()
-            .conflictsWith(job.spec().getAccessSet(), Conflict.READS_TABLE, Conflict.READS_LOCATION);
+            .conflictsWith(
+                job.spec().getAccessSet(), Conflict.READS_TABLE, Conflict.READS_LOCATION);
   }
 
   /**

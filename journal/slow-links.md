@@ -29,4 +29,16 @@ A host whose spill disk serves under 16 MB/s, while no other does, is taken for 
 | **Leave it out of the topology, and repeat its attempts and shuffle output once** | Chosen. Commits and the catalog are unaffected |
 | Probe the link before the host returns | Not built. A relapse stalls some tasks for about 4 s, after 30 s, 60 s and so on |
 
-Each coordinator decides by itself from the same reports, and nothing is logged.
+Each coordinator decides by itself from the same reports, and nothing is replicated.
+
+## Results
+
+`scaling.tenant_night` with 227 jobs on seven network namespaces with one core each, TLS and three racks, on a busy machine. `tc` limits one to 20 Mbit/s each way, 6 s after the night's command starts.
+Its core is not needed elsewhere, so losing it costs less than on real hosts. The first night of each cluster is left out.
+
+| Build | Undisturbed, s | With the slow link, s |
+|---|---|---|
+| Before | 21.4, 14.3 | 43.0 |
+| After | 18.3, 16.8, 16.9 | 18.9, 21.6 |
+
+The host was avoided 3 to 4 s after the limit began, and 52 to 59 attempts were repeated. The last night's outputs match DuckDB's. No undisturbed night had a slow host.

@@ -1,4 +1,5 @@
 package io.willow.coordinator;
+import io.willow.coordinator.runtime.EntryIntervals;
 
 import io.willow.api.JobState;
 import io.willow.coordinator.backup.SnapshotInputs;
@@ -173,7 +174,7 @@ public final class ControlPlane {
             loop,
             environment.log(),
             environment.lazyProposalMillis(),
-            () -> state.getJobs().getRunningJobCount());
+            new EntryIntervals(state)::getIntervalMillis);
     workers = new WorkerRegistry(loop, environment.random(), state.getMembers(), router);
     locator = new BlockLocator(state, workers);
     admission =

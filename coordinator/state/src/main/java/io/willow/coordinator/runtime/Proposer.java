@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +27,8 @@ public final class Proposer {
   /** The size at which a batch is closed. A single larger command gets an entry of its own. */
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
 
-  private static final int RUNNING_JOBS_PER_INTERVAL_MILLI = 4;
-  private static final long MAX_INTERVAL_MILLIS = 40;
+  /** So many commands share the cost of an entry well enough to end an interval early. */
+  private static final int MAX_WAITING_COMMANDS = 16;
 
   private static final int MAX_UNCOMPRESSED_BYTES = 256 << 20;
 
@@ -43,13 +43,14 @@ public final class Proposer {
   private final EventLoop loop;
   private final ReplicatedLog log;
   private final long lazyDelayMillis;
-  private final IntSupplier runningJobCount;
+  private final ToLongFunction<Command> intervalMillis;
   private final Deque<Proposal> queued = new ArrayDeque<>();
   private List<Proposal> batch = List.of();
   private @Nullable LogEntry entryInFlight;
   private boolean isEntryDue;
   private long lastSequence;
   private long lastEntryMillis;
+  private int waitingCommandCount;
 
   /** The {@link #lastSequence} after which a timer is to end the interval, or -1. */
   private long timedSequence = -1;
@@ -59,16 +60,17 @@ public final class Proposer {
 
   /** Creates a proposer that keeps no interval between entries. */
   public Proposer(long sessionId, EventLoop loop, ReplicatedLog log, long lazyDelayMillis) {
-    this(sessionId, loop, log, lazyDelayMillis, () -> 0);
+    this(sessionId, loop, log, lazyDelayMillis, _ -> 0);
   }
 
+  /** See {@link EntryIntervals} for {@code intervalMillis}. */
   public Proposer(
       long sessionId,
       EventLoop loop,
       ReplicatedLog log,
       long lazyDelayMillis,
-      IntSupplier runningJobCount) {
-    this.runningJobCount = runningJobCount;
+      ToLongFunction<Command> intervalMillis) {
+    this.intervalMillis = intervalMillis;
     this.lazyDelayMillis = lazyDelayMillis;
     this.sessionId = sessionId;
     this.loop = loop;
@@ -91,23 +93,9 @@ public final class Proposer {
   /** As above, for a command that was measured off the event loop. */
   public void propose(SizedCommand command, Runnable onApplied) {
     queueCommand(command, onApplied);
-    switch (command.command()) {
-      case Command.AssignDriver _, Command.SaveProfiles _, Command.EndJob _ ->
-          requestEntryAfterInterval();
-      default -> requestEntry();
-    }
-  }
-
-  /**
-   * An entry costs the coordinators more than planning a small job, so the commands that start and
-   * end jobs share entries. By Little's law, an interval in proportion to the running jobs is the
-   * same small part of any job's duration: 2.5% at 100 jobs a second. See journal/job-cost.md.
-   */
-  private void requestEntryAfterInterval() {
-    long intervalMillis =
-        Math.min(MAX_INTERVAL_MILLIS, runningJobCount.getAsInt() / RUNNING_JOBS_PER_INTERVAL_MILLI);
-    long delayMillis = lastEntryMillis + intervalMillis - loop.getElapsedMillis();
-    if (delayMillis <= 0) {
+    long delayMillis =
+        lastEntryMillis + intervalMillis.applyAsLong(command.command()) - loop.getElapsedMillis();
+    if (delayMillis <= 0 || ++waitingCommandCount >= MAX_WAITING_COMMANDS) {
       requestEntry();
     } else if (timedSequence != lastSequence) {
       timedSequence = lastSequence;
@@ -188,6 +176,7 @@ public final class Proposer {
     }
     batch = new ArrayList<>();
     lastEntryMillis = loop.getElapsedMillis();
+    waitingCommandCount = 0;
     retryDelayMillis = RETRY_MILLIS;
     int entryBytes = 0;
     do {

@@ -15,33 +15,33 @@ class ProposerTest implements EventLoop, ReplicatedLog {
   private final TreeMap<Long, List<Runnable>> actionsByMillis = new TreeMap<>();
   private final List<LogEntry> entries = new ArrayList<>();
   private long nowMillis = 1_000;
-  private int runningJobCount;
-  private final Proposer proposer = new Proposer(1, this, this, 0, () -> runningJobCount);
+  private long intervalMillis;
+  private final Proposer proposer = new Proposer(1, this, this, 0, command -> command instanceof Command.AssignDriver ? intervalMillis : 0);
 
   @Test
-  void assignmentsShareEntriesInOrderWhileManyJobsRun() {
-    runningJobCount = 400;
+  void assignmentsShareEntriesInOrderWithinTheInterval() {
+    intervalMillis = 10;
 
     List<Command> assignments = proposeAssignments(1_000);
-    advanceTime(40);
+    advanceTime(10);
 
-    assertThat(entries).hasSizeLessThanOrEqualTo(26);
+    assertThat(entries).hasSize(101);
     assertThat(entries.stream().flatMap(entry -> entry.commands().stream()))
         .containsExactlyElementsOf(assignments);
   }
 
   @Test
-  void assignmentsDoNotWaitInAnIdleCluster() {
-    runningJobCount = 1;
+  void manyWaitingCommandsEndTheInterval() {
+    intervalMillis = 1_000;
 
-    proposeAssignments(10);
+    proposeAssignments(33);
 
-    assertThat(entries).hasSize(10);
+    assertThat(entries).map(entry -> entry.commands().size()).containsExactly(1, 16, 16);
   }
 
   @Test
   void otherCommandsDoNotWaitAndTakeTheQueuedOnes() {
-    runningJobCount = 400;
+    intervalMillis = 100;
     List<Command> assignments = proposeAssignments(2);
 
     proposer.propose(new Command.Barrier());

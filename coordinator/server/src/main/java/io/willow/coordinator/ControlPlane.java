@@ -1,5 +1,4 @@
 package io.willow.coordinator;
-import io.willow.coordinator.runtime.EntryIntervals;
 
 import io.willow.api.JobState;
 import io.willow.coordinator.backup.SnapshotInputs;
@@ -22,6 +21,7 @@ import io.willow.coordinator.membership.WorkerChannel;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.BackgroundQueue;
+import io.willow.coordinator.runtime.EntryIntervals;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.runtime.LogApplier;
 import io.willow.coordinator.runtime.Offloader;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.ApiException;
 import io.willow.api.JobDetail;
+import io.willow.api.JobState;
 import io.willow.api.JobStatus;
 import io.willow.api.StageStatus;
 import io.willow.coordinator.access.LocationAuthorizer;
@@ -83,9 +84,29 @@ final class JobReporter {
     return views.stream().map(view -> view.createStatus(live)).toList();
   }
 
+  /**
+   * A committed job no longer changes, so any replica that knows of the commit can answer without a
+   * log entry. A run's report with stages asks for each of thousands of jobs.
+   */
+  private @Nullable JobView findCommittedView(String id) {
+    if (!id.matches(JOB_ID_PATTERN)) {
+      return null;
+    }
+    Identity user = Caller.getUser();
+    JobTable jobs = state.getJobs();
+    return access
+        .callOnLoop(
+            () ->
+                Optional.ofNullable(jobs.findJob(Long.parseLong(id)))
+                    .filter(job -> job.getState() == JobState.COMMITTED && isVisible(job, user))
+                    .map(job -> JobView.of(jobs, job)))
+        .orElse(null);
+  }
+
   /** The inputs include those of views, so the user sees only those that it names or may read. */
   JobDetail getJob(String idOrName, Privileges privileges) {
-    JobView view = findView(idOrName);
+    JobView view =
+        findCommittedView(idOrName) instanceof JobView committed ? committed : findView(idOrName);
     JobDetail detail = loadDetail(idOrName, view);
     String text = detail.sql().toLowerCase(Locale.ROOT);
     String predecessorName =

@@ -24,7 +24,9 @@ public record EntryIntervals(ClusterState state) {
           default -> false;
         };
     return mayWait
-        ? Math.min(MAX_INTERVAL_MILLIS, state.getJobs().getRunningJobCount() / RUNNING_JOBS_PER_MILLISECOND)
+        ? Math.min(
+            MAX_INTERVAL_MILLIS,
+            state.getJobs().getRunningJobCount() / RUNNING_JOBS_PER_MILLISECOND)
         : 0;
   }
 

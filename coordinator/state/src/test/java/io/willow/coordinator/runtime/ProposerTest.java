@@ -16,7 +16,13 @@ class ProposerTest implements EventLoop, ReplicatedLog {
   private final List<LogEntry> entries = new ArrayList<>();
   private long nowMillis = 1_000;
   private long intervalMillis;
-  private final Proposer proposer = new Proposer(1, this, this, 0, command -> command instanceof Command.AssignDriver ? intervalMillis : 0);
+  private final Proposer proposer =
+      new Proposer(
+          1,
+          this,
+          this,
+          0,
+          command -> command instanceof Command.AssignDriver ? intervalMillis : 0);
 
   @Test
   void assignmentsShareEntriesInOrderWithinTheInterval() {

@@ -73,6 +73,10 @@ final class ByteReader {
   }
 
   byte readByte() {
+    return position < bytes.length ? bytes[position++] : refillAndReadByte();
+  }
+
+  private byte refillAndReadByte() {
     if (getRemainingBytes() == 0) {
       throw new MalformedMessageException("The message is truncated at offset " + position);
     }

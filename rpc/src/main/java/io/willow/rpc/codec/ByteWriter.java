@@ -82,11 +82,12 @@ final class ByteWriter {
   /** Writes a zigzag varint, so that small values of either sign take one byte. */
   void writeLong(long value) {
     long remaining = (value << 1) ^ (value >> 63);
+    ensureCapacity(Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(remaining | 1), 7));
     while ((remaining & ~0x7FL) != 0) {
-      writeByte((int) remaining | 0x80);
+      bytes[size++] = (byte) (remaining | 0x80);
       remaining >>>= 7;
     }
-    writeByte((int) remaining);
+    bytes[size++] = (byte) remaining;
   }
 
   void writeBytes(byte[] value) {

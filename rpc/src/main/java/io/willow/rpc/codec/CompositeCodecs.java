@@ -1,5 +1,7 @@
 package io.willow.rpc.codec;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -133,7 +135,35 @@ final class CompositeCodecs {
   }
 
   private static final class VariantCodec implements ValueCodec {
-    private final TagTable<Class<?>> variants;
+    private static final class Variant {
+      final Class<?> type;
+      final int tag;
+
+      /** Resolved on first use, so that a process reflects only on the variants that it meets. */
+      private volatile @Nullable ValueCodec codec;
+
+      Variant(Class<?> type) {
+        this.type = type;
+        tag = Tags.getTag(type).hashCode();
+      }
+
+      ValueCodec getCodec() {
+        ValueCodec resolved = codec;
+        if (resolved == null) {
+          resolved = CODECS.get(type);
+          codec = resolved;
+        }
+        return resolved;
+      }
+
+      @Override
+      public String toString() {
+        return type.toString();
+      }
+    }
+
+    private final TagTable<Variant> variants;
+    private final Map<Class<?>, Variant> variantsByType = new HashMap<>();
 
     VariantCodec(Class<?> type) {
       variants = new TagTable<>(type);
@@ -145,36 +175,37 @@ final class CompositeCodecs {
         if (variant.isInterface() && variant.isSealed()) {
           addVariants(variant);
         } else {
-          variants.addAlternative(Tags.getTag(variant), variant);
+          variants.addAlternative(Tags.getTag(variant), variantsByType.computeIfAbsent(variant, Variant::new));
         }
       }
     }
 
     @Override
     public void write(ByteWriter output, Object value) {
-      Class<?> variant =
+      Class<?> type =
           value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
-      output.writeLong(Tags.getTag(variant).hashCode());
-      CODECS.get(variant).write(output, value);
+      Variant variant = requireNonNull(variantsByType.get(type));
+      output.writeLong(variant.tag);
+      variant.getCodec().write(output, value);
     }
 
     @Override
     public Object read(ByteReader input) {
-      return CODECS.get(variants.readAlternative(input)).read(input);
+      return variants.readAlternative(input).getCodec().read(input);
     }
   }
 
   private static final class ComponentsCodec implements ValueCodec {
     /** {@code absentValue} stands for the component in bytes of a level below {@code level}. */
     private record Component(
-        Field field, ValueCodec codec, int level, @Nullable Object absentValue) {}
+        Field field, boolean isPrimitive, ValueCodec codec, int level, @Nullable Object absentValue) {}
 
     private final Class<?> type;
     private final int level;
     private final Constructor<?> constructor;
 
     /** Resolved on first use, because a record may contain its own type. */
-    private volatile @Nullable List<Component> components;
+    private volatile Component @Nullable [] components;
 
     ComponentsCodec(Class<?> type) {
       this.type = type;
@@ -191,19 +222,21 @@ final class CompositeCodecs {
       constructor.setAccessible(true);
     }
 
-    private List<Component> getComponents() throws NoSuchFieldException {
-      List<Component> resolved = components;
+    private Component[] getComponents() throws NoSuchFieldException {
+      Component[] resolved = components;
       if (resolved == null) {
-        resolved = new ArrayList<>();
+        resolved = new Component[constructor.getParameterCount()];
+        int index = 0;
         for (RecordComponent component : type.getRecordComponents()) {
           var field = type.getDeclaredField(component.getName());
           field.setAccessible(true);
-          resolved.add(
+          resolved[index++] =
               new Component(
                   field,
+                  field.getType().isPrimitive(),
                   getCodec(component.getGenericType()),
                   Tags.getLevel(component),
-                  getAbsentValue(field.getType())));
+                  getAbsentValue(field.getType()));
         }
         components = resolved;
       }
@@ -230,7 +263,9 @@ final class CompositeCodecs {
             if (!Objects.equals(component.field.get(value), component.absentValue)) {
               output.checkLevel(component.field, component.level);
             }
-          } else if (component.field.getType().isPrimitive()) {
+          } else if (component.isPrimitive && component.codec == ScalarCodec.LONG) {
+            output.writeLong(component.field.getLong(value));
+          } else if (component.isPrimitive) {
             component.codec.write(output, component.field.get(value));
           } else {
             component.codec.writeNullable(output, component.field.get(value));
@@ -263,7 +298,7 @@ final class CompositeCodecs {
             arguments[index++] = component.absentValue;
             continue;
           }
-          boolean isPresent = component.field.getType().isPrimitive() || input.readByte() != 0;
+          boolean isPresent = component.isPrimitive || input.readByte() != 0;
           arguments[index++] = isPresent ? component.codec.read(input) : null;
         }
         input.exitNested();

@@ -113,13 +113,17 @@ enum ScalarCodec implements ValueCodec {
 
   private static int[] readInts(ByteReader input) {
     int[] values = new int[input.readCount()];
-    Arrays.setAll(values, _ -> input.readInt());
+    for (int index = 0; index < values.length; index++) {
+      values[index] = input.readInt();
+    }
     return values;
   }
 
   private static long[] readLongs(ByteReader input) {
     long[] values = new long[input.readCount()];
-    Arrays.setAll(values, _ -> input.readLong());
+    for (int index = 0; index < values.length; index++) {
+      values[index] = input.readLong();
+    }
     return values;
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.membership.WorkerTopology;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.memory.TaskDemand;
 import io.willow.scheduler.TaskPlacement;
@@ -62,12 +61,17 @@ public final class JobAffinity {
     return priority <= 0;
   }
 
-  /** Returns false if the job prefers another group than that of {@code worker}. */
-  boolean acceptsWorker(WorkerSlots worker) {
-    WorkerTopology topology = workers.getTopology();
-    return firstWorkerId == null
-        || !isEnabled()
-        || topology.getGroupIndex(worker.getWorkerId()) == topology.getGroupIndex(firstWorkerId);
+  /** Returns whether the job prefers a group that has no free slot. */
+  boolean isGroupFull() {
+    if (firstWorkerId == null || !isEnabled()) {
+      return false;
+    }
+    for (WorkerSession worker : workers.getTopology().getGroup(firstWorkerId)) {
+      if (worker.getSlots().hasFreeSlot()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Like {@link TaskPlacement#chooseWorker}; {@code inputWorkers} store the task's input. */

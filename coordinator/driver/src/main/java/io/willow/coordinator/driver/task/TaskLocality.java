@@ -145,7 +145,7 @@ final class TaskLocality {
     if (mayDelay(stage)) {
       return !getHolders(stage).isDelayed();
     }
-    return affinity.acceptsWorker(freeWorker)
+    return !affinity.isGroupFull()
         && (!affinity.mayWaitForWorker()
             || stage.sharing.isCopying()
             || caches.acceptsWorker(stage, freeWorker));

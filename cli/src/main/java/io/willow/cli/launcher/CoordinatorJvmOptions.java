@@ -1,6 +1,7 @@
 package io.willow.cli.launcher;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** The JVM flags of a coordinator; journal/control-plane-scale.md has the measurements. */
@@ -31,19 +32,29 @@ final class CoordinatorJvmOptions {
           // The coordinator requests a collection periodically; see journal/resident-size.md.
           "-XX:+ExplicitGCInvokesConcurrent",
           "-XX:MaxHeapFreeRatio=55",
-          "-Xmn48m",
           // Most code runs once per job, and by default stays interpreted for 200 jobs; see
           // journal/job-latency.md.
           "-XX:Tier3InvocationThreshold=10",
           "-XX:Tier3MinInvocationThreshold=5",
           "-XX:Tier0InvokeNotifyFreqLog=2");
 
+  private static final long MIN_YOUNG_BYTES = 48 << 20;
+  private static final int HEAP_BYTES_PER_YOUNG_BYTE = 8;
+
   /**
-   * Only code from C2 has the processor's AES and GHASH instructions. Each of its threads can take
-   * about 35 MB during a compilation, so their number is capped.
+   * Only code from C2 has the processor's AES and GHASH instructions, and many hosts need its
+   * speed. Each of its threads can take about 35 MB during a compilation, so their number is
+   * capped.
    */
-  private static final List<String> ENCRYPTING_COMPILER_FLAGS =
+  private static final List<String> OPTIMIZING_COMPILER_FLAGS =
       List.of(
+          // The profile is flat and has few long loops, so large compilations do not repay their
+          // time; see journal/task-cost.md.
+          "-XX:InlineSmallCode=400",
+          "-XX:FreqInlineSize=80",
+          "-XX:MaxInlineLevel=5",
+          "-XX:LoopOptsCount=5",
+          "-XX:LoopUnrollLimit=0",
           "-XX:CICompilerCount="
               + Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 8, 2, 6),
           "-XX:CompileCommand=quiet",
@@ -58,9 +69,9 @@ final class CoordinatorJvmOptions {
 
   private CoordinatorJvmOptions() {}
 
-  /** {@code encryptsTraffic} is whether TLS may carry the cluster's messages or files. */
+  /** Unless {@code favorsThroughput}, a small heap gets C1 alone and a small young generation. */
   static List<String> getFlags(
-      long heapBytes, boolean encryptsTraffic, List<String> aotCacheFlags) {
+      long heapBytes, boolean favorsThroughput, List<String> aotCacheFlags) {
     List<String> flags =
         new ArrayList<>(
             List.of(
@@ -84,8 +95,20 @@ final class CoordinatorJvmOptions {
     } else {
       flags.addAll(SMALL_FOOTPRINT_FLAGS);
       flags.add("-Xms" + (Math.min(heapBytes, INITIAL_HEAP_BYTES) >> 20) + "m");
-      flags.addAll(
-          encryptsTraffic ? ENCRYPTING_COMPILER_FLAGS : List.of("-XX:TieredStopAtLevel=1"));
+      if (favorsThroughput) {
+        flags.addAll(OPTIMIZING_COMPILER_FLAGS);
+        // The young generation takes the free part of the heap, and so grows with the live objects.
+        long maxYoungBytes = Math.max(MIN_YOUNG_BYTES, heapBytes / HEAP_BYTES_PER_YOUNG_BYTE);
+        Collections.addAll(
+            flags,
+            "-XX:NewSize=" + MIN_YOUNG_BYTES,
+            "-XX:MaxNewSize=" + maxYoungBytes,
+            // The adaptive threshold subtracts the young generation, and would mark continuously.
+            "-XX:-G1UseAdaptiveIHOP",
+            "-XX:InitiatingHeapOccupancyPercent=65");
+      } else {
+        Collections.addAll(flags, "-Xmn" + MIN_YOUNG_BYTES, "-XX:TieredStopAtLevel=1");
+      }
       flags.addAll(aotCacheFlags);
     }
     return flags;

@@ -419,7 +419,8 @@ public final class HostLauncher {
     List<String> flags =
         CoordinatorJvmOptions.getFlags(
             readStartSettings().coordinatorHeapBytes(),
-            encryptsTraffic(),
+            // A method that the cache recorded under C1 alone never reaches C2 in a later process.
+            encryptsTraffic() || settings.aotCacheMode() == AotCacheMode.RECORD,
             settings.aotCacheMode().listFlags(NodeProgram.COORDINATOR));
     getProcess(address.id())
         .start(NodeProgram.COORDINATOR, flags, configuration, 0, /* hasLowPriority= */ false);

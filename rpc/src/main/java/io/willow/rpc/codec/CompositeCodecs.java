@@ -175,7 +175,8 @@ final class CompositeCodecs {
         if (variant.isInterface() && variant.isSealed()) {
           addVariants(variant);
         } else {
-          variants.addAlternative(Tags.getTag(variant), variantsByType.computeIfAbsent(variant, Variant::new));
+          variants.addAlternative(
+              Tags.getTag(variant), variantsByType.computeIfAbsent(variant, Variant::new));
         }
       }
     }
@@ -198,7 +199,11 @@ final class CompositeCodecs {
   private static final class ComponentsCodec implements ValueCodec {
     /** {@code absentValue} stands for the component in bytes of a level below {@code level}. */
     private record Component(
-        Field field, boolean isPrimitive, ValueCodec codec, int level, @Nullable Object absentValue) {}
+        Field field,
+        boolean isPrimitive,
+        ValueCodec codec,
+        int level,
+        @Nullable Object absentValue) {}
 
     private final Class<?> type;
     private final int level;

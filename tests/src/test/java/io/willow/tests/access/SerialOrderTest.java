@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares pairs of statement kinds, in adverse orders, with their serial execution. */
 class SerialOrderTest {
@@ -112,10 +111,12 @@ class SerialOrderTest {
   }
 
   @Test
-  @ExpectedToFail("A REVOKE on a mistyped name succeeds")
   void revocationOnAMissingTableFails() {
     assertThatThrownBy(() -> cluster.queryRows("REVOKE SELECT ON missing FROM bob"))
         .hasMessageContaining("TABLE missing does not exist");
+    // These remove nothing either, but their table exists or is yet to be created.
+    cluster.queryRows("CREATE TABLE present (n INT); REVOKE SELECT ON present FROM bob");
+    cluster.runJobs("REVOKE ALL ON pending FROM bob; CREATE TABLE pending (n INT)");
   }
 
   @Test

@@ -28,14 +28,17 @@ import java.util.stream.Stream;
  */
 public record GrantValidator(
     Privileges privileges, Predicate<String> hasEntry, Predicate<String> hasRole) {
-  /** Returns {@code changes} with their locations resolved. */
-  public List<AccessChange> resolveChanges(List<AccessChange> changes) {
+  /**
+   * Returns {@code changes} with their locations resolved. With {@code isSecurableUnknown}, their
+   * table can only be one of an external catalog.
+   */
+  public List<AccessChange> resolveChanges(List<AccessChange> changes, boolean isSecurableUnknown) {
     List<AccessChange> resolved = resolveNames(changes);
     checkRevokeHasEffect(
         resolved.stream()
             .filter(AccessChange.RemoveGrant.class::isInstance)
             .map(change -> ((AccessChange.RemoveGrant) change).grant())
-            .toList());
+            .toList(), isSecurableUnknown);
     return resolved;
   }
 
@@ -168,10 +171,13 @@ public record GrantValidator(
   }
 
   /** A REVOKE that removes nothing must not suggest that the principal has lost its access. */
-  private void checkRevokeHasEffect(List<Grant> revoked) {
+  private void checkRevokeHasEffect(List<Grant> revoked, boolean isSecurableUnknown) {
     if (revoked.stream()
         .anyMatch(grant -> getControl().listGrants(grant.securable()).contains(grant))) {
       return;
+    }
+    if (isSecurableUnknown && !revoked.isEmpty()) {
+      checkGrantable(revoked.getFirst().securable());
     }
     for (Grant grant : revoked) {
       if (grant.securable().equals(new Securable(Securable.Kind.QUEUE, QueueStatus.DEFAULT_NAME))) {

@@ -184,6 +184,7 @@ public final class RunChecker {
             Map.of(),
             catalog.getDatabases(),
             access,
+            /* isSecurableUnknown= */ false,
             JobPreparer.LocationClaimer.UNLOGGED),
         catalogs,
         settings,

@@ -159,6 +159,10 @@ final class TableStatements {
         && catalog.getName().equals(ExternalCatalog.DEFAULT_NAME);
   }
 
+  boolean isSecurableUnknown() {
+    return request.isSecurableUnknown();
+  }
+
   PreparedJob writeDirectory(PlannedStatement.WriteDirectory write) {
     Transaction transaction;
     try {

@@ -20,6 +20,8 @@ public interface JobPreparer {
    * @param tables the job's snapshot, by lower-case name
    * @param workerCount counts the registered workers, whether they are up or not
    * @param statementStartMillis the value of {@code now()}, which all jobs of a multi-insert share
+   * @param isSecurableUnknown whether the job changes the grants on a table that Willow's catalog
+   *     lacks, and that no unfinished job may create
    */
   record Request(
       Job job,
@@ -31,6 +33,7 @@ public interface JobPreparer {
       Map<String, Schema> formerSchemas,
       Map<String, Database> databases,
       AccessState access,
+      boolean isSecurableUnknown,
       LocationClaimer claimer) {
     /** For a job of the administrator that does not list the catalog. */
     public Request(
@@ -51,6 +54,7 @@ public interface JobPreparer {
           formerSchemas,
           Map.of(),
           AccessState.EMPTY,
+/* isSecurableUnknown= */ false,
           LocationClaimer.UNLOGGED);
     }
   }

@@ -2,6 +2,8 @@ package io.willow.coordinator.driver.preparation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.sql.session.Securables;
+import io.willow.sql.access.Securable;
 import io.willow.coordinator.access.LocationClaim;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.runtime.EventLoop;
@@ -84,6 +86,7 @@ public final class PreparationAttempts {
                 state.getJobs().getFormerSchemas().getSchemas(),
                 listsCatalog ? state.getCatalog().listDatabases() : Map.of(),
                 state.getAccessState(),
+isSecurableUnknown(),
                 locations -> log.claimLocations(locations).applyToEither(ended, claims -> claims)));
     var _ =
         attempt.whenComplete(
@@ -101,6 +104,19 @@ public final class PreparationAttempts {
     if (attempt != null) {
       attempt.cancel(/* mayInterruptIfRunning= */ false);
     }
+  }
+
+  /**
+   * A REVOKE waits for no creation, so its snapshot lacks its table. Without ordering names, a later
+   * drop may have overtaken it.
+   */
+  private boolean isSecurableUnknown() {
+    return job.spec().locks().ordering() != null
+        && job.spec().target() instanceof String target
+        && Securables.parseTarget(target) instanceof Securable table
+        && table.kind() == Securable.Kind.TABLE
+        && state.getCatalog().findTable(table.name()) == null
+        && state.getJobs().listUnfinishedWriters(table.name()).isEmpty();
   }
 
   /** The preceding branches of a multi-insert stay in the state while their run is unfinished. */

@@ -427,18 +427,21 @@ class CachedViewTest {
       quoteCharacter = '"',
       textBlock =
           """
-      {table} | DIRECTORY '{path}' USING parquet | false
-      parquet.`{path}` | {table} | false
-      parquet.`{path}` | {table} | true
+      {table} | INSERT OVERWRITE DIRECTORY '{path}' USING parquet @ | false
+      parquet.`{path}` | INSERT OVERWRITE {table} @ | false
+      parquet.`{path}` | INSERT OVERWRITE {table} @ | true
+      {table} | INSERT OVERWRITE {table}_alias @; DROP TABLE {table}_alias | false
+      {table} | CREATE TABLE {table}_new (id INT) USING parquet LOCATION '{path}'; INSERT OVERWRITE {table}_new @; DROP TABLE {table}_new | false
       """)
   void retryKeepsTheRowsOfACacheWhoseSourceWasReplacedUnderAnotherName(
-      String source, String target, boolean removesWriter) throws IOException {
+      String source, String overwrite, boolean removesWriter) throws IOException {
     String name = "cached_alias_" + UUID.randomUUID().toString().substring(0, 8);
     Path directory = Files.createDirectory(cluster.getFilesDirectory().resolve(name));
     UnaryOperator<String> addNames =
         sql -> sql.replace("{table}", name).replace("{path}", directory + "_data");
     cluster.queryRows(
-        addNames.apply("CREATE TABLE {table} USING parquet LOCATION '{path}' AS SELECT 1 AS id"));
+        addNames.apply(
+            "CREATE TABLE {table} USING parquet LOCATION '{path}' AS SELECT 1 AS id; CREATE TABLE {table}_alias USING parquet LOCATION '{path}'"));
     String reader =
         addNames.apply(
             "INSERT INTO {table} VALUES (2); CACHE TABLE c AS TABLE "
@@ -447,8 +450,7 @@ class CachedViewTest {
     Path file = Files.writeString(directory.resolve("1.sql"), reader.formatted("absent"));
     Path writer =
         Files.writeString(
-            directory.resolve("2.sql"),
-            addNames.apply("INSERT OVERWRITE " + target + " SELECT 9 AS id"));
+            directory.resolve("2.sql"), addNames.apply(overwrite.replace("@", "SELECT 9 AS id")));
     Object[] command = {"run", directory, "--id", name, "--retry-failed"};
     assertThat(cluster.tryCommand(command).exitCode()).isNotZero();
     assertThat(cluster.queryRows("TABLE " + name)).containsExactly(List.of("9"));
@@ -459,6 +461,28 @@ class CachedViewTest {
     }
     cluster.runCommand(command);
     assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("3"));
+  }
+
+  @Test
+  void retrySeesARepairedDirectoryBesideTheWritersOfOtherTables() throws IOException {
+    Path directory = Files.createDirectory(cluster.getFilesDirectory().resolve("cached_beside"));
+    cluster.queryRows(
+        "CREATE TABLE cached_beside USING parquet LOCATION '%s_data' AS SELECT 1 AS id"
+            .formatted(directory));
+    Files.writeString(
+        directory.resolve("1.sql"),
+        "CACHE TABLE c AS TABLE cached_beside; CREATE OR REPLACE TABLE cached_copy AS SELECT 1 / count_if(id = 77) AS n FROM c");
+    Files.writeString(
+        directory.resolve("2.sql"),
+        """
+        SELECT count(*) FROM cached_source; INSERT INTO cached_source VALUES (5);
+        CREATE TABLE cached_staging (id INT); INSERT INTO cached_staging VALUES (1); DROP TABLE cached_staging""");
+    Object[] command = {"run", directory, "--id", "cached-beside", "--retry-failed"};
+    assertThat(cluster.tryCommand(command).exitCode()).isNotZero();
+
+    cluster.queryRows("INSERT INTO cached_beside VALUES (77)");
+    cluster.runCommand(command);
+    assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("1.0"));
   }
 
   @Test

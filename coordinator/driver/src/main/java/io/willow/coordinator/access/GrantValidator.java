@@ -38,7 +38,8 @@ public record GrantValidator(
         resolved.stream()
             .filter(AccessChange.RemoveGrant.class::isInstance)
             .map(change -> ((AccessChange.RemoveGrant) change).grant())
-            .toList(), isSecurableUnknown);
+            .toList(),
+        isSecurableUnknown);
     return resolved;
   }
 

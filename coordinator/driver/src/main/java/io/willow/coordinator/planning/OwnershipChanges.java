@@ -14,7 +14,9 @@ import java.util.List;
 record OwnershipChanges(SnapshotContext context, TableStatements statements, String target) {
   List<AccessChange> listChanges(PlannedStatement statement) {
     if (statement instanceof PlannedStatement.ChangeAccess change) {
-      return context.createGrantValidator().resolveChanges(change.changes(), statements.isSecurableUnknown());
+      return context
+          .createGrantValidator()
+          .resolveChanges(change.changes(), statements.isSecurableUnknown());
     }
     if (!hasPrincipals()) {
       return List.of();

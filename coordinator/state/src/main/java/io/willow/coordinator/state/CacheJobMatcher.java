@@ -10,11 +10,14 @@ import io.willow.coordinator.dependency.LocationLock;
 import io.willow.sql.DatabaseTargets;
 import io.willow.sql.session.CacheOwner;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -35,6 +38,9 @@ final class CacheJobMatcher {
   private final Map<Integer, FinishedJob> statementsByIndex;
   private final Map<Long, Integer> indexesByJobId = new HashMap<>();
 
+  /** The indexes of the committed jobs that create, move, rename or drop each target. */
+  private final Map<String, NavigableSet<Integer>> definitionsByTarget = new HashMap<>();
+
   /**
    * {@code statementsByIndex} has the committed job of each of {@code jobs} that stores no cache.
    */
@@ -44,7 +50,15 @@ final class CacheJobMatcher {
       Map<Integer, FinishedJob> statementsByIndex) {
     this.jobs = jobs;
     this.statementsByIndex = statementsByIndex;
-    statementsByIndex.forEach((index, job) -> indexesByJobId.put(job.id(), index));
+    statementsByIndex.forEach(
+        (index, job) -> {
+          indexesByJobId.put(job.id(), index);
+          if (jobs.get(index).locks().ordering() != null) {
+            for (String target : job.spec().listTargets()) {
+              definitionsByTarget.computeIfAbsent(target, _ -> new TreeSet<>()).add(index);
+            }
+          }
+        });
     committedJobs =
         finishedJobs.stream()
             .filter(job -> job.isCommitted() && job.spec().origin() != null)
@@ -172,7 +186,8 @@ final class CacheJobMatcher {
 
   private boolean mayWriteSource(FinishedJob writer, FinishedJob stored, int cacheIndex) {
     if (indexesByJobId.get(writer.id()) instanceof Integer index) {
-      return mayWriteSource(jobs.get(index), stored, cacheIndex);
+      return mayWriteSource(jobs.get(index), stored, cacheIndex)
+          || mayWriteFormerLocation(index, jobs.get(cacheIndex).locks().locations());
     }
     // The retry lacks the statement, so its target may have been at any location.
     return mayWriteSource(writer.spec(), stored, cacheIndex)
@@ -181,6 +196,34 @@ final class CacheJobMatcher {
 
   private boolean mayWriteSource(JobSpec writer, FinishedJob stored, int cacheIndex) {
     return mayWriteInput(writer, stored.spec()) || mayWriteInput(writer, jobs.get(cacheIndex));
+  }
+
+  /**
+   * A committed job's locks follow the current catalog. If the run has since dropped or redefined
+   * its target, only an earlier definition in the run tells which files it has written.
+   */
+  private boolean mayWriteFormerLocation(int writerIndex, List<LocationLock> reads) {
+    JobSpec writer = jobs.get(writerIndex);
+    if (reads.isEmpty()
+        || writer.locks().ordering() != null
+        || !(writer.target() instanceof String target)
+        || (findDefinitions(target).higher(writerIndex) == null
+            && findDefinitions(DatabaseTargets.findDropTarget(target)).higher(writerIndex)
+                == null)) {
+      return false;
+    }
+    if (!(findDefinitions(target).lower(writerIndex) instanceof Integer definitionIndex)) {
+      return true;
+    }
+    JobSpec definition = jobs.get(definitionIndex);
+    return definition.locks().secondTarget() != null
+        || definition.locks().locations().stream()
+            .filter(lock -> lock.name().equals(target))
+            .anyMatch(lock -> reads.stream().anyMatch(read -> read.findOverlap(lock) != null));
+  }
+
+  private NavigableSet<Integer> findDefinitions(String target) {
+    return definitionsByTarget.getOrDefault(target, Collections.emptyNavigableSet());
   }
 
   private static boolean mayWriteInput(JobSpec writer, JobSpec reader) {

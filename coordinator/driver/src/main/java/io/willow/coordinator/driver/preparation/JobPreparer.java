@@ -54,7 +54,7 @@ public interface JobPreparer {
           formerSchemas,
           Map.of(),
           AccessState.EMPTY,
-/* isSecurableUnknown= */ false,
+          /* isSecurableUnknown= */ false,
           LocationClaimer.UNLOGGED);
     }
   }

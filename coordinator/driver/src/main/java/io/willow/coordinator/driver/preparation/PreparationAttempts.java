@@ -2,8 +2,6 @@ package io.willow.coordinator.driver.preparation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.willow.sql.session.Securables;
-import io.willow.sql.access.Securable;
 import io.willow.coordinator.access.LocationClaim;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.runtime.EventLoop;
@@ -15,7 +13,9 @@ import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.sql.StatementSummary;
+import io.willow.sql.access.Securable;
 import io.willow.sql.script.BranchMarkers;
+import io.willow.sql.session.Securables;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
@@ -86,7 +86,7 @@ public final class PreparationAttempts {
                 state.getJobs().getFormerSchemas().getSchemas(),
                 listsCatalog ? state.getCatalog().listDatabases() : Map.of(),
                 state.getAccessState(),
-isSecurableUnknown(),
+                isSecurableUnknown(),
                 locations -> log.claimLocations(locations).applyToEither(ended, claims -> claims)));
     var _ =
         attempt.whenComplete(
@@ -107,8 +107,8 @@ isSecurableUnknown(),
   }
 
   /**
-   * A REVOKE waits for no creation, so its snapshot lacks its table. Without ordering names, a later
-   * drop may have overtaken it.
+   * A REVOKE waits for no creation, so its snapshot lacks its table. Without ordering names, a
+   * later drop may have overtaken it.
    */
   private boolean isSecurableUnknown() {
     return job.spec().locks().ordering() != null

@@ -37,10 +37,11 @@ Simulated later, with proportional admission, 40 tenants and scale 0.3. Each row
 | Rule | Seconds | Remote shuffles, GB of 155 | Remote scans | Stage starts | Transfers |
 |---|---|---|---|---|---|
 | The two above | 77.5 | 111 | 4% | 15,900 | 85,000 |
-| **A scan waits for those of its holders that have at least 70% as many of the stage's tasks as the best** | 77.3 | 105 | 5% | 14,800 | 76,000 |
+| A scan waits for those of its holders that have at least 70% as many of the stage's tasks as the best | 77.3 | 105 | 5% | 14,800 | 76,000 |
 | Each 16 tasks of a job send their replicas to the same workers | 75.5 | 85 | 9% | 12,700 | 58,000 |
 
-The last rule is not kept. It makes 16 writers share two links and disks, which the simulation does not model, and it helps only tables that one job wrote, not those that grow by a day.
+Neither is kept. The first sends all jobs over one table to the same few workers: with 8 tenants on 40 hosts, 16% of the scans became remote, and `TenantNightTest` failed.
+The second makes 16 writers share two links and disks, which the simulation does not model, and it helps only tables that one job wrote, not those that grow by a day.
 
 Running all scans of a large job on one host would move its files instead of its shuffle. In the recorded night both have about the same size, so that was not built.
 

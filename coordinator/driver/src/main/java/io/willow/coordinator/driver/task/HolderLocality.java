@@ -87,11 +87,6 @@ final class HolderLocality {
         : task;
   }
 
-  /** Makes the stage use few workers, unless others have idle cores. */
-  void preferLargestHolders() {
-    tasks.preferLargestHolders(key -> !key.startsWith(RACK_KEY_PREFIX));
-  }
-
   /** Reserves a local task for each slot of {@code worker}, once. */
   void reserveTasks(WorkerSlots worker) {
     if (reservingWorkerIds.add(worker.getWorkerId())) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class LocalTasks {
   /** Finding a scan's replicas reads its splits, so the index grows in steps. */
   private static final int MAX_INDEXED_PER_CALL = 64;
-
-  private static final double MIN_RELATIVE_TASK_COUNT = 0.7;
 
   private final StageExecution stage;
   private final Function<Task, List<String>> holderFinder;
@@ -88,21 +85,6 @@ final class LocalTasks {
           .filter(task -> isUnstarted(task) && !reservingHolders.containsKey(task))
           .limit(maxCount)
           .forEach(task -> reservingHolders.put(task, workerId));
-    }
-  }
-
-  /** Leaves each indexed task to those of its workers that hold about the most other tasks. */
-  void preferLargestHolders(Predicate<String> isWorkerId) {
-    Map<Task, Integer> maxCounts = new HashMap<>();
-    tasksByHolder.forEach(
-        (key, queue) -> {
-          if (isWorkerId.test(key)) {
-            queue.forEach(task -> maxCounts.merge(task, queue.size(), Math::max));
-          }
-        });
-    for (ArrayDeque<Task> queue : preferredTasksByHolder.values()) {
-      int count = queue.size();
-      queue.removeIf(task -> count < MIN_RELATIVE_TASK_COUNT * maxCounts.getOrDefault(task, 0));
     }
   }
 

@@ -26,9 +26,6 @@ final class TaskLocality {
   private static final double LAST_ATTEMPTS_PER_CORE = 1.5;
   private static final int MAX_RECENT_WORKER_COUNT = 8;
 
-  /** A wider scan needs all of its holders, and is not indexed at once. */
-  private static final int MAX_CONCENTRATED_TASK_COUNT = 64;
-
   record Choice(Task task, WorkerSlots worker) {}
 
   private final EventLoop loop;
@@ -163,10 +160,7 @@ final class TaskLocality {
             stage,
             state.getMembers().hasSeveralRacks(),
             task -> findHolders(stage, task));
-    if (stage.scansStoredFiles && affinity.isClusterBusy()) {
-      if (stage.getSliceCount() <= MAX_CONCENTRATED_TASK_COUNT) {
-        holders.preferLargestHolders();
-      }
+    if (stage.scansStoredFiles) {
       recentWorkers.forEach(holders::reserveTasks);
     }
     return holders;

@@ -27,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,6 +71,47 @@ class CoordinatorLimitsTest {
       assertThatThrownBy(() -> runIds.add(cluster.submitJobs(List.of(LARGE_SCRIPT))))
           .hasMessageContaining("more characters would exceed the limit");
       assertThat(cluster.queryRows("SELECT 1")).containsExactly(List.of("1"));
+    } finally {
+      runIds.reversed().forEach(cluster.getClient()::cancelRun);
+    }
+  }
+
+  @Test
+  void locksOfQueuedJobsAreLimited() throws Exception {
+    String view =
+        IntStream.range(0, 1_000)
+            .mapToObj(" UNION ALL SELECT * FROM day_%d"::formatted)
+            .collect(joining("", "CREATE VIEW days AS SELECT * FROM locked", ""));
+    // The limit of this heap is about two million locks.
+    List<String> readers =
+        IntStream.range(0, 2_400)
+            .mapToObj("CREATE TABLE reader_%d AS SELECT * FROM days"::formatted)
+            .toList();
+    Deque<String> runIds = new ConcurrentLinkedDeque<>();
+    runIds.add(
+        cluster.submitJobs(List.of("CREATE TABLE locked AS " + TestCluster.ENDLESS_QUERY, view)));
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertThatThrownBy(() -> runIds.add(cluster.submitJobs(readers)))
+          .hasMessageContaining("The locks of the run's jobs take more than");
+
+      var submissions =
+          executor.invokeAll(
+              Collections.<Callable<Boolean>>nCopies(
+                  4, () -> runIds.add(cluster.submitJobs(readers.subList(0, 1_200)))));
+
+      assertThat(submissions)
+          .filteredOn(submission -> submission.state() == Future.State.FAILED)
+          .hasSize(3)
+          .allSatisfy(
+              refused ->
+                  assertThat(refused.exceptionNow())
+                      .hasMessageContaining("more bytes of locks would exceed the limit"));
+      assertThat(cluster.runJobs("DROP TABLE IF EXISTS unrelated").jobs().getFirst().state())
+          .isEqualTo(JobState.COMMITTED);
+      String cancelledRunId = runIds.removeLast();
+      cluster.getClient().cancelRun(cancelledRunId);
+      cluster.awaitRun(cancelledRunId);
+      runIds.add(cluster.submitJobs(readers.subList(0, 1_200)));
     } finally {
       runIds.reversed().forEach(cluster.getClient()::cancelRun);
     }

@@ -4,6 +4,7 @@ import io.willow.coordinator.dependency.DependencyGraph;
 import io.willow.coordinator.planning.RunParser.ParsedFile;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.LockPool;
 import io.willow.coordinator.state.RetrySelection;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.spi.TableRecord;
@@ -240,12 +241,15 @@ public final class JobOrdering {
       }
     }
     NameOrdering.addEdges(nodes, earlierViewInputs, definitions);
+    long lockBytes = 0;
     // Any order that keeps the edges so far gives each job the same definitions.
     for (JobNode node : DependencyGraph.sortTopologically(nodes, JobOrdering::failCycle)) {
       // A job on a cycle keeps its read locks, because they may show that the cycle is false.
       JobSpec job = node.createSpec(node.summary.inputs());
       TargetFiles files = node.summary.targetFiles();
       JobSpec locked = definitions.deriveLocks(job, files, node.mayWriteRelocatedPartition());
+      lockBytes += LockPool.estimateQueueBytes(locked);
+      JobLockLimit.checkRunFits(lockBytes);
       node.coveringLocks = definitions.createCoveringLocks(locked);
       if (!node.isCommitted) {
         definitions.applyDefinitions(job, files);

@@ -1,6 +1,7 @@
 package io.willow.coordinator.planning;
 
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.LockPool;
 import io.willow.spi.RowScope;
 import io.willow.sql.DatabaseTargets;
 import io.willow.sql.OrderingNames;
@@ -24,6 +25,9 @@ final class NameOrdering {
 
   /** Bounds the cost of proving that a reader uses none of the rows that its run writes. */
   private static final int MAX_COMPARED_WRITERS = 512;
+
+  /** The entries of an edge in the sets of both of its jobs. */
+  private static final long EDGE_BYTES = 112;
 
   private NameOrdering() {}
 
@@ -76,6 +80,7 @@ final class NameOrdering {
             addRefreshes(
                 refreshes, writersByTable.getOrDefault(table, Collections.emptyNavigableMap())));
     addNameHolders(nodes);
+    long sizeBytes = 0;
     for (JobNode reader : nodes) {
       JobSpec expanded =
           reader
@@ -120,6 +125,10 @@ final class NameOrdering {
           }
         }
       }
+      sizeBytes +=
+          LockPool.estimateQueueBytes(expanded)
+              + EDGE_BYTES * (reader.predecessors.size() + reader.successors.size());
+      JobLockLimit.checkRunFits(sizeBytes);
     }
   }
 

@@ -2,6 +2,7 @@ package io.willow.coordinator.submission;
 
 import io.willow.api.ApiException;
 import io.willow.coordinator.leader.JobDispatcher;
+import io.willow.coordinator.planning.JobLockLimit;
 import io.willow.coordinator.planning.JobTextLimit;
 import io.willow.coordinator.request.EventLoopClient;
 import io.willow.coordinator.request.RequestFence;
@@ -116,17 +117,20 @@ public final class RequestDeduplicator {
 
   private Optional<Run> commitWithReservation(
       RequestFence fence, RunSpec spec, PendingJobs jobs, Supplier<Optional<Run>> lookup) {
-    Function<DefinitionFence, List<JobSpec>> builder =
-        definitions ->
-            definitions.addJobs(limits.checkTextFits(spec, jobs.builder().apply(definitions)));
-    Supplier<Optional<Run>> submission =
-        () ->
-            jobs.isSealed()
-                ? commitSeal(fence, spec, builder, lookup)
-                : commitSubmission(fence, spec, builder, lookup);
-    // An earlier copy of the request may have been logged during the wait.
-    return JobTextLimit.callWithReservation(
-        jobs.characterCount(), () -> access.callOnLoop(lookup).or(submission));
+    try (JobLockLimit locks = new JobLockLimit()) {
+      Function<DefinitionFence, List<JobSpec>> builder =
+          definitions ->
+              definitions.addJobs(
+                  limits.checkJobsFit(spec, jobs.builder().apply(definitions), locks));
+      Supplier<Optional<Run>> submission =
+          () ->
+              jobs.isSealed()
+                  ? commitSeal(fence, spec, builder, lookup)
+                  : commitSubmission(fence, spec, builder, lookup);
+      // An earlier copy of the request may have been logged during the wait.
+      return JobTextLimit.callWithReservation(
+          jobs.characterCount(), () -> access.callOnLoop(lookup).or(submission));
+    }
   }
 
   private Optional<Run> commitSeal(

@@ -4,6 +4,7 @@ import io.willow.api.ApiException;
 import io.willow.api.JobUpload;
 import io.willow.api.RunIds;
 import io.willow.api.RunRequest;
+import io.willow.coordinator.planning.JobLockLimit;
 import io.willow.coordinator.planning.JobOrdering;
 import io.willow.coordinator.planning.JobTextLimit;
 import io.willow.coordinator.planning.ParsedRun;
@@ -177,8 +178,13 @@ public final class RunSubmitter {
   private record Attempt(int number, Command command, DefinitionFence definitions) {}
 
   private Attempt createAttempt(
-      RunSpec spec, int number, PendingRun run, DefinitionFence fence, List<JobSpec> ordered) {
-    List<JobSpec> jobs = fence.addJobs(limits.checkTextFits(spec, ordered));
+      RunSpec spec,
+      int number,
+      PendingRun run,
+      DefinitionFence fence,
+      List<JobSpec> ordered,
+      JobLockLimit locks) {
+    List<JobSpec> jobs = fence.addJobs(limits.checkJobsFit(spec, ordered, locks));
     if (run.isSealed() && !jobs.isEmpty()) {
       return new Attempt(number, sealer.createSeal(spec, number, jobs), fence);
     }
@@ -190,29 +196,32 @@ public final class RunSubmitter {
 
   private List<Attempt> commitNextAttempt(RequestFence fence, RunSpec spec, PendingRun run) {
     List<Attempt> attempts = new ArrayList<>();
-    fence.applyOnce(
-        () -> {
-          attempts.clear();
-          createNextAttempt(spec, run).ifPresent(attempts::add);
-          return attempts.stream().map(Attempt::command).toList();
-        },
-        command -> {
-          if (attempts.isEmpty()) {
-            access.commit(command);
-          } else {
-            // Without an effect, the fence asks for a new decision.
-            var _ =
-                attempts
-                    .getFirst()
-                    .definitions()
-                    .tryCommit(command, run.isSealed(), fence::isApplied);
-          }
-        });
+    try (JobLockLimit locks = new JobLockLimit()) {
+      fence.applyOnce(
+          () -> {
+            attempts.clear();
+            createNextAttempt(spec, run, locks).ifPresent(attempts::add);
+            return attempts.stream().map(Attempt::command).toList();
+          },
+          command -> {
+            if (attempts.isEmpty()) {
+              access.commit(command);
+            } else {
+              // Without an effect, the fence asks for a new decision.
+              var _ =
+                  attempts
+                      .getFirst()
+                      .definitions()
+                      .tryCommit(command, run.isSealed(), fence::isApplied);
+            }
+          });
+    }
     return attempts;
   }
 
   /** Returns no attempt if the run is unfinished, or has committed all of {@code requested}. */
-  private Optional<Attempt> createNextAttempt(RunSpec spec, PendingRun requested) {
+  private Optional<Attempt> createNextAttempt(
+      RunSpec spec, PendingRun requested, JobLockLimit locks) {
     record FinishedRun(Run run, List<Job> jobs) {}
     DefinitionFence fence = new DefinitionFence(access, state, definitions);
     JobTable table = state.getJobs();
@@ -227,7 +236,8 @@ public final class RunSubmitter {
     if (finished == null) {
       return access.callOnLoop(() -> requests.findRun(spec, requested.fileCount())).isPresent()
           ? Optional.empty()
-          : Optional.of(createAttempt(spec, 1, requested, fence, orderJobs(requested, fence)));
+          : Optional.of(
+              createAttempt(spec, 1, requested, fence, orderJobs(requested, fence), locks));
     }
     RunSpec earlier = finished.run().spec();
     if (!earlier.owner().equals(spec.owner())) {
@@ -259,7 +269,8 @@ public final class RunSubmitter {
             isSameRequest);
     return jobs.isEmpty() && hasCommitted
         ? Optional.empty()
-        : Optional.of(createAttempt(spec, finished.run().attempt() + 1, requested, fence, jobs));
+        : Optional.of(
+            createAttempt(spec, finished.run().attempt() + 1, requested, fence, jobs, locks));
   }
 
   private static int findRunAttempt(JobTable jobs, String runId) {

@@ -3,6 +3,7 @@ package io.willow.coordinator.submission;
 import io.willow.api.ApiException;
 import io.willow.api.RunIds;
 import io.willow.api.RunRequest;
+import io.willow.coordinator.planning.JobLockLimit;
 import io.willow.coordinator.planning.JobTextLimit;
 import io.willow.coordinator.planning.SplitRun;
 import io.willow.coordinator.request.EventLoopClient;
@@ -74,9 +75,9 @@ public final class SubmissionLimits {
         run.jobCount(), run.characterCount(), this::countUnfinishedCharacters);
   }
 
-  List<JobSpec> checkTextFits(RunSpec spec, List<JobSpec> jobs) {
+  List<JobSpec> checkJobsFit(RunSpec spec, List<JobSpec> jobs, JobLockLimit locks) {
     JobTextLimit.checkQueueFits(spec, jobs, this::countUnfinishedCharacters);
-    return jobs;
+    return locks.reserveLocks(spec, jobs, () -> access.callOnLoop(jobTable::estimateLockBytes));
   }
 
   private long countUnfinishedCharacters() {

@@ -49,6 +49,7 @@ public final class JobTable {
   private final JobExecutions executions = new JobExecutions(jobs, formerSchemas);
   private final ReadyQueue readyQueue;
   private final JobSubmissions submissions;
+  private LockPool lockPool = new LockPool();
   private int sealedJobCount;
 
   JobTable(Catalog catalog, BlobReader blobReader, ApplySteps steps, StateListener listener) {
@@ -249,7 +250,13 @@ public final class JobTable {
     return submissions;
   }
 
-  void addJob(Job job) {
+  /** Returns the estimated heap of the inputs and locks of the unfinished jobs. */
+  public long estimateLockBytes() {
+    return lockPool.getSizeBytes();
+  }
+
+  void addJob(Job added) {
+    Job job = added.outcome() == null ? added.withSpec(lockPool.retainLocks(added.spec())) : added;
     jobs.putJob(job);
     if (job.outcome() == null) {
       queues.countJobs(getRun(job), job.getState(), 1);
@@ -343,6 +350,7 @@ public final class JobTable {
 
   private void recordOutcome(Job job, JobOutcome outcome, long timeMillis) {
     Job ended = jobs.putOutcome(job, blobs.releaseStatement(job.spec()), outcome, timeMillis);
+    lockPool.releaseLocks(job.spec());
     sealedJobCount -= getRun(job).isSealed() ? 1 : 0;
     queues.countJobs(getRun(job), job.getState(), -1);
     if (job.execution() != null) {
@@ -414,6 +422,7 @@ public final class JobTable {
     formerSchemas.restoreSnapshot(snapshot.formerSchemas());
     executions.restoreSnapshot(snapshot.heldJobIds(), snapshot.stagedListings());
     readyQueue.clearLocks();
+    lockPool = new LockPool();
     blobs.restoreSnapshot(snapshot.blobs());
     sealedJobCount = 0;
     jobs.clearJobs(snapshot.nextJobId());

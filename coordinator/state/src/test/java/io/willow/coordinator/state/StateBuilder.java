@@ -75,7 +75,11 @@ public final class StateBuilder {
           }
         };
     JobSpec counting = new JobSpec(spec.name(), spec.statement(), spec.target(), inputs, 0);
-    state.getJobs().addJob(new Job(jobId, job.runId(), counting, null, null, 0, 0));
+    state
+        .getJobs()
+        .getSubmissions()
+        .jobs()
+        .putJob(new Job(jobId, job.runId(), counting, null, null, 0, 0));
   }
 
   /** Commits a new job, and returns its files. */

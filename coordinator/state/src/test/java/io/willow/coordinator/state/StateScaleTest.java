@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.willow.columnar.Schema;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.runtime.StateCodec;
 import io.willow.rpc.BlockId;
 import io.willow.spi.RowScope;
@@ -20,14 +21,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How the heap and the work of the replicated state grow with jobs, tables and files. */
 class StateScaleTest {
   @Test
-  @ExpectedToFail(
-      value = "Each queued job has its own list of the tables behind a view",
-      withExceptions = AssertionError.class)
   void queuedJobsShareTheInputsOfAView() {
     WorkCounters.assertLinearGrowth(
         36,
@@ -126,6 +124,43 @@ class StateScaleTest {
     restored.applyEntry(new LogEntry(1, 1, 1, List.of(new Command.CancelJob(jobId, "cancelled"))));
     assertThat(restored.createSnapshot().catalog().versions()).isEmpty();
     assertThat(restored.getCatalog().estimateTableBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void estimateOfLocksCoversTheirHeapUntilTheJobsEnd(boolean sharesTables) {
+    StateBuilder builder = new StateBuilder();
+    long heapBytes =
+        WorkCounters.measureRetainedBytes(
+            () -> {
+              for (int tenant = 0; tenant < 500; tenant++) {
+                builder.submitRun(List.of(createReader(sharesTables ? 0 : tenant, tenant)));
+              }
+              return builder;
+            });
+    JobTable jobs = builder.getState().getJobs();
+
+    assertThat(jobs.estimateLockBytes())
+        .isEqualTo(restoreState(builder).getJobs().estimateLockBytes())
+        .isCloseTo(heapBytes, withinPercentage(30));
+
+    builder.applyCommand(new Command.AssignDriver(1, 1, 1));
+    jobs.listUnfinishedJobs()
+        .forEach(job -> builder.applyCommand(new Command.CancelJob(job.id(), "cancelled")));
+    assertThat(jobs.estimateLockBytes()).isZero();
+  }
+
+  /** Returns a job that reads one partition of 100 directory tables. */
+  private static JobSpec createReader(int database, int tenant) {
+    Map<String, RowScope> scopes = new HashMap<>();
+    List<LocationLock> locations = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      String name = "db_" + database + ".table_" + index;
+      scopes.put(name, RowScope.parseDirectoryNames(List.of("tenant=" + tenant, "day=1")));
+      locations.add(new LocationLock(name, "/warehouse/" + name, false));
+    }
+    JobSpec.Locks locks = new JobSpec.Locks(scopes, RowScope.ALL, null, locations);
+    return new JobSpec("job", new JobSpec.Sql(""), null, List.copyOf(scopes.keySet()), 0, locks);
   }
 
   @Test

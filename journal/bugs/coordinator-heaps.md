@@ -1,0 +1,33 @@
+# Plain use exhausted the heaps of all coordinators
+
+Found by a model that did not write the code (stress-2, catalog-1 to 4, and a review of the design).
+Admission counted SQL text, but not what a job or a table holds. No stored format and no command's effect has changed.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| 60,000 jobs over a view of 365 tables crashed all coordinators, and again at each start | Each job had its own copy of every name, and nothing counted its locks | `LockPool` shares equal names, lists, scopes and locations. `JobLockLimit` refuses a run while it is ordered, or before it is logged | `StateScaleTest.queuedJobsShareTheInputsOfAView`, `CoordinatorLimitsTest.locksOfQueuedJobsAreLimited` |
+| Tables with history ran in half of the heap, but their snapshot could not be decoded | Each version had a list of up to 100 ids, which only a running process shared | Versions have ranges of one array (`VersionHistory`). `SnapshotCompactor` restores all sharing record by record, during the decoding | `StateScaleTest.decodedHistoryIsLinearInItsLength` |
+| Running jobs over tables with history crashed all coordinators | Each job, and its planner again, had a map entry for each version of each input | `VersionMap` derives those entries from shared lists | `StateScaleTest.runningJobsShareTheHistoryOfTheirInputs` |
+| Tables filled the heap, and then none could be dropped | 10.5 KB for each table of 100 columns, without a limit | Equal schemas are shared (`DefinitionPool`), and `CatalogLimit` refuses a job that adds to a full catalog before it starts | `StateScaleTest.tablesShareEqualSchemas`, `estimateOfTablesCoversTheirHeapAfterARestore`, `CatalogLimitTest` |
+| `table list` or JDBC's metadata crashed one coordinator after another | One reply had every column of every table, in three copies | The reply is streamed. Clients send a pattern, and omit the columns where they can | `RequestScaleTest.tableListDescribesOneTableAtATime` |
+| A worker's listing, or a large drop, kept most manifests on the leader's heap (by reading) | `BlockInventory` referenced them | It keeps ids, and leaves the deletions beyond 200,000 files to the next listings | `BlockInventoryTest` |
+| A replay, or a busy event loop, held all decoded entries (by reading) | Raft's thread queued them without a bound | It waits at 2 MB of compressed entries (`ApplyBacklog`) | `ApplyBacklogTest` |
+| A follower might never catch up by snapshots (by reading) | Each transfer hashed all of its files again, and the leader could delete a file that it was sending | A verification lasts ten minutes while the file's size and time stay; the sender retains its files | `AttachmentTransferTest` |
+
+Three tests that were expected to fail were replaced, because they assumed another fix: one counted the instances of keys that are now derived, one required
+definitions to leave the heap, and one a bounded reply. The new ones measure the live heap, or the allocation of the request.
+
+## Options
+
+- **Definitions as bytes, or in the catalog's store:** 1.5 KB or less for each table. A snapshot of level 8 still has every definition, and its codec keeps each distinct
+  schema until the end, so the decoding would have needed the old 10.5 KB. That needs a new format, and was not built.
+- **Weak interners in the records' constructors:** they would also have hashed every version's schema on the event loop for each snapshot. A hook in the decoder costs nothing there.
+- **Pages of the table list:** an earlier client would have taken the first page for the whole list. A stream also lists one consistent state.
+- **Counting the versions that exist:** a full catalog would have had to refuse commits of rows. A table counts with all versions that it may keep instead.
+
+## Costs and what remains
+
+- A run above the limit of locks is refused, where 353a5cc7 ran it if it happened to fit: between about 22,000 and 45,000 jobs over 365 tables with the default heap.
+- The limits are checked before proposing. So each coordinator can accept one limit's worth of locks at the same instant, and the jobs that are running when the catalog becomes full still commit.
+- The estimate of a version assumes one page of files. Further pages take about 150 bytes for each 128 segments, and are not counted.
+- A snapshot still has an entry for each version of each input of each running job, so it is written and read more slowly while thousands of such jobs run.

@@ -15,5 +15,7 @@ public enum TableCapability {
    */
   REGISTERED_PARTITIONS,
   /** The table is managed although it has a plain directory: DROP TABLE deletes its files. */
-  OWNED_DIRECTORY
+  OWNED_DIRECTORY,
+  /** The table is known to be declared with USING, so the settings of Hive tables do not apply. */
+  FILE_DATA_SOURCE
 }

@@ -221,7 +221,9 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
         (PlannedStatement.CreateTable)
             planTable(
                 new Statement.CreateTable(like.target(), like.ifExists(), spec, null),
-                inheritsOptions || clauses.isHiveTable());
+                clauses.isHiveTable()
+                    || (inheritsOptions
+                        && !source.capabilities().contains(TableCapability.FILE_DATA_SOURCE)));
     if (!create.spec().schema().names().equals(source.schema().names())) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,

@@ -169,6 +169,12 @@ class OrcAvroTableTest {
                 cluster.queryRows(
                     "SET spark.sql.hive.convertMetastoreOrc=false; TABLE formats_union"))
         .hasMessageContaining("HIVE_UNION_SUBDIR_1");
+    assertThatThrownBy(
+            () ->
+                cluster.queryRows(
+                    "CREATE TABLE formats_union_copy LIKE formats_union LOCATION '%s'; SET spark.sql.hive.convertMetastoreOrc=false; TABLE formats_union_copy"
+                        .formatted(getPath("union"))))
+        .hasMessageContaining("HIVE_UNION_SUBDIR_1");
     assertThat(
             cluster.queryRows(
                 "SET spark.sql.hive.convertMetastoreParquet=false; TABLE formats_union"))
@@ -183,6 +189,11 @@ class OrcAvroTableTest {
     assertThat(
             cluster.queryRows(
                 "CREATE TABLE formats_source (id INT) USING orc LOCATION '%s'; SET spark.sql.hive.convertMetastoreOrc=false; TABLE formats_source"
+                    .formatted(getPath("source"))))
+        .containsExactly(List.of("1"));
+    assertThat(
+            cluster.queryRows(
+                "CREATE TABLE formats_source_copy LIKE formats_source LOCATION '%s'; SET spark.sql.hive.convertMetastoreOrc=false; TABLE formats_source_copy"
                     .formatted(getPath("source"))))
         .containsExactly(List.of("1"));
   }

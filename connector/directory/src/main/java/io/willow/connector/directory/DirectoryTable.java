@@ -29,6 +29,7 @@ import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
 import io.willow.spi.RecordSwap;
 import io.willow.spi.ScanRequest;
+import io.willow.spi.TableCapability;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
@@ -237,7 +238,9 @@ final class DirectoryTable implements TableSnapshot {
         properties,
         definition.options().getFormat(),
         !definition.options().isSparkDialect(),
-        Set.of());
+        definition.options().has(DirectoryDefinition.DATA_SOURCE)
+            ? Set.of(TableCapability.FILE_DATA_SOURCE)
+            : Set.of());
   }
 
   private List<String> listColumnsWithDefault(Schema columns) {

@@ -19,14 +19,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +39,6 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true)
 public final class ControlPlaneBenchmark implements Callable<Integer> {
   private static final int INTERVAL_SECONDS = 10;
-  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
   /** Until then the first jobs are being planned, so a free slot may have no runnable task. */
   private static final int WARM_UP_SECONDS = 20;
@@ -232,11 +229,9 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
       Map<String, Long> startMillis = readCpuMillis(coordinators);
       long startNanos = System.nanoTime();
       fleet.endInterval();
-      IntSummaryStatistics busyCoreCounts = new IntSummaryStatistics();
-      while (System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(INTERVAL_SECONDS)) {
-        Thread.sleep(SAMPLE_INTERVAL);
-        busyCoreCounts.accept(fleet.countExecutingTasks());
-      }
+      long startTaskMillis = fleet.getFinishedTaskMillis();
+      Thread.sleep(Duration.ofSeconds(INTERVAL_SECONDS));
+      double taskSeconds = (fleet.getFinishedTaskMillis() - startTaskMillis) / 1e3;
       double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
       long startCount = fleet.endInterval().startCount();
       Map<String, Long> cpuMillis = readCpuMillis(coordinators);
@@ -246,7 +241,7 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
           Map.of(
               "seconds", seconds + INTERVAL_SECONDS,
               "busy_percent",
-                  Math.round(100 * busyCoreCounts.getAverage() / workerCount / workerCoreCount),
+                  Math.round(100 * taskSeconds / elapsedSeconds / workerCount / workerCoreCount),
               "starts_per_second", Math.round(startCount / elapsedSeconds),
               "cpu_micros_per_task", 1_000 * totalMillis / Math.max(1, startCount),
               "cpu_millis", cpuMillis.values()));

@@ -55,9 +55,10 @@ final class StubFleet implements AutoCloseable {
   private final long meanTaskMillis;
   private final Map<String, StubWorker> workers = new HashMap<>();
   private final ScheduledExecutorService timer =
-      Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().factory());
+      Executors.newScheduledThreadPool(4, Thread.ofPlatform().daemon().factory());
   private LongStream.Builder refillNanos = LongStream.builder();
   private long startCount;
+  private long finishedTaskMillis;
 
   /** With a {@code rackCount} of 0 the workers share a host, and otherwise each has its own. */
   StubFleet(NodeConfig config, int workerCount, int rackCount, WorkerSize size, long meanTaskMillis)
@@ -104,8 +105,13 @@ final class StubFleet implements AutoCloseable {
     return workers.values().stream().mapToInt(StubWorker::getTaskCount).sum();
   }
 
-  int countExecutingTasks() {
-    return workers.values().stream().mapToInt(StubWorker::getExecutingTaskCount).sum();
+  synchronized void recordFinish(long taskMillis) {
+    finishedTaskMillis += taskMillis;
+  }
+
+  /** Sums the drawn durations, so the time by which a stub's timer is late counts as idle. */
+  synchronized long getFinishedTaskMillis() {
+    return finishedTaskMillis;
   }
 
   synchronized void recordStart(@Nullable Long slotFreedNanos) {

@@ -242,14 +242,11 @@ final class StubWorker {
               null);
       taskCount.decrementAndGet();
       job.results.add(result);
+      fleet.recordFinish(millis);
       job.driver.freedSlotNanos.add(System.nanoTime());
       job.driver.channel.send(result);
     }
     startQueuedTasks();
-  }
-
-  synchronized int getExecutingTaskCount() {
-    return executingTaskCount;
   }
 
   private List<WrittenBlock> writeBlocks(TaskAssignment task) {

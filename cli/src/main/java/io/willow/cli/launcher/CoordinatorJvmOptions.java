@@ -48,6 +48,9 @@ final class CoordinatorJvmOptions {
    */
   private static final List<String> OPTIMIZING_COMPILER_FLAGS =
       List.of(
+          // The cache is recorded under C1 alone. Replaying that keeps its methods from C2 forever.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-AOTReplayTraining",
           // The profile is flat and has few long loops, so large compilations do not repay their
           // time; see journal/task-cost.md.
           "-XX:InlineSmallCode=400",
@@ -69,9 +72,9 @@ final class CoordinatorJvmOptions {
 
   private CoordinatorJvmOptions() {}
 
-  /** Unless {@code favorsThroughput}, a small heap gets C1 alone and a small young generation. */
+  /** {@code encryptsTraffic} is whether TLS may carry the cluster's messages or files. */
   static List<String> getFlags(
-      long heapBytes, boolean favorsThroughput, List<String> aotCacheFlags) {
+      long heapBytes, boolean encryptsTraffic, List<String> aotCacheFlags) {
     List<String> flags =
         new ArrayList<>(
             List.of(
@@ -95,7 +98,7 @@ final class CoordinatorJvmOptions {
     } else {
       flags.addAll(SMALL_FOOTPRINT_FLAGS);
       flags.add("-Xms" + (Math.min(heapBytes, INITIAL_HEAP_BYTES) >> 20) + "m");
-      if (favorsThroughput) {
+      if (encryptsTraffic) {
         flags.addAll(OPTIMIZING_COMPILER_FLAGS);
         // The young generation takes the free part of the heap, and so grows with the live objects.
         long maxYoungBytes = Math.max(MIN_YOUNG_BYTES, heapBytes / HEAP_BYTES_PER_YOUNG_BYTE);

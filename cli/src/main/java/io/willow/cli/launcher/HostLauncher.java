@@ -419,8 +419,7 @@ public final class HostLauncher {
     List<String> flags =
         CoordinatorJvmOptions.getFlags(
             readStartSettings().coordinatorHeapBytes(),
-            // A method that the cache recorded under C1 alone never reaches C2 in a later process.
-            encryptsTraffic() || settings.aotCacheMode() == AotCacheMode.RECORD,
+            encryptsTraffic(),
             settings.aotCacheMode().listFlags(NodeProgram.COORDINATOR));
     getProcess(address.id())
         .start(NodeProgram.COORDINATOR, flags, configuration, 0, /* hasLowPriority= */ false);

@@ -3,6 +3,7 @@ package io.willow.scheduler;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,7 +19,7 @@ public final class JobQueue<T> {
   /** A critical path takes longer than predicted, because each stage also waits for free cores. */
   private static final int CRITICAL_PATH_MARGIN = 2;
 
-  private record Entry(long jobId, JobRank rank, WorkEstimate remainingWork) {}
+  private record Entry(long jobId, JobRank rank, WorkEstimate remainingWork, boolean isRunnable) {}
 
   private final Map<Long, Entry> entries = new HashMap<>();
   private final NavigableMap<Entry, T> runnableByRank =
@@ -35,8 +36,11 @@ public final class JobQueue<T> {
   /** Adds or updates a job. The work of a job that is not runnable still counts as backlog. */
   public void putJob(
       long jobId, T job, JobRank rank, WorkEstimate remainingWork, boolean isRunnable) {
+    Entry entry = new Entry(jobId, rank, remainingWork, isRunnable);
+    if (entry.equals(entries.get(jobId))) {
+      return;
+    }
     removeJob(jobId);
-    Entry entry = new Entry(jobId, rank, remainingWork);
     entries.put(jobId, entry);
     backlogNanos += remainingWork.cpuNanos();
     if (isRunnable) {
@@ -75,9 +79,16 @@ public final class JobQueue<T> {
    */
   public T chooseJob(int coreCount, int limit, Predicate<T> isPreferred) {
     T next = getNextJob(coreCount);
-    return isPreferred.test(next)
-        ? next
-        : getRunnableJobs().stream().limit(limit).filter(isPreferred).findFirst().orElse(next);
+    if (!isPreferred.test(next)) {
+      Iterator<T> jobs = getRunnableJobs().iterator();
+      for (int count = 0; count < limit && jobs.hasNext(); count++) {
+        T job = jobs.next();
+        if (isPreferred.test(job)) {
+          return job;
+        }
+      }
+    }
+    return next;
   }
 
   /**
@@ -95,7 +106,7 @@ public final class JobQueue<T> {
     Map.Entry<Entry, T> first = runnableByRank.firstEntry();
     Map.Entry<Entry, T> longest =
         runnableByCriticalPath.ceilingEntry(
-            new Entry(0, first.getKey().rank, new WorkEstimate(0, Long.MAX_VALUE)));
+            new Entry(0, first.getKey().rank, new WorkEstimate(0, Long.MAX_VALUE), true));
     long pathNanos = longest.getKey().remainingWork.criticalPathNanos();
     return (CRITICAL_PATH_MARGIN * pathNanos > backlogNanos / Math.max(1, coreCount)
             ? longest

@@ -33,7 +33,7 @@ public record SplitPages(List<byte[]> pages, int skippedCount, int splitCount) {
         .toList();
   }
 
-  private static List<ScanSplit> decodePage(byte[] page) {
+  public static List<ScanSplit> decodePage(byte[] page) {
     try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(page))) {
       return PAGE_CODEC.decode(input.readAllBytes()).splits();
     } catch (IOException e) {

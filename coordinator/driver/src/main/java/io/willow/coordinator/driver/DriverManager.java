@@ -20,6 +20,7 @@ import io.willow.scheduler.WorkerSlots;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -47,6 +48,12 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private static final int MAX_STARTS_PER_ROUND = 128;
 
   private static final long MAX_ROUND_MILLIS = 10;
+
+  /**
+   * Each round examines the jobs that wait for certain workers again. The next one is delayed in
+   * proportion to their number, so that this takes about 1% of the loop.
+   */
+  private static final int WAITING_JOBS_PER_PAUSE_MILLI = 128;
 
   /** Planning pauses while this many jobs wait for slots, because plans and splits are large. */
   private static final int MIN_BACKLOG_LIMIT = 128;
@@ -79,6 +86,15 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private final Set<JobDriver> preparingDrivers = new HashSet<>();
   private final CoalescedAction preparationRound;
   private final CoalescedAction placementRound;
+
+  /**
+   * The jobs whose preferred workers have no free slot, and whether each is also delayed. A round
+   * frees no slot, so that holds until its end.
+   */
+  private final Map<JobDriver, Boolean> delayFlagsByWaitingDriver = new HashMap<>();
+
+  private boolean isPlacementPaused;
+  private boolean hasSkippedRound;
   private final DiskPressurePolicy diskPressure;
   private final MemoryAdmission memoryAdmission;
 
@@ -105,7 +121,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
     this.factory = factory;
     this.queryListener = queryListener;
     preparationRound = new CoalescedAction(loop, this::prepareDeferredJobs);
-    placementRound = new CoalescedAction(loop, this::startTasks);
+    placementRound = new CoalescedAction(loop, this::runPlacementRound);
     diskPressure = new DiskPressurePolicy(loop, state, workers, drivers.values());
     memoryAdmission = new MemoryAdmission(loop, state, workers, sizingOptions, drivers.values());
   }
@@ -274,6 +290,28 @@ public final class DriverManager implements WorkerRegistry.Listener {
     return queue.getNextJob(workers.getCapacity().coreCount());
   }
 
+  private void runPlacementRound() {
+    if (isPlacementPaused) {
+      hasSkippedRound = true;
+      return;
+    }
+    startTasks();
+    long pauseMillis = delayFlagsByWaitingDriver.size() / WAITING_JOBS_PER_PAUSE_MILLI;
+    delayFlagsByWaitingDriver.clear();
+    if (pauseMillis > 0) {
+      isPlacementPaused = true;
+      loop.schedule(pauseMillis, this::resumePlacement);
+    }
+  }
+
+  private void resumePlacement() {
+    isPlacementPaused = false;
+    if (hasSkippedRound) {
+      hasSkippedRound = false;
+      placementRound.request();
+    }
+  }
+
   private void startTasks() {
     isWaitingForMemory = false;
     long endMillis = loop.getElapsedMillis() + MAX_ROUND_MILLIS;
@@ -302,6 +340,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
       }
       memoryAdmission.onStartingTask(driver);
       startedDrivers.add(driver);
+      delayFlagsByWaitingDriver.remove(driver);
       driver.startNextTask(
           mayOvertake(driver), queue.getInheritedRank(driver, workers.getCapacity().coreCount()));
     }
@@ -321,7 +360,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
     }
     if ((workers.getTopology().getGroupCount() > 1 || workers.getCapacity().hasSeveralPageCaches())
         && workers.getPlacement().sampleFreeWorker() instanceof WorkerSlots worker) {
-      JobDriver accepting = chooseDriver(queue, driver -> driver.acceptsWorker(worker));
+      JobDriver accepting = chooseDriver(queue, driver -> acceptsWorker(driver, worker));
       if (!accepting.isDelayed() && memoryAdmission.admitsTask(accepting)) {
         return accepting;
       }
@@ -329,8 +368,30 @@ public final class DriverManager implements WorkerRegistry.Listener {
     return chooseUndelayedDriver(queue);
   }
 
+  private boolean acceptsWorker(JobDriver driver, WorkerSlots worker) {
+    if (delayFlagsByWaitingDriver.containsKey(driver)) {
+      return false;
+    }
+    boolean isAccepted = driver.acceptsWorker(worker);
+    if (!isAccepted && !isDelayed(driver) && driver.isGroupFull()) {
+      delayFlagsByWaitingDriver.put(driver, false);
+    }
+    return isAccepted;
+  }
+
+  private boolean isDelayed(JobDriver driver) {
+    if (delayFlagsByWaitingDriver.get(driver) instanceof Boolean wasDelayed) {
+      return wasDelayed;
+    }
+    boolean isDelayed = driver.isDelayed();
+    if (isDelayed) {
+      delayFlagsByWaitingDriver.put(driver, true);
+    }
+    return isDelayed;
+  }
+
   private @Nullable JobDriver chooseUndelayedDriver(JobQueue<JobDriver> jobs) {
-    JobDriver driver = chooseDriver(jobs, candidate -> !candidate.isDelayed());
+    JobDriver driver = chooseDriver(jobs, candidate -> !isDelayed(candidate));
     return driver.isDelayed() && !workers.getPlacement().hasUnderloadedWorker() ? null : driver;
   }
 

@@ -156,10 +156,11 @@ public final class JobDriver implements ShuffleAdmission.Job {
 
   /** Returns how many outputs the stages that have a layout hold, or will. */
   int countOutputs() {
-    return requireNonNull(prepared).getGraph().getStages().stream()
-        .filter(stage -> stage.isNeeded || stage.getOutputCount() > 0)
-        .mapToInt(stage -> stage.getTasks().size())
-        .sum();
+    int outputCount = 0;
+    for (StageExecution stage : requireNonNull(prepared).getGraph().getStages()) {
+      outputCount += stage.isNeeded || stage.getOutputCount() > 0 ? stage.getTasks().size() : 0;
+    }
+    return outputCount;
   }
 
   boolean isQuery() {
@@ -286,6 +287,10 @@ public final class JobDriver implements ShuffleAdmission.Job {
   /** Returns whether the next task waits for a slot on a worker that stores its input. */
   boolean isDelayed() {
     return requireNonNull(prepared).execution().isDelayed(runnableStages.getFirst());
+  }
+
+  boolean isGroupFull() {
+    return requireNonNull(prepared).execution().getAffinity().isGroupFull();
   }
 
   /** If {@code overtakes}, the task joins a worker whose slots are all taken. */

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.ref.WeakReference;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SplitList {
   private static final int PAGE_SPLIT_COUNT = 16;
+  private static final int CACHED_PAGE_COUNT = 8;
   private static final int MAX_HEAP_BYTES = 64 << 10;
 
   /** Above this count, groups double in size until each is one page. */
@@ -72,6 +75,15 @@ public final class SplitList {
 
   /** Set by {@link #collect}, since the lookup reads the splits. */
   private GroupHosts groupHosts = GroupHosts.NONE;
+
+  /**
+   * By page index modulo its length. Adjacent tasks share a page, and each reads it for its
+   * locality and for its assignment. A weak entry takes no heap that anything else needs.
+   */
+  private final AtomicReferenceArray<@Nullable WeakReference<DecodedPage>> decodedPages =
+      new AtomicReferenceArray<>(CACHED_PAGE_COUNT);
+
+  private record DecodedPage(int index, List<ScanSplit> splits) {}
 
   private SplitList(Builder builder, MemorySegment content) {
     this.content = content;
@@ -213,14 +225,39 @@ public final class SplitList {
 
   /** Returns the splits of those groups in {@code [firstGroup, endGroup)} that exist. */
   public SplitPages readGroups(int firstGroup, int endGroup) {
-    int first = Math.clamp((long) firstGroup * groupSize, 0, splitCount);
-    int end = Math.clamp((long) endGroup * groupSize, 0, splitCount);
-    return getPages(first, end);
+    return getPages(findFirstSplit(firstGroup), findFirstSplit(endGroup));
+  }
+
+  private int findFirstSplit(int groupIndex) {
+    return Math.clamp((long) groupIndex * groupSize, 0, splitCount);
+  }
+
+  /** Like {@link #readGroups}, but decodes the splits. */
+  public List<ScanSplit> decodeGroups(int firstGroup, int endGroup) {
+    List<ScanSplit> splits = new ArrayList<>();
+    int end = findFirstSplit(endGroup);
+    for (int index = findFirstSplit(firstGroup); index < end; ) {
+      int offset = index % PAGE_SPLIT_COUNT;
+      int count = Math.min(PAGE_SPLIT_COUNT - offset, end - index);
+      splits.addAll(decodePage(index / PAGE_SPLIT_COUNT).subList(offset, offset + count));
+      index += count;
+    }
+    return splits;
+  }
+
+  private List<ScanSplit> decodePage(int pageIndex) {
+    WeakReference<DecodedPage> reference = decodedPages.get(pageIndex % CACHED_PAGE_COUNT);
+    DecodedPage page = reference == null ? null : reference.get();
+    if (page == null || page.index() != pageIndex) {
+      page = new DecodedPage(pageIndex, SplitPages.decodePage(readPage(pageIndex)));
+      decodedPages.set(pageIndex % CACHED_PAGE_COUNT, new WeakReference<>(page));
+    }
+    return page.splits();
   }
 
   /** Like {@link #readGroups}, but returns only the first split of each group. */
   List<ScanSplit> readFirstSplits(int firstGroup, int endGroup) {
-    return readGroups(firstGroup, endGroup).decodeSplits().stream()
+    return decodeGroups(firstGroup, endGroup).stream()
         .gather(Gatherers.windowFixed(groupSize))
         .map(List::getFirst)
         .toList();

@@ -62,7 +62,7 @@ public final class JobAffinity {
   }
 
   /** Returns whether the job prefers a group that has no free slot. */
-  boolean isGroupFull() {
+  public boolean isGroupFull() {
     if (firstWorkerId == null || !isEnabled()) {
       return false;
     }

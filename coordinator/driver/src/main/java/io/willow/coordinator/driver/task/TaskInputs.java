@@ -15,7 +15,6 @@ import io.willow.plan.node.ExchangeSize;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.MergeTarget;
-import io.willow.rpc.control.SplitPages;
 import io.willow.rpc.control.TaskInput;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkerSlots;
@@ -46,15 +45,13 @@ final class TaskInputs {
     int offset = 0;
     for (PreparedStage.Scan scan : stage.plan.scans()) {
 
-      SplitPages pages =
-          slice instanceof TaskSlice.Splits range
-              ? scan.splits().readGroups(range.first() - offset, range.end() - offset)
-              : scan.splits().readGroups(0, 0);
+      int first = slice instanceof TaskSlice.Splits range ? range.first() - offset : 0;
+      int end = slice instanceof TaskSlice.Splits range ? range.end() - offset : 0;
       inputs.put(
           scan.nodeId(),
           scan.splits().hasStoredFiles()
-              ? createStoredScan(pages.decodeSplits())
-              : new TaskInput.PagedScan(pages));
+              ? createStoredScan(scan.splits().decodeGroups(first, end))
+              : new TaskInput.PagedScan(scan.splits().readGroups(first, end)));
       offset += scan.splits().getGroupCount();
     }
     for (int index = 0; index < stage.producers.size(); index++) {

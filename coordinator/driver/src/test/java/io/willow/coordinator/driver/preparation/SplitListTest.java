@@ -48,6 +48,7 @@ class SplitListTest {
             new ClusterCapacity(1, 1, 1L << 30))) {
       TaskSlice.Splits range = (TaskSlice.Splits) slice;
       List<ScanSplit> assigned = splits.readGroups(range.first(), range.end()).decodeSplits();
+      assertThat(splits.decodeGroups(range.first(), range.end())).isEqualTo(assigned);
       assertThat(assigned.size()).isLessThan(2_000);
       assertThat(range.inputBytes()).isEqualTo(assigned.size() * (500L + (128 << 10)));
       assertThat(assigned)

@@ -137,7 +137,8 @@ final class SqlFiles {
 
   static String readStatement(Path file) throws IOException {
     try {
-      return Files.readString(file).replaceFirst("^\uFEFF", "");
+      String text = Files.readString(file);
+      return text.startsWith("\uFEFF") ? text.substring(1) : text;
     } catch (CharacterCodingException failure) {
       throw new IOException(file + " is not UTF-8 text", failure);
     }

@@ -21,7 +21,7 @@ public record ColumnDefault(@Nullable String current, String initial, List<Colum
   }
 
   public static ColumnDefault readProperties(Map<String, String> properties, String column) {
-    return new ColumnDefault(
+    return properties.isEmpty() ? NONE : new ColumnDefault(
         properties.get(ColumnRules.Key.DEFAULT.formatProperty(column)),
         TableSpec.getInitialDefault(properties, column),
         List.of());

@@ -209,7 +209,11 @@ public record InsertPlanner(PlanningContext context, ParsedQuery session) {
   /** Refuses properties that would make a later INSERT fail or misbehave. */
   static void checkProperties(
       Schema schema, Map<String, String> properties, PlanningContext context, ParsedQuery session) {
-    schema.fields().forEach(column -> bindDefault(column, properties, context, session));
+    for (Field column : schema.fields()) {
+      if (ColumnRules.readProperties(properties, column.name()).defaultValue() != null) {
+        bindDefault(column, properties, context, session);
+      }
+    }
     if (findOverwriteMode(properties).orElse(null) instanceof String mode
         && !mode.matches("(?i)static|dynamic")) {
       throw new WillowException(

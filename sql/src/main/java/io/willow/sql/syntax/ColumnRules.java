@@ -52,6 +52,9 @@ public record ColumnRules(
   }
 
   public static ColumnRules readProperties(Map<String, String> properties, String column) {
+    if (properties.isEmpty()) { // Saves formatting four keys for each column of each scan.
+      return new ColumnRules(null, false, null, null);
+    }
     String type = properties.get(Key.TYPE.formatProperty(column));
     return new ColumnRules(
         type == null ? null : StringLength.parseType(type),

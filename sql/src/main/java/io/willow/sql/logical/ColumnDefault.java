@@ -21,10 +21,12 @@ public record ColumnDefault(@Nullable String current, String initial, List<Colum
   }
 
   public static ColumnDefault readProperties(Map<String, String> properties, String column) {
-    return properties.isEmpty() ? NONE : new ColumnDefault(
-        properties.get(ColumnRules.Key.DEFAULT.formatProperty(column)),
-        TableSpec.getInitialDefault(properties, column),
-        List.of());
+    return properties.isEmpty()
+        ? NONE
+        : new ColumnDefault(
+            properties.get(ColumnRules.Key.DEFAULT.formatProperty(column)),
+            TableSpec.getInitialDefault(properties, column),
+            List.of());
   }
 
   public void writeProperties(Map<String, String> properties, String column) {

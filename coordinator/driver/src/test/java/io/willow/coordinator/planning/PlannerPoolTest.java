@@ -34,4 +34,20 @@ class PlannerPoolTest {
       permits.release(BACKLOG_COUNT);
     }
   }
+
+  @Test
+  void stalledThreadsAreReplaced() throws Exception {
+    Semaphore permits = new Semaphore(0);
+    CompletableFuture<Boolean> hasStarted = new CompletableFuture<>();
+    try (PlannerPool pool = new PlannerPool("planner-")) {
+      for (int index = 0; index < PlannerPool.THREAD_COUNT; index++) {
+        pool.execute(0, "night", permits::acquireUninterruptibly);
+      }
+      pool.execute(0, "night", () -> hasStarted.complete(true));
+
+      assertThat(hasStarted.get(2, TimeUnit.MINUTES)).isTrue();
+    } finally {
+      permits.release(PlannerPool.THREAD_COUNT);
+    }
+  }
 }

@@ -89,18 +89,11 @@ final class JobReporter {
    * log entry. A run's report with stages asks for each of thousands of jobs.
    */
   private @Nullable JobView findCommittedView(String id) {
-    if (!id.matches(JOB_ID_PATTERN)) {
-      return null;
-    }
-    Identity user = Caller.getUser();
-    JobTable jobs = state.getJobs();
-    return access
-        .callOnLoop(
-            () ->
-                Optional.ofNullable(jobs.findJob(Long.parseLong(id)))
-                    .filter(job -> job.getState() == JobState.COMMITTED && isVisible(job, user))
-                    .map(job -> JobView.of(jobs, job)))
-        .orElse(null);
+    return id.matches(JOB_ID_PATTERN)
+        ? findJobById(Long.parseLong(id), Caller.getUser())
+            .filter(view -> view.job().getState() == JobState.COMMITTED)
+            .orElse(null)
+        : null;
   }
 
   /** The inputs include those of views, so the user sees only those that it names or may read. */

@@ -188,6 +188,22 @@ class RequestScaleTest {
   }
 
   @Test
+  void onlyTheDetailOfACommittedJobTakesNoLogEntry() {
+    StateBuilder builder = new StateBuilder();
+    long committedId = builder.startJob(StateBuilder.createJob("committed"));
+    builder.commitJob(committedId, StateBuilder.createWideTable(0), 0);
+    long runningId = builder.startJob(StateBuilder.createJob("running"));
+    CoordinatorService service = new Coordinator(builder).service;
+    long sequence = builder.getState().getAppliedSequence(1);
+
+    assertThat(service.getJob(Long.toString(committedId)).status().name()).isNotEmpty();
+    assertThat(builder.getState().getAppliedSequence(1)).isEqualTo(sequence);
+
+    service.getJob(Long.toString(runningId));
+    assertThat(builder.getState().getAppliedSequence(1)).isGreaterThan(sequence);
+  }
+
+  @Test
   void tableListDescribesOneTableAtATime() {
     StateBuilder builder = new StateBuilder();
     for (int index = 0; index < 2_000; index++) {

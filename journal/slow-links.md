@@ -17,7 +17,9 @@ Workers sample their outgoing data connections twice a second, and report those 
 | A pause, or an overloaded host | The host is silent, or reports its run queue |
 | The whole network is slow | Other hosts stall among themselves too |
 
-A host whose spill disk serves under 16 MB/s, while no other does, is taken for slow. Its output is then computed again, which may not be faster. The doubling time bounds how often.
+**The first version blamed healthy hosts.** In a cold night on 25 real hosts it avoided two that were short of CPU time, which idled 8% of the cores for a minute. The likely cause is TLS before
+it is compiled. So the host must now wait for its peers as well, which one with a slow processor or disk does not. The time in the cipher is not counted as waiting, and a worker reports nothing
+while a new virtual thread takes 100 ms to start. The price is that a slow host without tasks of its own is not noticed.
 
 ## Response
 

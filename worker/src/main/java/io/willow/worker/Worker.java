@@ -264,7 +264,7 @@ public final class Worker implements AutoCloseable {
   }
 
   private void sendHeartbeats() {
-    StallSampler stalls = new StallSampler(environment.connections());
+    StallSampler stalls = new StallSampler(environment.connections(), Thread::startVirtualThread);
     long lastOrphanReportNanos = System.nanoTime();
     while (!Thread.currentThread().isInterrupted()) {
       isIdle = !tasks.hasRunningAttempts();

@@ -34,14 +34,18 @@ public final class Connection implements AutoCloseable {
 
   private static final long NOT_BLOCKED = Long.MIN_VALUE;
 
-  /** The bytes so far, and the time in reads and writes, including those that are blocked now. */
-  public record Usage(long readBytes, long readNanos, long writtenBytes, long writeNanos) {
+  /**
+   * The bytes so far, and the time in reads and writes, including those that are blocked now.
+   *
+   * @param cipherNanos the part of that time that TLS has computed
+   */
+  public record Usage(long readBytes, long readNanos, long writtenBytes, long writeNanos, long cipherNanos) {
     public Usage minus(Usage earlier) {
       return new Usage(
           readBytes - earlier.readBytes,
           readNanos - earlier.readNanos,
           writtenBytes - earlier.writtenBytes,
-          writeNanos - earlier.writeNanos);
+          writeNanos - earlier.writeNanos, cipherNanos - earlier.cipherNanos);
     }
   }
 
@@ -133,7 +137,7 @@ public final class Connection implements AutoCloseable {
         readBytes.get(),
         readNanos.get() + getNanosSince(readStartNanos),
         writtenBytes.get(),
-        writeNanos.get() + getNanosSince(writeStartNanos));
+        writeNanos.get() + getNanosSince(writeStartNanos), tls == null ? 0 : tls.getCipherNanos());
   }
 
   /** Returns the highest feature level that both ends support, at which messages are encoded. */

@@ -1,4 +1,5 @@
 package io.willow.rpc.transport;
+import java.util.concurrent.atomic.AtomicLong;
 
 import static io.willow.rpc.transport.TlsBuffers.RECORD_BYTES;
 
@@ -34,6 +35,7 @@ final class TlsChannel {
   private final SocketChannel socket;
   private final SSLEngine engine;
   private final TlsBuffers buffers;
+  private final AtomicLong cipherNanos = new AtomicLong();
 
   /** Receives the first bytes after a pause, so that a waiting reader holds no record buffer. */
   private final ByteBuffer idleBuffer = ByteBuffer.allocate(IDLE_BUFFER_BYTES);
@@ -103,11 +105,13 @@ final class TlsChannel {
     if (input == null) {
       return false;
     }
+    long startNanos = System.nanoTime();
     SSLEngineResult result = engine.unwrap(input.ciphertext, target);
     if (result.getStatus() == Status.BUFFER_OVERFLOW) {
       result = engine.unwrap(input.ciphertext, input.plaintext.clear());
       input.plaintext.flip();
     }
+    cipherNanos.addAndGet(System.nanoTime() - startNanos);
     if (result.getStatus() == Status.BUFFER_UNDERFLOW
         && input.ciphertext.remaining() < RECORD_BYTES) {
       return false;
@@ -139,11 +143,18 @@ final class TlsChannel {
   void write(ByteBuffer... sources) throws IOException {
     while (trySendRecords() && hasOutput(sources)) {
       ByteBuffer records = buffers.acquireBuffer();
+      long startNanos = System.nanoTime();
       while (records.remaining() >= RECORD_BYTES && hasOutput(sources)) {
         finishOperation(engine.wrap(sources, records));
       }
+      cipherNanos.addAndGet(System.nanoTime() - startNanos);
       unsentRecords = records.flip();
     }
+  }
+
+  /** Returns the time spent on encryption and decryption. Thread-safe. */
+  long getCipherNanos() {
+    return cipherNanos.get();
   }
 
   private boolean hasOutput(ByteBuffer[] sources) {

@@ -1,4 +1,5 @@
 package io.willow.rpc.data;
+import java.util.concurrent.Executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +28,20 @@ class StallSamplerTest {
   @Test
   @Timeout(120)
   void reportsAResponseThatArrivesSlowly() throws IOException {
+    Map<String, Long> stalls = sampleSlowResponse(Runnable::run, Integer.MAX_VALUE);
+
+    assertThat(stalls).containsOnlyKeys(PEER_HOST);
+    assertThat(stalls.get(PEER_HOST)).isLessThan(1 << 20);
+  }
+
+  @Test
+  void reportsNothingWhileNewThreadsDoNotStart() throws IOException {
+    assertThat(sampleSlowResponse(_ -> {}, 100)).isEmpty();
+  }
+
+  /** Returns the first stalls within {@code maxStepCount} parts of the response. */
+  private static Map<String, Long> sampleSlowResponse(Executor executor, int maxStepCount)
+      throws IOException {
     try (Transport transport = new Transport("token", null);
         RpcServer server =
             transport.listen(
@@ -39,18 +54,16 @@ class StallSamplerTest {
                   }
                 })) {
       ConnectionPool pool = new ConnectionPool(transport, false);
-      StallSampler sampler = new StallSampler(pool);
+      StallSampler sampler = new StallSampler(pool, executor);
       try (ConnectionPool.Lease lease =
           pool.newLease(new WorkerAddress("peer", PEER_HOST, server.getPort()))) {
         Connection connection = lease.sendRequest(REQUEST);
         Map<String, Long> stalls = Map.of();
-        while (stalls.isEmpty()) {
+        for (int step = 0; step < maxStepCount && stalls.isEmpty(); step++) {
           connection.readFully(ByteBuffer.allocate(100));
           stalls = sampler.sampleStalls();
         }
-
-        assertThat(stalls).containsOnlyKeys(PEER_HOST);
-        assertThat(stalls.get(PEER_HOST)).isLessThan(1 << 20);
+        return stalls;
       }
     }
   }

@@ -1,4 +1,8 @@
 package io.willow.coordinator.membership;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+import java.util.function.Function;
+import java.util.TreeSet;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,16 +47,23 @@ final class SlowHosts {
     long lastMillis = Long.MIN_VALUE;
     long bytesPerSecond;
 
-    boolean isLong() {
-      return lastMillis - firstMillis >= MIN_STALL_MILLIS;
+    boolean isSustained() {
+      return peerHosts.size() >= MIN_PEER_COUNT && lastMillis - firstMillis >= MIN_STALL_MILLIS;
     }
   }
 
+  private record Avoidance(long durationMillis, long endMillis) {}
+
   private final Map<Link, Report> reports = new HashMap<>();
-  private final Map<String, Stall> stallsByHost = new TreeMap<>();
-  private final Map<String, Long> endMillisByHost = new TreeMap<>();
-  private long avoidanceMillis = MIN_AVOIDANCE_MILLIS;
-  private long lastEndMillis = Long.MIN_VALUE;
+
+  /** By the host that the others wait for. */
+  private final Map<String, Stall> inboundStalls = new TreeMap<>();
+
+  /** By the host that waits for the others. */
+  private final Map<String, Stall> outboundStalls = new TreeMap<>();
+
+  private final Map<String, Avoidance> lastAvoidances = new HashMap<>();
+  private final Set<String> avoidedHosts = new TreeSet<>();
 
   void recordStalls(
       String workerId, String workerHost, Map<String, Long> bytesPerSecondByHost, long nowMillis) {
@@ -62,7 +73,7 @@ final class SlowHosts {
   }
 
   boolean isAvoided(String host) {
-    return endMillisByHost.containsKey(host);
+    return avoidedHosts.contains(host);
   }
 
   /**
@@ -73,24 +84,26 @@ final class SlowHosts {
   @Nullable String findSlowHost(int hostCount, Predicate<String> hasOtherCause, long nowMillis) {
     updateStalls(host -> isAvoided(host) || hasOtherCause.test(host), nowMillis);
     String slowest =
-        stallsByHost.entrySet().stream()
-            .filter(entry -> entry.getValue().isLong())
-            .filter(entry -> entry.getValue().peerHosts.size() >= MIN_PEER_COUNT)
+        inboundStalls.entrySet().stream()
+            .filter(entry -> isSlow(entry.getValue(), outboundStalls.get(entry.getKey())))
             .max(Comparator.comparingInt(entry -> entry.getValue().peerHosts.size()))
             .map(Map.Entry::getKey)
             .orElse(null);
-    if (slowest == null || endMillisByHost.size() > hostCount / HOSTS_PER_AVOIDED_HOST) {
+    if (slowest == null || avoidedHosts.size() > hostCount / HOSTS_PER_AVOIDED_HOST) {
       return null;
     }
     long otherCount =
-        stallsByHost.values().stream()
-            .filter(stall -> stall != stallsByHost.get(slowest))
-            .filter(
-                stall ->
-                    stall.peerHosts.size() - (stall.peerHosts.contains(slowest) ? 1 : 0)
-                        >= MIN_PEER_COUNT)
+        inboundStalls.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(slowest))
+            .map(entry -> entry.getValue().peerHosts)
+            .filter(peers -> peers.size() - (peers.contains(slowest) ? 1 : 0) >= MIN_PEER_COUNT)
             .count();
     return otherCount * WIDESPREAD_DIVISOR < hostCount ? slowest : null;
+  }
+
+  /** A host that lacks CPU time or disk bandwidth keeps others waiting, but does not wait. */
+  private static boolean isSlow(Stall inbound, @Nullable Stall outbound) {
+    return inbound.isSustained() && outbound != null && outbound.isSustained();
   }
 
   private void updateStalls(Predicate<String> isIgnored, long nowMillis) {
@@ -102,50 +115,54 @@ final class SlowHosts {
                     || entry.getKey().workerHost.equals(entry.getKey().peerHost)
                     || isIgnored.test(entry.getKey().workerHost)
                     || isIgnored.test(entry.getKey().peerHost));
-    Set<String> stalledHosts = new HashSet<>();
-    stallsByHost.values().forEach(stall -> stall.bytesPerSecond = 0);
-    reports.forEach(
-        (link, report) -> {
-          extendStall(link.workerHost, link.peerHost, report);
-          extendStall(link.peerHost, link.workerHost, report);
-          stalledHosts.addAll(List.of(link.workerHost, link.peerHost));
-        });
-    stallsByHost.keySet().retainAll(stalledHosts);
-    stallsByHost.values().removeIf(stall -> stall.bytesPerSecond > MAX_BYTES_PER_SECOND);
+    extendStalls(inboundStalls, Link::peerHost, Link::workerHost);
+    extendStalls(outboundStalls, Link::workerHost, Link::peerHost);
   }
 
-  private void extendStall(String host, String peerHost, Report report) {
-    Stall stall = stallsByHost.computeIfAbsent(host, _ -> new Stall());
-    stall.peerHosts.add(peerHost);
-    stall.firstMillis = Math.min(stall.firstMillis, report.atMillis);
-    stall.lastMillis = Math.max(stall.lastMillis, report.atMillis);
-    stall.bytesPerSecond += report.bytesPerSecond;
+  private void extendStalls(
+      Map<String, Stall> stalls,
+      Function<Link, String> hostGetter,
+      Function<Link, String> peerGetter) {
+    stalls.keySet().retainAll(reports.keySet().stream().map(hostGetter).collect(toSet()));
+    stalls.values().forEach(stall -> stall.bytesPerSecond = 0);
+    reports.forEach(
+        (link, report) -> {
+          Stall stall = stalls.computeIfAbsent(hostGetter.apply(link), _ -> new Stall());
+          stall.peerHosts.add(peerGetter.apply(link));
+          stall.firstMillis = Math.min(stall.firstMillis, report.atMillis);
+          stall.lastMillis = Math.max(stall.lastMillis, report.atMillis);
+          stall.bytesPerSecond += report.bytesPerSecond;
+        });
+    stalls.values().removeIf(stall -> stall.bytesPerSecond > MAX_BYTES_PER_SECOND);
   }
 
   /**
    * Returns for how long {@code host} is avoided. Only traffic shows whether it has recovered, so
-   * the time doubles while hosts keep being slow. That also lets a job finish whose output is slow
-   * to read on any host.
+   * the time doubles with each relapse.
    */
   long avoidHost(String host, long nowMillis) {
-    avoidanceMillis =
-        nowMillis - MAX_AVOIDANCE_MILLIS > lastEndMillis
-            ? MIN_AVOIDANCE_MILLIS
-            : Math.min(2 * avoidanceMillis, MAX_AVOIDANCE_MILLIS);
-    lastEndMillis = nowMillis + avoidanceMillis;
-    endMillisByHost.put(host, lastEndMillis);
-    stallsByHost.values().forEach(stall -> stall.peerHosts.remove(host));
-    return avoidanceMillis;
+    long durationMillis =
+        lastAvoidances.get(host) instanceof Avoidance last
+                && nowMillis - last.endMillis < MAX_AVOIDANCE_MILLIS
+            ? Math.min(2 * last.durationMillis, MAX_AVOIDANCE_MILLIS)
+            : MIN_AVOIDANCE_MILLIS;
+    lastAvoidances.put(host, new Avoidance(durationMillis, nowMillis + durationMillis));
+    avoidedHosts.add(host);
+    inboundStalls.values().forEach(stall -> stall.peerHosts.remove(host));
+    outboundStalls.values().forEach(stall -> stall.peerHosts.remove(host));
+    return durationMillis;
   }
 
   /** Stops avoiding the hosts whose time has ended or that {@code isNeeded}, and returns them. */
   List<String> releaseHosts(Predicate<String> isNeeded, long nowMillis) {
     List<String> hosts =
-        endMillisByHost.entrySet().stream()
-            .filter(entry -> entry.getValue() <= nowMillis || isNeeded.test(entry.getKey()))
-            .map(Map.Entry::getKey)
+        avoidedHosts.stream()
+            .filter(
+                host ->
+                    requireNonNull(lastAvoidances.get(host)).endMillis <= nowMillis
+                        || isNeeded.test(host))
             .toList();
-    hosts.forEach(endMillisByHost::remove);
+    hosts.forEach(avoidedHosts::remove);
     return hosts;
   }
 }

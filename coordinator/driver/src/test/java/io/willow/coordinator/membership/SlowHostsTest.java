@@ -11,19 +11,21 @@ import org.junit.jupiter.api.Test;
 class SlowHostsTest {
   private static final int HOST_COUNT = 6;
   private static final long SLOW_RATE = 100 << 10;
+  private static final String[] SLOW_X = {"ax", "bx", "xa", "xb"};
 
   private final SlowHosts hosts = new SlowHosts();
   private Predicate<String> hasOtherCause = _ -> false;
   private long nowMillis;
 
   @Test
-  void findsTheHostThatOthersWaitFor() {
-    assertThat(reportFor(4_000, SLOW_RATE, "ax", "bx")).isEqualTo("x");
+  void findsTheHostWhoseTransfersStallInBothDirections() {
+    assertThat(reportFor(4_000, SLOW_RATE, SLOW_X)).isEqualTo("x");
   }
 
   @Test
-  void findsTheHostThatWaitsForOthers() {
-    assertThat(reportFor(4_000, SLOW_RATE, "xa", "xb", "xc")).isEqualTo("x");
+  void ignoresAHostThatKeepsOthersWaitingButHardlyWaitsItself() {
+    assertThat(reportFor(1_000, SLOW_RATE, SLOW_X)).isNull();
+    assertThat(reportFor(60_000, SLOW_RATE, "ax", "bx", "cx")).isNull();
   }
 
   @Test
@@ -34,33 +36,35 @@ class SlowHostsTest {
   @Test
   void ignoresShortStalls() {
     for (int round = 0; round < 10; round++) {
-      assertThat(reportFor(2_000, SLOW_RATE, "ax", "bx")).isNull();
+      assertThat(reportFor(2_000, SLOW_RATE, SLOW_X)).isNull();
       assertThat(reportFor(2_000, SLOW_RATE)).isNull();
     }
   }
 
   @Test
   void ignoresAHostThatIsOnlyBusy() {
-    assertThat(reportFor(60_000, 6 << 20, "ax", "bx", "cx")).isNull();
+    assertThat(reportFor(60_000, 6 << 20, "ax", "bx", "cx", "xa", "xb")).isNull();
   }
 
   @Test
   void ignoresAHostThatIsPausedOrOverloaded() {
     hasOtherCause = "x"::equals;
 
-    assertThat(reportFor(60_000, SLOW_RATE, "ax", "bx")).isNull();
+    assertThat(reportFor(60_000, SLOW_RATE, SLOW_X)).isNull();
   }
 
   @Test
   void ignoresANetworkThatIsSlowEverywhere() {
-    assertThat(reportFor(60_000, SLOW_RATE, "ax", "bx", "cx", "ab", "bc", "ca")).isNull();
+    String[] allLinks = "ab ac ax ba bc bx ca cb cx xa xb xc".split(" ");
+
+    assertThat(reportFor(60_000, SLOW_RATE, allLinks)).isNull();
   }
 
   @Test
   void avoidsAtMostOneOfAFewHosts() {
     hosts.avoidHost("y", nowMillis);
 
-    assertThat(reportFor(10_000, SLOW_RATE, "ax", "bx")).isNull();
+    assertThat(reportFor(10_000, SLOW_RATE, SLOW_X)).isNull();
   }
 
   @Test
@@ -68,8 +72,9 @@ class SlowHostsTest {
     assertThat(hosts.avoidHost("x", 0)).isEqualTo(30_000);
     assertThat(hosts.releaseHosts(_ -> false, 29_000)).isEmpty();
     assertThat(hosts.releaseHosts(_ -> false, 30_000)).isEqualTo(List.of("x"));
-    assertThat(hosts.avoidHost("y", 40_000)).isEqualTo(60_000);
-    assertThat(hosts.releaseHosts(Set.of("y")::contains, 41_000)).isEqualTo(List.of("y"));
+    assertThat(hosts.avoidHost("x", 40_000)).isEqualTo(60_000);
+    assertThat(hosts.releaseHosts(Set.of("x")::contains, 41_000)).isEqualTo(List.of("x"));
+    assertThat(hosts.avoidHost("y", 50_000)).isEqualTo(30_000);
     assertThat(hosts.avoidHost("x", 3_600_000)).isEqualTo(30_000);
   }
 

@@ -100,11 +100,11 @@ class SlowHostSimulationTest {
             .toList());
   }
 
-  /** Every worker reports the host of {@code slow} during the next 4 s. */
+  /** Every worker and {@code slow} report each other during the next 4 s. */
   private static void reportStalls(SimulatedCluster cluster, SimulatedWorker slow) {
     for (long delayMillis = 0; delayMillis <= 4_000; delayMillis += 500) {
       cluster.time.schedule(
-          delayMillis, () -> cluster.workers.forEach(worker -> worker.reportStall(slow)));
+          delayMillis, () -> cluster.workers.forEach(worker -> { worker.reportStall(slow); slow.reportStall(worker); }));
     }
   }
 }

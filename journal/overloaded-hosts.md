@@ -19,7 +19,15 @@ and push their shuffles (`coordinator.push-merge-min-sources=8`). A patched buil
 
 Only attempts that discard a second or more are logged, and the last row counts that second in real time. The machine's load was 280 during its cold `sessions`.
 
-**The guess was right, but explains little.** Division is gone, and saves about a quarter of the warm CPU time. The old runs discarded only 4% of their inflated task time.
+Those workers keep a connection to every peer, which 800 cannot. So a second patched build kept 16 idle connections instead of 128, on 24 workers. Cold and then warm, one run each:
+
+| CPU time is | `user_totals`, worker CPU s | Connections opened | `sessions`, worker CPU s | Connections opened | Attempts discarded |
+|---|---|---|---|---|---|
+| Time on a core | 186, 79 | 2,351, 1,510 | 142, 28 | 4,630, 778 | 72 |
+| Real | 133, 71 | 1,046, 790 | 52, 26 | 659, 412 | 3 |
+
+**The guess was right, but explains only a part here.** The parts of a divided task pull from every source instead of from the mergers, so division opened half of the connections or more, and that share
+should grow with the workers. The discarded attempts now have 2.6% of the four jobs' CPU time, and none in the warm ones.
 
 ## Options
 

@@ -43,6 +43,22 @@ Simulated later, with proportional admission, 40 tenants and scale 0.3. Each row
 Neither is kept. The first sends all jobs over one table to the same few workers: with 8 tenants on 40 hosts, 16% of the scans became remote, and `TenantNightTest` failed.
 The second makes 16 writers share two links and disks, which the simulation does not model, and it helps only tables that one job wrote, not those that grow by a day.
 
-Running all scans of a large job on one host would move its files instead of its shuffle. In the recorded night both have about the same size, so that was not built.
+Running all scans of a job on one host moves its files instead of its shuffle. Simulated for scans of up to 16 tasks that shuffle over a quarter of their decoded input, it saved 20 GB of shuffles
+and added as much in scans, with the same makespan. Not kept.
+
+## Real processes
+
+25 real hosts still received 152 to 162 GB in a night with 62 GB of replicas and 95 GB of shuffles. So a patched coordinator counted the bytes by the reason for each placement, in one cold night
+of 597 jobs on 12 loopback hosts of one core.
+
+| Input | Local | Remote, although the task ran on a holder | On an underloaded worker | After the delay of 3 s |
+|---|---|---|---|---|
+| Scans, decoded | 84% | 5%: the task has several small files | 4% | 6% |
+| Shuffles | 53% | 45%: the maps ran on several hosts | 2% | 0 |
+
+Jobs run in order, so a later one often waits over 3 s for a holder that is working normally. A scan now waits 15 s, the last 12 for any of its holders. In the simulation with 12 tenants
+that lowered the remote scans from 3 to 1%; it was not counted again on real processes.
+
+**What stands in the way** is that a table's files are on unrelated hosts, so a job over several of them shuffles between those hosts or reads them remotely.
 
 Not built: a home worker that is chosen when the job starts. On a saturated cluster all workers have the same number of tasks, so the choice would be blind.

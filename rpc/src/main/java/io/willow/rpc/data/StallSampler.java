@@ -1,10 +1,10 @@
 package io.willow.rpc.data;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 import io.willow.rpc.transport.Connection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** Finds the transfers of a {@link ConnectionPool} that wait for another host. Not thread-safe. */
@@ -33,7 +33,8 @@ public final class StallSampler {
 
   /**
    * Returns, by host, the bytes per second of the transfers that were blocked for most of the time
-   * since the last sample. Returns none if that was less than half a second ago, or if this process was too busy to tell.
+   * since the last sample. Returns none if that was less than half a second ago, or if this process
+   * was too busy to tell.
    */
   public Map<String, Long> sampleStalls() {
     probeScheduler();
@@ -73,7 +74,8 @@ public final class StallSampler {
     wasDelayed |= schedulingDelay.getNow(Long.MAX_VALUE) > MAX_SCHEDULING_DELAY_NANOS;
     if (schedulingDelay.isDone() && pool.getLeases().iterator().hasNext()) {
       long startNanos = System.nanoTime();
-      schedulingDelay = CompletableFuture.supplyAsync(() -> System.nanoTime() - startNanos, executor);
+      schedulingDelay =
+          CompletableFuture.supplyAsync(() -> System.nanoTime() - startNanos, executor);
     }
   }
 }

@@ -39,13 +39,15 @@ public final class Connection implements AutoCloseable {
    *
    * @param cipherNanos the part of that time that TLS has computed
    */
-  public record Usage(long readBytes, long readNanos, long writtenBytes, long writeNanos, long cipherNanos) {
+  public record Usage(
+      long readBytes, long readNanos, long writtenBytes, long writeNanos, long cipherNanos) {
     public Usage minus(Usage earlier) {
       return new Usage(
           readBytes - earlier.readBytes,
           readNanos - earlier.readNanos,
           writtenBytes - earlier.writtenBytes,
-          writeNanos - earlier.writeNanos, cipherNanos - earlier.cipherNanos);
+          writeNanos - earlier.writeNanos,
+          cipherNanos - earlier.cipherNanos);
     }
   }
 
@@ -137,7 +139,8 @@ public final class Connection implements AutoCloseable {
         readBytes.get(),
         readNanos.get() + getNanosSince(readStartNanos),
         writtenBytes.get(),
-        writeNanos.get() + getNanosSince(writeStartNanos), tls == null ? 0 : tls.getCipherNanos());
+        writeNanos.get() + getNanosSince(writeStartNanos),
+        tls == null ? 0 : tls.getCipherNanos());
   }
 
   /** Returns the highest feature level that both ends support, at which messages are encoded. */

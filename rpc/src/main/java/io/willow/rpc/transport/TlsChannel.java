@@ -1,5 +1,4 @@
 package io.willow.rpc.transport;
-import java.util.concurrent.atomic.AtomicLong;
 
 import static io.willow.rpc.transport.TlsBuffers.RECORD_BYTES;
 
@@ -7,6 +6,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;

@@ -1,8 +1,7 @@
 package io.willow.coordinator.membership;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
-import java.util.function.Function;
-import java.util.TreeSet;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

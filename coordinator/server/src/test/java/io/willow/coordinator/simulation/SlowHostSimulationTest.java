@@ -104,7 +104,13 @@ class SlowHostSimulationTest {
   private static void reportStalls(SimulatedCluster cluster, SimulatedWorker slow) {
     for (long delayMillis = 0; delayMillis <= 4_000; delayMillis += 500) {
       cluster.time.schedule(
-          delayMillis, () -> cluster.workers.forEach(worker -> { worker.reportStall(slow); slow.reportStall(worker); }));
+          delayMillis,
+          () ->
+              cluster.workers.forEach(
+                  worker -> {
+                    worker.reportStall(slow);
+                    slow.reportStall(worker);
+                  }));
     }
   }
 }

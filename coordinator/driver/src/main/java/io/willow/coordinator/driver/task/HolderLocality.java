@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class HolderLocality {
   /** Bounds the wait for workers that are down, or whose slots do not free up. */
-  private static final long MAX_DELAY_MILLIS = 3_000;
+  private static final long MAX_PREFERENCE_MILLIS = 3_000;
+
+  /** A scan then waits for any of its holders, behind the backlog of earlier jobs. */
+  private static final long MAX_SCAN_DELAY_MILLIS = 15_000;
 
   /** No worker ID has a space. */
   private static final String RACK_KEY_PREFIX = "rack ";
@@ -37,7 +40,9 @@ final class HolderLocality {
   private final boolean hasRacks;
   private final LocalTasks tasks;
   private final Set<String> reservingWorkerIds = new HashSet<>();
-  private long delayEndMillis;
+
+  /** When a task last started on a preferred worker, or else when the stage began to wait. */
+  private long lastStartMillis;
 
   HolderLocality(
       EventLoop loop,
@@ -51,7 +56,7 @@ final class HolderLocality {
     this.hasRacks = hasRacks;
     tasks = new LocalTasks(stage, task -> addRackKeys(holderFinder.apply(task)));
     tasks.extendIndex();
-    delayEndMillis = loop.getElapsedMillis() + MAX_DELAY_MILLIS;
+    lastStartMillis = loop.getElapsedMillis();
   }
 
   private List<String> addRackKeys(List<String> holderIds) {
@@ -96,9 +101,16 @@ final class HolderLocality {
 
   /** Returns whether the stage waits for a slot on a worker that holds its pending input. */
   boolean isDelayed() {
-    return tasks.hasHolders()
-        && loop.getElapsedMillis() < delayEndMillis
-        && findFreeHolder(worker -> tasks.findPreferredTask(worker.getWorkerId()) != null) == null;
+    long delayMillis = loop.getElapsedMillis() - lastStartMillis;
+    if (delayMillis < MAX_PREFERENCE_MILLIS) {
+      return tasks.hasHolders()
+          && findFreeHolder(worker -> tasks.findPreferredTask(worker.getWorkerId()) != null)
+              == null;
+    }
+    return stage.scansStoredFiles
+        && delayMillis < MAX_SCAN_DELAY_MILLIS
+        && tasks.hasHolders()
+        && findFreeHolder(worker -> tasks.findTask(worker.getWorkerId()) != null) == null;
   }
 
   /**
@@ -121,7 +133,7 @@ final class HolderLocality {
     if (holder == null) {
       return null;
     }
-    delayEndMillis = loop.getElapsedMillis() + MAX_DELAY_MILLIS;
+    lastStartMillis = loop.getElapsedMillis();
     return new TaskLocality.Choice(
         requireNonNull(tasks.findPreferredTask(holder.getWorkerId())), holder);
   }

@@ -7,4 +7,9 @@ import java.io.IOException;
 @FunctionalInterface
 public interface FileOpener {
   InputFile open(DataFile file) throws IOException;
+
+  /** Returns false if {@link #open} does no I/O for {@code file}. */
+  default boolean mayBlockOnOpen(DataFile file) {
+    return true;
+  }
 }

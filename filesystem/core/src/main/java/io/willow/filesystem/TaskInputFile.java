@@ -1,5 +1,6 @@
 package io.willow.filesystem;
 
+import org.jspecify.annotations.Nullable;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
@@ -9,12 +10,21 @@ import java.nio.ByteBuffer;
 
 /** An input file whose blocking calls give up the task's core. */
 public final class TaskInputFile implements InputFile {
+  /** Holds a typical footer and its length, which readers request one after the other. */
+  private static final int TAIL_BYTES = 16 << 10;
+
   private final TaskContext task;
   private final InputFile delegate;
+  private final long fileBytes;
+  private @Nullable ByteBuffer tail;
 
   public TaskInputFile(TaskContext task, FileOpener opener, DataFile file) throws IOException {
     this.task = task;
-    delegate = task.callBlocking(() -> opener.open(file));
+    fileBytes = file.length();
+    delegate =
+        opener.mayBlockOnOpen(file)
+            ? task.callBlocking(() -> opener.open(file))
+            : opener.open(file);
   }
 
   @Override
@@ -22,6 +32,20 @@ public final class TaskInputFile implements InputFile {
     if (target.hasArray() && tryReadThroughScratch(position, target)) {
       return;
     }
+    long tailStart = Math.max(0, fileBytes - TAIL_BYTES);
+    if (position < tailStart || position + target.remaining() > fileBytes) {
+      readBlocking(position, target);
+      return;
+    }
+    if (tail == null) {
+      ByteBuffer buffer = ByteBuffer.allocate((int) (fileBytes - tailStart));
+      readBlocking(tailStart, buffer);
+      tail = buffer;
+    }
+    target.put(tail.slice((int) (position - tailStart), target.remaining()));
+  }
+
+  private void readBlocking(long position, ByteBuffer target) throws IOException {
     task.callBlocking(
         () -> {
           delegate.read(position, target);

@@ -11,10 +11,18 @@ import java.util.zip.CRC32C;
 final class BlockFileReader implements AutoCloseable {
   private static final int EDGE_BUFFER_BYTES = 8 << 10;
 
+  /** One read fetches the checksums of at least this many chunks. */
+  private static final int MIN_CHECKSUM_COUNT = 64;
+
   private final Path file;
   private final FileChannel channel;
   private final long dataBytes;
   private final int blockChecksum;
+
+  /** The checksums of the chunks from {@link #firstCachedChunk} on. */
+  private ByteBuffer cachedChecksums = ByteBuffer.allocate(0);
+
+  private long firstCachedChunk;
 
   BlockFileReader(Path file) throws IOException {
     this.file = file;
@@ -73,22 +81,23 @@ final class BlockFileReader implements AutoCloseable {
     }
   }
 
-  /** Fills {@code target} from {@code offset}, verifying every chunk. Keeps its position. */
-  void read(long offset, ByteBuffer target) throws IOException {
-    int length = target.remaining();
+  void checkRange(long offset, int length) throws EOFException {
     if (offset < 0 || length < 0 || offset > dataBytes - length) {
       throw new EOFException(
           "offset=%d, length=%d is outside the %d bytes of %s"
               .formatted(offset, length, dataBytes, file));
     }
+  }
+
+  /** Fills {@code target} from {@code offset}, verifying every chunk. Keeps its position. */
+  void read(long offset, ByteBuffer target) throws IOException {
+    int length = target.remaining();
+    checkRange(offset, length);
     long end = offset + length;
     long firstChunk = offset / BlockFileFormat.CHUNK_BYTES;
     int chunkCount = (int) (Math.ceilDiv(end, BlockFileFormat.CHUNK_BYTES) - firstChunk);
     ByteBuffer data = readFully(target.slice(), offset);
-    ByteBuffer expected =
-        readFully(
-            ByteBuffer.allocate(Integer.BYTES * chunkCount),
-            BlockFileFormat.getChecksumOffset(dataBytes, firstChunk));
+    ByteBuffer expected = readChecksums(firstChunk, chunkCount);
     CRC32C checksum = new CRC32C();
     for (long chunkStart = firstChunk * BlockFileFormat.CHUNK_BYTES;
         chunkStart < end;
@@ -103,6 +112,20 @@ final class BlockFileReader implements AutoCloseable {
             file, "the chunk at offset " + chunkStart + " fails its checksum");
       }
     }
+  }
+
+  private ByteBuffer readChecksums(long firstChunk, int chunkCount) throws IOException {
+    if (firstChunk < firstCachedChunk
+        || firstChunk + chunkCount > firstCachedChunk + cachedChecksums.limit() / Integer.BYTES) {
+      long remainingCount = Math.ceilDiv(dataBytes, BlockFileFormat.CHUNK_BYTES) - firstChunk;
+      int count = (int) Math.min(Math.max(chunkCount, MIN_CHECKSUM_COUNT), remainingCount);
+      cachedChecksums =
+          readFully(
+              ByteBuffer.allocate(Integer.BYTES * count),
+              BlockFileFormat.getChecksumOffset(dataBytes, firstChunk));
+      firstCachedChunk = firstChunk;
+    }
+    return cachedChecksums.position(Integer.BYTES * (int) (firstChunk - firstCachedChunk));
   }
 
   private void updateFromFile(CRC32C checksum, long start, long end) throws IOException {

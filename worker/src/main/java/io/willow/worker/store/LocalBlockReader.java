@@ -54,19 +54,23 @@ final class LocalBlockReader {
 
     @Override
     public ByteBuffer apply(BlockFileReader reader) throws IOException {
+      reader.checkRange(offset, target.capacity());
+      long end = offset + target.capacity();
+      // A checksum covers a whole chunk, whose other bytes would otherwise take further reads.
+      long firstStart = offset - offset % BlockFileFormat.CHUNK_BYTES;
+      long lastEnd =
+          Math.min(end + Math.floorMod(-end, BlockFileFormat.CHUNK_BYTES), reader.getDataBytes());
       try (Arena arena = Arena.ofConfined()) {
         ByteBuffer buffer =
-            arena.allocate(Math.min(BUFFER_BYTES, target.capacity())).asByteBuffer();
-        int index = 0;
-        do {
-          int length =
-              Math.min(
-                  target.capacity() - index,
-                  BUFFER_BYTES - Math.floorMod(offset + index, BUFFER_BYTES));
-          reader.read(offset + index, buffer.limit(length));
-          copyUnlessClosed(index, buffer);
-          index += length;
-        } while (index < target.capacity());
+            arena.allocate(Math.min(BUFFER_BYTES, lastEnd - firstStart)).asByteBuffer();
+        for (long start = firstStart; start < lastEnd; start += BUFFER_BYTES) {
+          reader.read(start, buffer.limit((int) Math.min(BUFFER_BYTES, lastEnd - start)));
+          long copyStart = Math.max(start, offset);
+          long copyEnd = Math.min(start + BUFFER_BYTES, end);
+          copyUnlessClosed(
+              (int) (copyStart - offset),
+              buffer.slice((int) (copyStart - start), (int) (copyEnd - copyStart)));
+        }
         return target;
       }
     }

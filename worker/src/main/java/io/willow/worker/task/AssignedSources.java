@@ -202,6 +202,11 @@ record AssignedSources(
   }
 
   @Override
+  public boolean mayBlockOnOpen(DataFile file) {
+    return BlockId.parseLocation(file.location()) == null;
+  }
+
+  @Override
   public InputFile open(DataFile file) throws IOException {
     BlockId blockId = BlockId.parseLocation(file.location());
     if (blockId == null) {

@@ -1,5 +1,10 @@
 package io.willow.worker.shuffle;
 
+import io.willow.columnar.testing.TestBatches;
+import java.util.stream.IntStream;
+import io.willow.columnar.Vector;
+import io.willow.columnar.Selection;
+import io.willow.columnar.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.columnar.DataType;
@@ -57,6 +62,37 @@ class DictionaryTransferTest extends ShuffleTestBase {
                 1, 1, 0, new byte[0], PARTITION_COUNT, false, false, new byte[0], readerHostCount));
 
     assertThat(store.shouldCompress(new StageKey(1, 0))).isEqualTo(expectsCompression);
+  }
+
+  /** The first batch has every entry, but the dictionary has room for all only after 2 MB. */
+  @Test
+  void refusedEntriesOfADictionaryVectorGetCodesLater() throws Exception {
+    startNodes(false);
+    ShuffleStore store = nodes.get(1).shuffle;
+    var _ =
+        store.defineStage(
+            new WorkerCommand.DefineStage(
+                1, 1, 0, new byte[0], PARTITION_COUNT, false, false, new byte[0], 11));
+    types = List.of(DataType.VARCHAR);
+    List<List<Object>> entries =
+        IntStream.range(0, 280).mapToObj(i -> List.<Object>of(i + "-user-agent".repeat(9))).toList();
+    writeMap(
+        1,
+        PARTITION_COUNT,
+        (task, sink) -> {
+          Vector values = TestBatches.fromRows(types, entries, task.scratch()).column(0);
+          Vector vector =
+              Vector.dictionary(
+                  values, entries.size(), Vector.newDictionaryId(), Selection.IDENTITY);
+          for (int batch = 0; batch < 250; batch++) {
+            sink.push(new Batch(new Vector[] {vector}, entries.size()));
+          }
+        });
+
+    StageDictionary dictionary = store.getDictionaries().retainOrCreate(new StageKey(1, 0));
+    assertThat(dictionary.getUsedBytes()).isGreaterThan(280 * 100);
+    dictionary.release();
+    assertThat(readPartitions(0, PARTITION_COUNT)).hasSize(250 * 280);
   }
 
   /**

@@ -53,9 +53,10 @@ public final class StageDictionary {
 
   /**
    * All fetches together carry at most this part of the offered strings. A symbol table leaves
-   * about a sixth of them, so a code saves no more than that. See journal/where-the-time-goes.md.
+   * about a sixth of them, and encoding with it costs as much again as sending those. See
+   * journal/worker-cpu.md.
    */
-  private static final int OFFERED_BYTES_PER_FETCHED_BYTE = 16;
+  private static final int OFFERED_BYTES_PER_FETCHED_BYTE = 6;
 
   /** A column has this many entries beyond that limit, so that others cannot crowd out its few. */
   private static final int MIN_COLUMN_ENTRY_COUNT = 16;
@@ -116,6 +117,11 @@ public final class StageDictionary {
   public void addBudget(long totalBytes, long growthBytes) {
     offeredBytes.addAndGet(totalBytes);
     budgetBytes.addAndGet(growthBytes);
+  }
+
+  /** Returns the size of the strings offered so far, or 0 if more of them would make no room. */
+  public long getGrowthBytes() {
+    return isFull ? 0 : offeredBytes.get();
   }
 
   /** Sets how often the dictionary is expected to cross the network. */

@@ -35,7 +35,18 @@ final class DictionaryCodes {
 
   private static final int LENGTH_SAMPLE_SIZE = 64;
 
-  private record Cache(int[] codes, int meanLength) {}
+  private static final class Cache {
+    final int[] codes;
+    final int meanLength;
+
+    /** The {@link StageDictionary#getGrowthBytes} above which refused strings are offered again. */
+    long retryBytes;
+
+    Cache(int[] codes, int meanLength) {
+      this.codes = codes;
+      this.meanLength = meanLength;
+    }
+  }
 
   private final StageDictionary dictionary;
   private final int partitionCount;
@@ -67,7 +78,22 @@ final class DictionaryCodes {
     }
     Cache cache = caches[column];
     // Before the dictionary is worth fetching, lookups would fail, and their results stay cached.
-    return cache != null && offerStrings((long) rowCount * cache.meanLength) ? cache.codes : null;
+    if (cache == null || !offerStrings((long) rowCount * cache.meanLength)) {
+      return null;
+    }
+    // The frequent strings come first, when the stage dictionary has the least room.
+    long growthBytes = dictionary.getGrowthBytes();
+    if (growthBytes > cache.retryBytes) {
+      cache.retryBytes = 2 * growthBytes;
+      forgetLiterals(cache.codes);
+    }
+    return cache.codes;
+  }
+
+  private static void forgetLiterals(int[] codes) {
+    for (int index = 0; index < codes.length; index++) {
+      codes[index] = codes[index] == LITERAL ? UNKNOWN : codes[index];
+    }
   }
 
   static int getCode(int entry) {

@@ -230,15 +230,14 @@ public final class StageSequencer {
 
   /** Returns 1 only if the output should stay on its host, whose writers then do not compress. */
   private int estimateReaderHostCount(StageExecution stage, int workerCount) {
-    // One worker reserves so few tasks, and their readers follow. A single partition may be
-    // broadcast.
-    boolean staysLocal =
-        sharesSaturatedCluster()
-            && stage.getSliceCount() <= MAX_LOCAL_TASK_COUNT
-            && stage.plan.output() == PreparedStage.Output.PARTITIONED;
-    return staysLocal
-        ? 1
-        : Math.min(Math.max(2, workerCount), workers.getTopology().getHostCount());
+    int hostCount = Math.min(Math.max(2, workerCount), workers.getTopology().getHostCount());
+    // A single partition may be broadcast.
+    if (!sharesSaturatedCluster() || stage.plan.output() != PreparedStage.Output.PARTITIONED) {
+      return hostCount;
+    }
+    // One worker reserves a few tasks, and readers fill the slots of the workers with their input.
+    int taskCount = stage.getSliceCount();
+    return taskCount <= MAX_LOCAL_TASK_COUNT ? 1 : Math.min(hostCount, 1 + taskCount / 2);
   }
 
   private void fixLayout(StageExecution stage, ComputedLayout computed, ClusterCapacity capacity) {

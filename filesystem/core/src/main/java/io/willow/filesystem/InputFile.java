@@ -1,5 +1,7 @@
 package io.willow.filesystem;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +23,14 @@ public interface InputFile extends Closeable {
    */
   default boolean tryReadCached(long position, long address, int length) throws IOException {
     return false;
+  }
+
+  /**
+   * Starts a {@link #read} on a thread that the file has anyway, or returns null. After the result
+   * false, the target's content is undefined and the caller uses {@link #read}.
+   */
+  default @Nullable CompletableFuture<Boolean> tryStartRead(long position, ByteBuffer target) {
+    return null;
   }
 
   /**

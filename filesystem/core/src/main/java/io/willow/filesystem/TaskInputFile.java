@@ -1,5 +1,6 @@
 package io.willow.filesystem;
 
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
@@ -46,6 +47,11 @@ public final class TaskInputFile implements InputFile {
   }
 
   private void readBlocking(long position, ByteBuffer target) throws IOException {
+    CompletableFuture<Boolean> started = delegate.tryStartRead(position, target.slice());
+    if (started != null && task.awaitUninterruptibly(started)) {
+      target.position(target.limit());
+      return;
+    }
     task.callBlocking(
         () -> {
           delegate.read(position, target);

@@ -1,5 +1,8 @@
 package io.willow.worker.disk;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -45,6 +48,10 @@ public final class DataDisk {
   private final Runnable changeListener;
   private final ReentrantLock probeLock = new ReentrantLock();
   private final AtomicReference<State> state = new AtomicReference<>(new State(true, 0, null, 0));
+
+  /** The results of {@link #watchOperation} whose operations have not ended. */
+  private final Set<CompletableFuture<Boolean>> outcomes = ConcurrentHashMap.newKeySet();
+
   private volatile @Nullable Long probeStartNanos;
 
   /** Whether the catalog's history is known to cover the blocks. */
@@ -110,6 +117,22 @@ public final class DataDisk {
 
   public boolean isUsable() {
     return getState().isUsable;
+  }
+
+  /** Returns true once {@code operation} has ended, or false once the disk is out of use. */
+  public CompletableFuture<Boolean> watchOperation(CompletableFuture<?> operation) {
+    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+    outcomes.add(outcome);
+    var _ =
+        operation.whenComplete(
+            (_, _) -> {
+              outcomes.remove(outcome);
+              outcome.complete(true);
+            });
+    if (!isUsable()) {
+      outcome.complete(false);
+    }
+    return outcome;
   }
 
   public int getFaultCount() {
@@ -334,6 +357,7 @@ public final class DataDisk {
           .log(Level.WARNING, "Data directory " + root + " " + description);
       changeListener.run();
     }
+    outcomes.forEach(outcome -> outcome.complete(false));
   }
 
   void recordProbeTimeout() {

@@ -33,6 +33,10 @@ final class BlockDirectories {
     return directories.stream().filter(directory -> directory.getDisk().isUsable()).toList();
   }
 
+  @Nullable BlockDirectory findOnlyDirectory() {
+    return directories.size() == 1 ? directories.getFirst() : null;
+  }
+
   long getStoredBytes() {
     return listUsable().stream().mapToLong(BlockDirectory::getStoredBytes).sum();
   }

@@ -270,7 +270,11 @@ final class BlockDirectory {
   }
 
   <T> T readBlock(BlockId blockId, BlockRead<T> read) throws IOException {
-    return callWhileUsable(() -> readOrQuarantine(blockId, read));
+    return BlockingIo.awaitWhileUsable(disk, startRead(blockId, read));
+  }
+
+  <T> CompletableFuture<T> startRead(BlockId blockId, BlockRead<T> read) {
+    return BlockingIo.startCall(readExecutor, () -> readOrQuarantine(blockId, read));
   }
 
   /**

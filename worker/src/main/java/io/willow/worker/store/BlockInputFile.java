@@ -1,5 +1,7 @@
 package io.willow.worker.store;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 import io.willow.filesystem.InputFile;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
@@ -55,6 +57,11 @@ final class BlockInputFile implements InputFile {
     }
     throw new ReplicaUnavailableException(
         "No replica of block " + blockId + " is readable: " + failures);
+  }
+
+  @Override
+  public @Nullable CompletableFuture<Boolean> tryStartRead(long position, ByteBuffer target) {
+    return replicas.isEmpty() || isRemote() ? null : localReader.tryStartRead(position, target);
   }
 
   private void readRemote(WorkerAddress replica, long position, ByteBuffer target)

@@ -18,8 +18,6 @@ final class BlockingIo {
   /** For network operations, which park a virtual thread without occupying its carrier. */
   static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
-  private static final long DISK_POLL_MILLIS = 200;
-
   @FunctionalInterface
   interface Operation {
     void run() throws IOException;
@@ -79,26 +77,11 @@ final class BlockingIo {
    * system call on a hung disk cannot be interrupted. It may still run afterwards.
    */
   static <T> T awaitWhileUsable(DataDisk disk, CompletableFuture<T> future) throws IOException {
-    boolean wasInterrupted = false;
-    try {
-      while (!future.isDone()) {
-        try {
-          future.get(DISK_POLL_MILLIS, TimeUnit.MILLISECONDS);
-        } catch (InterruptedException _) {
-          wasInterrupted = true;
-        } catch (TimeoutException | ExecutionException _) {
-          if (!future.isDone() && !disk.isUsable()) {
-            throw new DiskFaultException(
-                "The disk of " + disk.getBlockDirectory() + " is out of use", null);
-          }
-        }
-      }
-      return awaitResult(future);
-    } finally {
-      if (wasInterrupted) {
-        Thread.currentThread().interrupt();
-      }
+    if (!future.isDone() && !disk.watchOperation(future).join()) {
+      throw new DiskFaultException(
+          "The disk of " + disk.getBlockDirectory() + " is out of use", null);
     }
+    return awaitResult(future);
   }
 
   static void runOperation(Executor executor, Operation operation) throws IOException {

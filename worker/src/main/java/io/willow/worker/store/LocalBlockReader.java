@@ -1,5 +1,6 @@
 package io.willow.worker.store;
 
+import java.util.concurrent.CompletableFuture;
 import io.willow.rpc.BlockId;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -18,6 +19,7 @@ final class LocalBlockReader {
   LocalBlockReader(BlockDirectories directories, BlockId blockId) {
     this.directories = directories;
     this.blockId = blockId;
+    this.lastDirectory = directories.findOnlyDirectory();
   }
 
   /** Fills {@code target} from {@code offset}, and keeps its position. */
@@ -35,6 +37,24 @@ final class LocalBlockReader {
       lastDirectory = directory;
       directory.readBlock(blockId, copy);
     }
+  }
+
+  /** See {@link io.willow.filesystem.InputFile#tryStartRead}. The disk must be known. */
+  @Nullable CompletableFuture<Boolean> tryStartRead(long offset, ByteBuffer target) {
+    BlockDirectory directory = lastDirectory;
+    if (directory == null || !directory.getDisk().isUsable()) {
+      return null;
+    }
+    RangeCopy copy = new RangeCopy(offset, target.slice());
+    CompletableFuture<?> read = directory.startRead(blockId, copy);
+    return directory
+        .getDisk()
+        .watchOperation(read)
+        .thenApply(
+            hasEnded -> {
+              copy.close();
+              return hasEnded && !read.isCompletedExceptionally();
+            });
   }
 
   /**

@@ -52,6 +52,11 @@ public interface InputFile extends Closeable {
     return false;
   }
 
+  /** Returns the size below which a read costs no less. */
+  default int getMinReadBytes() {
+    return 0;
+  }
+
   /** Returns the read size at which the cost per request stops mattering; a power of two. */
   default int getPreferredReadBytes() {
     return 64 << 10;

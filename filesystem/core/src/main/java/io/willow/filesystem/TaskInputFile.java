@@ -11,12 +11,11 @@ import java.nio.ByteBuffer;
 
 /** An input file whose blocking calls give up the task's core. */
 public final class TaskInputFile implements InputFile {
-  /** Holds a typical footer and its length, which readers request one after the other. */
-  private static final int TAIL_BYTES = 16 << 10;
-
   private final TaskContext task;
   private final InputFile delegate;
   private final long fileBytes;
+
+  /** The end of the file, of which readers request the length of the footer and then the footer. */
   private @Nullable ByteBuffer tail;
 
   public TaskInputFile(TaskContext task, FileOpener opener, DataFile file) throws IOException {
@@ -33,8 +32,8 @@ public final class TaskInputFile implements InputFile {
     if (target.hasArray() && tryReadThroughScratch(position, target)) {
       return;
     }
-    long tailStart = Math.max(0, fileBytes - TAIL_BYTES);
-    if (position < tailStart || position + target.remaining() > fileBytes) {
+    long tailStart = Math.max(0, fileBytes - delegate.getMinReadBytes());
+    if (position < tailStart || position >= fileBytes || position + target.remaining() > fileBytes) {
       readBlocking(position, target);
       return;
     }

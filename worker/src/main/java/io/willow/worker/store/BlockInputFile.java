@@ -88,6 +88,12 @@ final class BlockInputFile implements InputFile {
     return !replicas.isEmpty() && !isLocal(replicas.get(firstIndex));
   }
 
+  /** A read verifies at least one chunk, of which the end of a file fills half on average. */
+  @Override
+  public int getMinReadBytes() {
+    return BlockFileFormat.CHUNK_BYTES / 2;
+  }
+
   /** Each read opens the file, verifies whole chunks and makes the task give up its core. */
   @Override
   public int getPreferredReadBytes() {

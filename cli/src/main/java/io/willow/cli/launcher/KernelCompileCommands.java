@@ -24,10 +24,10 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
 /**
- * A file of compiler directives that keep each kernel, a method with a counted loop, out of its callers.
- * Otherwise a caller can exhaust its inlining budget on several kernels, whose loops then call even
- * the memory accessors. Unlike compile commands, directives are not searched at each decision to
- * compile. See journal/jit-compilation.md.
+ * A file of compiler directives that keep each kernel, a method with a counted loop, out of its
+ * callers. Otherwise a caller can exhaust its inlining budget on several kernels, whose loops then
+ * call even the memory accessors. Unlike compile commands, directives are not searched at each
+ * decision to compile. See journal/jit-compilation.md.
  */
 public final class KernelCompileCommands {
   /** Row functions are left out, because their loops run per row. */
@@ -43,7 +43,9 @@ public final class KernelCompileCommands {
   }
 
   static List<String> listFlags() {
-    return Files.exists(getFile()) ? List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + getFile()) : List.of();
+    return Files.exists(getFile())
+        ? List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + getFile())
+        : List.of();
   }
 
   /** Writes the file for the installed worker. */
@@ -62,7 +64,9 @@ public final class KernelCompileCommands {
       }
     }
     Path temporaryFile = Path.of(file + ".new");
-    Files.writeString(temporaryFile, "[{match: \"*.*\", inline: [\n\"" + String.join("\",\n\"", commands) + "\"]}]\n");
+    Files.writeString(
+        temporaryFile,
+        "[{match: \"*.*\", inline: [\n\"" + String.join("\",\n\"", commands) + "\"]}]\n");
     ClusterDirectory.syncPath(temporaryFile);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }

@@ -84,7 +84,8 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls, bool
     boolean isParallel = cores >= 8 && limitBytes >= 8192 * MEGABYTE;
     long heapMegabytes = getHeapBytes() / MEGABYTE;
     // A pause grows with the page handles that survive it, and so with the young generation.
-    long youngMegabytes = Math.min(heapMegabytes / 4, isParallel ? 16L * cores : Math.max(32, 24L * cores));
+    long youngMegabytes =
+        Math.min(heapMegabytes / 4, isParallel ? 16L * cores : Math.max(32, 24L * cores));
     return List.of(
         isParallel ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
         // Few objects survive, so waking more threads or copying them again only lengthens a pause.

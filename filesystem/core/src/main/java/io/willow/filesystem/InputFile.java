@@ -1,10 +1,10 @@
 package io.willow.filesystem;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Random access to one version of a file. Used by one thread at a time. */
 public interface InputFile extends Closeable {

@@ -1,13 +1,13 @@
 package io.willow.filesystem;
 
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
 import io.willow.plan.file.DataFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An input file whose blocking calls give up the task's core. */
 public final class TaskInputFile implements InputFile {
@@ -33,7 +33,9 @@ public final class TaskInputFile implements InputFile {
       return;
     }
     long tailStart = Math.max(0, fileBytes - delegate.getMinReadBytes());
-    if (position < tailStart || position >= fileBytes || position + target.remaining() > fileBytes) {
+    if (position < tailStart
+        || position >= fileBytes
+        || position + target.remaining() > fileBytes) {
       readBlocking(position, target);
       return;
     }

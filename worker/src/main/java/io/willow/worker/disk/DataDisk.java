@@ -1,8 +1,5 @@
 package io.willow.worker.disk;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -25,7 +22,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
@@ -41,6 +42,9 @@ public final class DataDisk {
   /** A disk that takes longer for one small write counts as failed until it answers. */
   static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Outlasts the probe that finds a directory erased and creates it again. */
+  private static final long ABANDONMENT_DELAY_MILLIS = 200;
+
   private record State(
       boolean isUsable, int faultCount, @Nullable String lastFault, long faultNanos) {}
 
@@ -50,7 +54,7 @@ public final class DataDisk {
   private final AtomicReference<State> state = new AtomicReference<>(new State(true, 0, null, 0));
 
   /** The results of {@link #watchOperation} whose operations have not ended. */
-  private final Set<CompletableFuture<Boolean>> outcomes = ConcurrentHashMap.newKeySet();
+  private final Map<Object, CompletableFuture<Boolean>> outcomes = new ConcurrentHashMap<>();
 
   private volatile @Nullable Long probeStartNanos;
 
@@ -122,17 +126,28 @@ public final class DataDisk {
   /** Returns true once {@code operation} has ended, or false once the disk is out of use. */
   public CompletableFuture<Boolean> watchOperation(CompletableFuture<?> operation) {
     CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-    outcomes.add(outcome);
+    Object key = new Object();
+    outcomes.put(key, outcome);
     var _ =
         operation.whenComplete(
             (_, _) -> {
-              outcomes.remove(outcome);
+              outcomes.remove(key);
               outcome.complete(true);
             });
     if (!isUsable()) {
-      outcome.complete(false);
+      scheduleAbandonment();
     }
     return outcome;
+  }
+
+  private void scheduleAbandonment() {
+    CompletableFuture.delayedExecutor(ABANDONMENT_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              if (!isUsable()) {
+                outcomes.values().forEach(outcome -> outcome.complete(false));
+              }
+            });
   }
 
   public int getFaultCount() {
@@ -357,7 +372,7 @@ public final class DataDisk {
           .log(Level.WARNING, "Data directory " + root + " " + description);
       changeListener.run();
     }
-    outcomes.forEach(outcome -> outcome.complete(false));
+    scheduleAbandonment();
   }
 
   void recordProbeTimeout() {

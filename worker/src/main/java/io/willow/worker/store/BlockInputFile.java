@@ -1,7 +1,5 @@
 package io.willow.worker.store;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
 import io.willow.filesystem.InputFile;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
@@ -14,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a block from the first replica that works, and stays with that replica. */
 final class BlockInputFile implements InputFile {

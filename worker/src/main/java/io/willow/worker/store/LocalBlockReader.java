@@ -1,11 +1,11 @@
 package io.willow.worker.store;
 
-import java.util.concurrent.CompletableFuture;
 import io.willow.rpc.BlockId;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Reads ranges of one of this worker's blocks, and remembers its disk. Thread-safe. */

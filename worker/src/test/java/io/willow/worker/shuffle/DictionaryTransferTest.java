@@ -1,13 +1,12 @@
 package io.willow.worker.shuffle;
 
-import io.willow.columnar.testing.TestBatches;
-import java.util.stream.IntStream;
-import io.willow.columnar.Vector;
-import io.willow.columnar.Selection;
-import io.willow.columnar.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.Vector;
+import io.willow.columnar.testing.TestBatches;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.ConnectionPool;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,7 +75,9 @@ class DictionaryTransferTest extends ShuffleTestBase {
                 1, 1, 0, new byte[0], PARTITION_COUNT, false, false, new byte[0], 11));
     types = List.of(DataType.VARCHAR);
     List<List<Object>> entries =
-        IntStream.range(0, 280).mapToObj(i -> List.<Object>of(i + "-user-agent".repeat(9))).toList();
+        IntStream.range(0, 280)
+            .mapToObj(i -> List.<Object>of(i + "-user-agent".repeat(9)))
+            .toList();
     writeMap(
         1,
         PARTITION_COUNT,

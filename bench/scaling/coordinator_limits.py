@@ -40,28 +40,43 @@ class LimitBenchmark:
         self.table_indexes = itertools.count()
         self.queued_run_ids: list[str] = []
         self.slowest_turn_millis = 0
+        self.unavailable_count = 0
 
     @contextmanager
     def measure_phase(self, name: str) -> Iterator[dict[str, object]]:
         earlier_turns = list_slow_turns(self.cluster)
+        self.unavailable_count = 0
         start = time.monotonic()
         result: dict[str, object] = {"phase": name}
         yield result
         action, millis = max(list_slow_turns(self.cluster) - earlier_turns, key=lambda turn: turn[1], default=("", 0))
         self.slowest_turn_millis = max(self.slowest_turn_millis, millis)
         result |= {"seconds": round(time.monotonic() - start), "slowest_turn_millis": millis, "action": action}
+        result["unavailable_replies"] = self.unavailable_count
         print(json.dumps(result), flush=True)
+
+    def call_api(self, path: str, body: object = None, method: str | None = None) -> Any:
+        """Repeats a request after status 503, as the command line does."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while True:
+            try:
+                return self.cluster.call_api(path, body, method)
+            except HTTPError as error:
+                if error.code != 503 or time.monotonic() > deadline:
+                    raise
+                self.unavailable_count += 1
+                time.sleep(1)
 
     def submit_run(self, scripts: list[str]) -> str:
         jobs = [{"name": f"job_{index}", "sql": sql} for index, sql in enumerate(scripts)]
         parts = itertools.batched(jobs, JOBS_PER_UPLOAD)
-        upload_ids = [self.cluster.call_api("uploads", {"jobs": part})["id"] for part in parts]
+        upload_ids = [self.call_api("uploads", {"jobs": part})["id"] for part in parts]
         run_id = f"auto-{uuid4()}"
-        self.cluster.call_api("runs", {"id": run_id, "jobs": [], "upload_ids": upload_ids})
+        self.call_api("runs", {"id": run_id, "jobs": [], "upload_ids": upload_ids})
         return run_id
 
     def wait_for_jobs(self, run_id: str) -> list[dict[str, Any]]:
-        while not (report := self.cluster.call_api(f"runs/{run_id}?wait_millis=60000"))["finished"]:
+        while not (report := self.call_api(f"runs/{run_id}?wait_millis=60000"))["finished"]:
             pass
         return list(report["jobs"])
 
@@ -133,7 +148,7 @@ class LimitBenchmark:
         try:
             while len(snapshots) < final_count:
                 for _ in range(100):
-                    self.cluster.call_api("tables/day_1")  # Logs an entry.
+                    self.call_api("tables/day_1")  # Logs an entry.
                 snapshots.update(leader_directory.glob("raft/*/sm/snapshot.*[0-9].md5"))
         finally:
             os.kill(follower["pid"], signal.SIGCONT)
@@ -163,7 +178,7 @@ class LimitBenchmark:
         with self.measure_phase("restart all coordinators"):
             self.restart_coordinators(lambda _: True)
         with self.measure_phase("fail a job") as result:
-            self.cluster.call_api(f"runs/{blocker_run_id}", method="DELETE")
+            self.call_api(f"runs/{blocker_run_id}", method="DELETE")
             result["jobs_by_state"] = Counter(job["state"] for job in self.wait_for_jobs(self.queued_run_ids[-1]))
         with self.measure_phase("drop tables and create one"):
             self.commit_jobs([f"DROP TABLE IF EXISTS wide_{index}" for index in range(3_000)])

@@ -10,7 +10,11 @@ import io.willow.sql.OrderingNames;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -302,16 +306,22 @@ public record JobSpec(
   /** Adds the names that the job reaches through views, which it may read whole. */
   public JobSpec expandViews(Function<String, List<String>> viewInputs) {
     Map<String, RowScope> scopes = new TreeMap<>(locks.readScopes());
-    scopes
-        .keySet()
-        .removeAll(
-            Catalog.expandViews(
-                inputs.stream().map(viewInputs).flatMap(List::stream).toList(), viewInputs));
+    // A view may have hundreds of tables. This order keeps the sort of an expanded list linear.
+    Set<String> reached = new LinkedHashSet<>(inputs);
+    Deque<String> pending = new ArrayDeque<>(reached);
+    while (!pending.isEmpty()) {
+      for (String viewInput : viewInputs.apply(pending.remove())) {
+        scopes.remove(viewInput);
+        if (reached.add(viewInput)) {
+          pending.add(viewInput);
+        }
+      }
+    }
     return new JobSpec(
         name,
         statement,
         target,
-        List.copyOf(Catalog.expandViews(inputs, viewInputs)),
+        reached.stream().sorted().toList(),
         downstreamBytes,
         new Locks(
             scopes,

@@ -4,7 +4,9 @@ import io.willow.api.JobState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -137,9 +139,10 @@ record JobSubmissions(
 
   private void addJobs(RunSpec spec, List<JobSpec> page, long timeMillis) {
     runs.putRun(runs.getRun(spec.id()).withJobsAdded(page.size()));
+    Map<String, List<String>> viewInputs = new HashMap<>();
     for (JobSpec job : page) {
       JobSpec expanded =
-          job.expandViews(catalog::getViewInputs).withSubmission(timeMillis, spec.owner());
+          job.expandViews(name -> viewInputs.computeIfAbsent(name, catalog::getViewInputs)).withSubmission(timeMillis, spec.owner());
       Job queued = new Job(jobs.allocateId(), spec.id(), expanded, null, null, 0, 0);
       table.addJob(queued);
       table.getDefinitions().addJob(queued);

@@ -34,6 +34,11 @@ TIMEOUT_SECONDS = 900
 ENDLESS_QUERY = "SELECT max(hash(a.id, b.id)) FROM range(3000000) a CROSS JOIN range(3000000) b"
 
 
+def list_segment_starts(data_directory: Path) -> list[int]:
+    names = (path.name for path in data_directory.glob("raft/*/current/log_*"))
+    return [int(name.split("_")[-1].split("-")[0]) for name in names]
+
+
 class LimitBenchmark:
     def __init__(self, cluster: WillowCluster) -> None:
         self.cluster = cluster
@@ -142,14 +147,14 @@ class LimitBenchmark:
         self.cluster.coordinator_index = next(index for index, node in enumerate(coordinators) if node["leader"])
         follower = coordinators[self.cluster.coordinator_index - 1]
         leader_directory = self.cluster.directory / "data" / coordinators[self.cluster.coordinator_index]["id"]
-        snapshots = set(leader_directory.glob("raft/*/sm/snapshot.*[0-9].md5"))
-        final_count = len(snapshots) + 2
         os.kill(follower["pid"], signal.SIGSTOP)
         try:
-            while len(snapshots) < final_count:
+            paused_index = max(list_segment_starts(leader_directory))
+            while min(list_segment_starts(leader_directory)) <= paused_index:
+                # Only whole segments are purged, so the entries need bytes too.
+                self.call_api("uploads", {"jobs": [{"name": "padding", "sql": os.urandom(100_000).hex()}]})
                 for _ in range(100):
                     self.call_api("tables/day_1")  # Logs an entry.
-                snapshots.update(leader_directory.glob("raft/*/sm/snapshot.*[0-9].md5"))
         finally:
             os.kill(follower["pid"], signal.SIGCONT)
         result["follower"] = follower["id"]

@@ -25,9 +25,29 @@ definitions to leave the heap, and one a bounded reply. The new ones measure the
 - **Pages of the table list:** an earlier client would have taken the first page for the whole list. A stream also lists one consistent state.
 - **Counting the versions that exist:** a full catalog would have had to refuse commits of rows. A table counts with all versions that it may keep instead.
 
+## At the limits
+
+`python -m scaling.coordinator_limits` with three coordinators and the default heap, once, on 32 cores at a load of 80:
+
+| Phase | Result | Longest turn |
+|---|---|---|
+| Create tables of 100 columns, each with its own schema | Refused from about 41,400 | 0.07 s |
+| Queue jobs over a view of 365 tables | 20,625 accepted; the last refusal took 1.5 s. One request got status 503 | 0.4 s |
+| Queue jobs over one table | 103,125 more accepted | Below 0.05 s |
+| A follower installs a snapshot beside its old state | No crash, and no full collection | 9.8 s |
+| Kill the leader; kill all coordinators | All answer after 22 s; after 29 s | 9.0 s; 11.0 s |
+| Cancel the job on which all others depend | They are skipped within 12 s | 0.45 s |
+
+So the target of one second is missed wherever a snapshot is restored. That queues 7.6 million locks in one turn, and queuing a run delays later entries likewise.
+Skipping a redundant removal for each lock, and the search of empty queues, gained nothing measurable and was dropped. Jobs with equal inputs would have to share one queue.
+The benchmark does not reach the limits on SQL text, finished jobs or run ids, and few of its jobs run.
+
+A cluster of 353a5cc7 with a heap of 512 MB, 14,000 such tables and 6,200 such jobs, which is above both new limits, opened with this release. It refused a new table, and
+ran an insert, cancellations and drops.
+
 ## Costs and what remains
 
-- A run above the limit of locks is refused, where 353a5cc7 ran it if it happened to fit: between about 22,000 and 45,000 jobs over 365 tables with the default heap.
+- A run above the limit of locks is refused, where 353a5cc7 ran it if it happened to fit: from about 22,000 jobs over 365 tables with the default heap.
 - The limits are checked before proposing. So each coordinator can accept one limit's worth of locks at the same instant, and the jobs that are running when the catalog becomes full still commit.
 - The estimate of a version assumes one page of files. Further pages take about 150 bytes for each 128 segments, and are not counted.
 - A snapshot still has an entry for each version of each input of each running job, so it is written and read more slowly while thousands of such jobs run.

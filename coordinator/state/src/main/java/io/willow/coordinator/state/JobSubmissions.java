@@ -3,8 +3,8 @@ package io.willow.coordinator.state;
 import io.willow.api.JobState;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -142,7 +142,8 @@ record JobSubmissions(
     Map<String, List<String>> viewInputs = new HashMap<>();
     for (JobSpec job : page) {
       JobSpec expanded =
-          job.expandViews(name -> viewInputs.computeIfAbsent(name, catalog::getViewInputs)).withSubmission(timeMillis, spec.owner());
+          job.expandViews(name -> viewInputs.computeIfAbsent(name, catalog::getViewInputs))
+              .withSubmission(timeMillis, spec.owner());
       Job queued = new Job(jobs.allocateId(), spec.id(), expanded, null, null, 0, 0);
       table.addJob(queued);
       table.getDefinitions().addJob(queued);

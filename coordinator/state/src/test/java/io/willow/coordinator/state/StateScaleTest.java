@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the heap and the work of the replicated state grow with jobs, tables and files. */
 class StateScaleTest {
@@ -148,6 +149,22 @@ class StateScaleTest {
     jobs.listUnfinishedJobs()
         .forEach(job -> builder.applyCommand(new Command.CancelJob(job.id(), "cancelled")));
     assertThat(jobs.estimateLockBytes()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restore queues every lock of every job in one turn of the event loop",
+      withExceptions = AssertionError.class)
+  void firstStepOfARestoreIsIndependentOfTheLocks() {
+    WorkCounters.assertNoGrowth(
+        50,
+        jobCount -> {
+          StateBuilder builder = new StateBuilder();
+          builder.submitRun(Collections.nCopies(jobCount, createReader(0, 0)));
+          ClusterState.Snapshot snapshot = builder.getState().createSnapshot();
+          return WorkCounters.measureAllocatedBytes(
+              () -> builder.getState().restoreSnapshot(snapshot));
+        });
   }
 
   /** Returns a job that reads one partition of 100 directory tables. */

@@ -11,14 +11,15 @@ Workers sample their outgoing data connections twice a second, and report those 
 
 | Could be mistaken for a slow link | Why it is not |
 |---|---|
-| The other end is slow | One link blames nobody; it takes two peers |
+| The other end is slow | One link blames nobody; it takes three peers at the same time |
 | A host serves hundreds of readers | Their rates add up to more than 16 MB/s |
 | A replica syncs to a slow disk | A read counts only while it receives bytes |
 | A pause, or an overloaded host | The host is silent, or reports its run queue |
 | The whole network is slow | Other hosts stall among themselves too |
 
-**The first version blamed healthy hosts.** In a cold night on 25 real hosts it avoided two that were short of CPU time, which idled 8% of the cores for a minute. The likely cause is TLS before
-it is compiled. So the host must now wait for its peers as well, which one with a slow processor or disk does not. The time in the cipher is not counted as waiting, and a worker reports nothing
+**The first version blamed healthy hosts.** In a cold night on 25 real hosts it avoided two, which idled 8% of the cores for a minute, and later nights lost up to 15%.
+My first guess was TLS before it is compiled. But the hosts came in pairs, so one link stalled, and a brief stall with any second peer completed the evidence against both ends. The time also doubled for each further host.
+Now the peers must wait at the same time, and each host has its own time. The host must also wait for its peers, which one with a slow processor or disk does not. The time in the cipher is not counted as waiting, and a worker reports nothing
 while a new virtual thread takes 100 ms to start. The price is that a slow host without tasks of its own is not noticed.
 
 ## Response
@@ -41,6 +42,8 @@ Its core is not needed elsewhere, so losing it costs less than on real hosts. Th
 | Build | Undisturbed, s | With the slow link, s |
 |---|---|---|
 | Before | 21.4, 14.3 | 43.0 |
-| After | 18.3, 16.8, 16.9 | 18.9, 21.6 |
+| The first version | 18.3, 16.8, 16.9 | 18.9, 21.6 |
+| The stricter detection | 21.3, a first night | 23.6 |
 
-The host was avoided 3 to 4 s after the limit began, and 52 to 59 attempts were repeated. The last night's outputs match DuckDB's. No undisturbed night had a slow host.
+The first version avoided the host after 3 to 4 s and repeated 52 to 59 attempts; its last night's outputs match DuckDB's. On 25 real hosts it took 82.7 s against 75.9 s undisturbed.
+The stricter detection took 16 s here, since three of six peers with one core each rarely wait at the same time.

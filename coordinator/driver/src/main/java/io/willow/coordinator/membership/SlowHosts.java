@@ -1,11 +1,10 @@
 package io.willow.coordinator.membership;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.groupingBy;
 
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +27,10 @@ final class SlowHosts {
   static final long REPORT_TTL_MILLIS = 1_500;
 
   private static final long MIN_STALL_MILLIS = 2_500;
-  private static final int MIN_PEER_COUNT = 2;
+
+  // One link, which may be losing packets, must blame neither of its ends.
+  private static final int MIN_WAITING_PEER_COUNT = 3;
+  private static final int MIN_AWAITED_PEER_COUNT = 2;
 
   /** If this inverse fraction of the other hosts stalls too, the whole network is slow. */
   private static final int WIDESPREAD_DIVISOR = 4;
@@ -41,15 +43,18 @@ final class SlowHosts {
 
   private record Report(long bytesPerSecond, long atMillis) {}
 
-  /** A period in which a host has had a stalled transfer throughout. */
+  /** A period in which a host has had stalled transfers with several peers throughout. */
   private static final class Stall {
-    final Set<String> peerHosts = new HashSet<>();
-    long firstMillis = Long.MAX_VALUE;
-    long lastMillis = Long.MIN_VALUE;
-    long bytesPerSecond;
+    final long firstMillis;
+    long lastMillis;
+    int peerCount;
+
+    Stall(long firstMillis) {
+      this.firstMillis = firstMillis;
+    }
 
     boolean isSustained() {
-      return peerHosts.size() >= MIN_PEER_COUNT && lastMillis - firstMillis >= MIN_STALL_MILLIS;
+      return lastMillis - firstMillis >= MIN_STALL_MILLIS;
     }
   }
 
@@ -87,19 +92,13 @@ final class SlowHosts {
     String slowest =
         inboundStalls.entrySet().stream()
             .filter(entry -> isSlow(entry.getValue(), outboundStalls.get(entry.getKey())))
-            .max(Comparator.comparingInt(entry -> entry.getValue().peerHosts.size()))
+            .max(Comparator.comparingInt(entry -> entry.getValue().peerCount))
             .map(Map.Entry::getKey)
             .orElse(null);
     if (slowest == null || avoidedHosts.size() > hostCount / HOSTS_PER_AVOIDED_HOST) {
       return null;
     }
-    long otherCount =
-        inboundStalls.entrySet().stream()
-            .filter(entry -> !entry.getKey().equals(slowest))
-            .map(entry -> entry.getValue().peerHosts)
-            .filter(peers -> peers.size() - (peers.contains(slowest) ? 1 : 0) >= MIN_PEER_COUNT)
-            .count();
-    return otherCount * WIDESPREAD_DIVISOR < hostCount ? slowest : null;
+    return (inboundStalls.size() - 1) * WIDESPREAD_DIVISOR < hostCount ? slowest : null;
   }
 
   /** A host that lacks CPU time or disk bandwidth keeps others waiting, but does not wait. */
@@ -116,25 +115,32 @@ final class SlowHosts {
                     || entry.getKey().workerHost.equals(entry.getKey().peerHost)
                     || isIgnored.test(entry.getKey().workerHost)
                     || isIgnored.test(entry.getKey().peerHost));
-    extendStalls(inboundStalls, Link::peerHost, Link::workerHost);
-    extendStalls(outboundStalls, Link::workerHost, Link::peerHost);
+    extendStalls(inboundStalls, Link::peerHost, Link::workerHost, MIN_WAITING_PEER_COUNT);
+    extendStalls(outboundStalls, Link::workerHost, Link::peerHost, MIN_AWAITED_PEER_COUNT);
   }
 
   private void extendStalls(
       Map<String, Stall> stalls,
       Function<Link, String> hostGetter,
-      Function<Link, String> peerGetter) {
-    stalls.keySet().retainAll(reports.keySet().stream().map(hostGetter).collect(toSet()));
-    stalls.values().forEach(stall -> stall.bytesPerSecond = 0);
-    reports.forEach(
-        (link, report) -> {
-          Stall stall = stalls.computeIfAbsent(hostGetter.apply(link), _ -> new Stall());
-          stall.peerHosts.add(peerGetter.apply(link));
-          stall.firstMillis = Math.min(stall.firstMillis, report.atMillis);
-          stall.lastMillis = Math.max(stall.lastMillis, report.atMillis);
-          stall.bytesPerSecond += report.bytesPerSecond;
+      Function<Link, String> peerGetter,
+      int minPeerCount) {
+    Map<String, List<Link>> linksByHost = reports.keySet().stream().collect(groupingBy(hostGetter));
+    stalls.keySet().retainAll(linksByHost.keySet());
+    linksByHost.forEach(
+        (host, links) -> {
+          List<Report> current =
+              links.stream().map(link -> requireNonNull(reports.get(link))).toList();
+          int peerCount = (int) links.stream().map(peerGetter).distinct().count();
+          if (peerCount < minPeerCount
+              || current.stream().mapToLong(Report::bytesPerSecond).sum() > MAX_BYTES_PER_SECOND) {
+            stalls.remove(host);
+            return;
+          }
+          long lastMillis = current.stream().mapToLong(Report::atMillis).max().orElseThrow();
+          Stall stall = stalls.computeIfAbsent(host, _ -> new Stall(lastMillis));
+          stall.lastMillis = lastMillis;
+          stall.peerCount = peerCount;
         });
-    stalls.values().removeIf(stall -> stall.bytesPerSecond > MAX_BYTES_PER_SECOND);
   }
 
   /**
@@ -149,8 +155,6 @@ final class SlowHosts {
             : MIN_AVOIDANCE_MILLIS;
     lastAvoidances.put(host, new Avoidance(durationMillis, nowMillis + durationMillis));
     avoidedHosts.add(host);
-    inboundStalls.values().forEach(stall -> stall.peerHosts.remove(host));
-    outboundStalls.values().forEach(stall -> stall.peerHosts.remove(host));
     return durationMillis;
   }
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class SlowHostsTest {
   private static final int HOST_COUNT = 6;
   private static final long SLOW_RATE = 100 << 10;
-  private static final String[] SLOW_X = {"ax", "bx", "xa", "xb"};
+  private static final String[] SLOW_X = {"ax", "bx", "cx", "xa", "xb"};
 
   private final SlowHosts hosts = new SlowHosts();
   private Predicate<String> hasOtherCause = _ -> false;
@@ -29,8 +29,11 @@ class SlowHostsTest {
   }
 
   @Test
-  void oneLinkDoesNotShowWhichEndIsSlow() {
-    assertThat(reportFor(60_000, SLOW_RATE, "ax", "xa")).isNull();
+  void oneStalledLinkBlamesNeitherEndDespiteBriefStallsOfOthers() {
+    for (int round = 0; round < 10; round++) {
+      assertThat(reportFor(500, SLOW_RATE, SLOW_X)).isNull();
+      assertThat(reportFor(3_000, SLOW_RATE, "ax", "xa")).isNull();
+    }
   }
 
   @Test

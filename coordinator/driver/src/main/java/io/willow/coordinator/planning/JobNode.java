@@ -1,5 +1,6 @@
 package io.willow.coordinator.planning;
 
+import java.util.LinkedHashMap;
 import io.willow.coordinator.dependency.DependencyGraph;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.state.JobSpec;
@@ -76,6 +77,15 @@ final class JobNode extends DependencyGraph.Vertex<JobNode> {
    */
   final List<NavigableMap<Integer, JobNode>> unrelatedWriters = new ArrayList<>();
 
+  /** Later writers, all of which the job must follow. */
+  final List<JoinChains> requiredJoins = new ArrayList<>();
+
+  /** Like {@link #optionalWriters}, for writers that are not ordered among themselves. */
+  final List<JoinChains> optionalJoins = new ArrayList<>();
+
+  /** Likewise for {@link #unrelatedWriters}, each with the index before which they count. */
+  final Map<JoinChains, Integer> unrelatedJoinEnds = new LinkedHashMap<>();
+
   /** The inputs whose first writer is in a later file and is no INSERT, so it may create them. */
   final Set<String> redefinedInputs = new HashSet<>();
 
@@ -96,6 +106,13 @@ final class JobNode extends DependencyGraph.Vertex<JobNode> {
         statement instanceof JobSpec.Sql(String text)
             ? TextHash.computeHash(StatementTokens.normalizeScript(text))
             : 0;
+  }
+
+  JobNode createJoin(int joinIndex) {
+    JobNode join = new JobNode(file, name, new JobSpec.Invalid("", ""), summary);
+    join.index = joinIndex;
+    join.isJoin = true;
+    return join;
   }
 
   String getName() {

@@ -44,6 +44,9 @@ public final class JobOrdering {
 
   private final List<JobNode> orderedNodes;
 
+  /** Also has the joins. */
+  private final List<JobNode> orderedVertices;
+
   private final Map<String, List<String>> earlierViewInputs;
 
   /**
@@ -135,8 +138,10 @@ public final class JobOrdering {
 
       orderByName(nodes, definitions);
     }
-    LocationOrdering.addLocationEdges(nodes);
-    orderedNodes = DependencyGraph.sortTopologically(nodes, JobOrdering::failCycle);
+    orderedVertices =
+        DependencyGraph.sortTopologically(
+            LocationOrdering.addLocationEdges(nodes), JobOrdering::failCycle);
+    orderedNodes = orderedVertices.stream().filter(vertex -> !vertex.isJoin).toList();
   }
 
   /**
@@ -323,10 +328,10 @@ public final class JobOrdering {
               .orElse(0);
       createdTableBytes.put(node.getName(), node.inputBytes);
     }
-    for (JobNode node : orderedNodes.reversed()) {
+    for (JobNode node : orderedVertices.reversed()) {
       node.downstreamBytes =
           node.successors.stream()
-              .mapToLong(successor -> 1 + successor.inputBytes + successor.downstreamBytes)
+              .mapToLong(successor -> (successor.isJoin ? 0 : 1 + successor.inputBytes) + successor.downstreamBytes)
               .max()
               .orElse(0);
     }

@@ -1,5 +1,7 @@
 package io.willow.coordinator.planning;
 
+import java.util.Iterator;
+import io.willow.coordinator.dependency.AcyclicEdges;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.dependency.DependencyGraph;
@@ -47,10 +49,7 @@ final class LocationOrdering {
         EarlierWriters earlierWriters = writers.findEarlierWriters(node, lock);
         if (!earlierWriters.isEmpty()) {
           node.writtenInputs.add(lock.name());
-          if (writers
-              .index
-              .findOverlapping(lock, other -> other.name().equals(lock.name()))
-              .stream()
+          if (writers.findOverlaps(lock).ownQueues.stream()
               .anyMatch(queue -> earlierWriters.intersects(writers.findTableWriters(queue)))) {
             node.fixedInputs.add(lock.name());
           }
@@ -65,7 +64,7 @@ final class LocationOrdering {
       LocationLock lock, NavigableMap<Integer, JobNode> nodes, WriterSelector selector) {
     static WriterQueue create(LocationLock lock) {
       NavigableMap<Integer, JobNode> nodes = new TreeMap<>();
-      return new WriterQueue(lock, nodes, new WriterSelector(nodes));
+      return new WriterQueue(lock, nodes, new WriterSelector(nodes, node -> node.summary.writeScope()));
     }
 
     /** Returns the jobs that may write {@code rows} at the first location of {@code overlap}. */
@@ -109,19 +108,35 @@ final class LocationOrdering {
   /** Those of {@code selections} that precede {@code reader} or are in its file. */
   private record EarlierWriters(JobNode reader, List<NavigableMap<Integer, JobNode>> selections) {
     boolean isEmpty() {
-      return streamWriters().findAny().isEmpty();
+      return selections.stream()
+          .allMatch(selected -> selected.isEmpty() || !isEarlier(selected.firstEntry().getValue()));
     }
 
     boolean intersects(TableWriters writers) {
-      return streamWriters().anyMatch(writers::contains);
+      return selections.stream()
+          .anyMatch(
+              selected ->
+                  writers.selections.stream().anyMatch(other -> haveCommonWriter(selected, other)));
     }
 
-    private Stream<JobNode> streamWriters() {
-      return selections.stream()
-          .flatMap(
-              selected ->
-                  selected.values().stream()
-                      .takeWhile(writer -> NameOrdering.isEarlierOrInSameFile(writer, reader)));
+    /** Stops at the end of the shorter one's earlier writers. */
+    private boolean haveCommonWriter(Map<Integer, JobNode> left, Map<Integer, JobNode> right) {
+      Iterator<JobNode> rightWriters = right.values().iterator();
+      for (JobNode writer : left.values()) {
+        if (!isEarlier(writer)
+            || !rightWriters.hasNext()
+            || !(rightWriters.next() instanceof JobNode other && isEarlier(other))) {
+          return false;
+        }
+        if (right.containsKey(writer.index) || left.containsKey(other.index)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private boolean isEarlier(JobNode writer) {
+      return NameOrdering.isEarlierOrInSameFile(writer, reader);
     }
   }
 
@@ -141,8 +156,8 @@ final class LocationOrdering {
       }
     }
 
-    boolean contains(JobNode node) {
-      return selections.stream().anyMatch(selected -> selected.containsKey(node.index));
+    boolean hasOneWriter() {
+      return selections.size() == 1 && copiedWriters.size() == 1;
     }
 
     JobNode findFirst() {
@@ -153,14 +168,100 @@ final class LocationOrdering {
     }
   }
 
+  /** The writers of files of one lock. */
+  private static final class Overlaps {
+    final List<WriterQueue> ownQueues = new ArrayList<>();
+
+    /** Omits the queues of {@link #partitionWriters}. */
+    final List<WriterQueue> aliasQueues = new ArrayList<>();
+
+    /** Each is the only writer of a partition's directory, under another name, and no DROP. */
+    final NavigableMap<Integer, JobNode> partitionWriters = new TreeMap<>();
+
+    private final Map<JobNode, WriterQueue> partitionQueues = new HashMap<>();
+    private final WriterSelector selector;
+    private @Nullable JoinChains joins;
+    private @Nullable Boolean hasUniformWriters;
+
+    /** Unless the lock {@code isShared} by several jobs, joins would save no edge. */
+    Overlaps(LocationLock lock, List<WriterQueue> queues, boolean isShared) {
+      Map<JobNode, RowScope> partitions = new HashMap<>();
+      for (WriterQueue queue : queues) {
+        JobNode writer = queue.nodes().firstEntry().getValue();
+        if (queue.lock().name().equals(lock.name())) {
+          ownQueues.add(queue);
+        } else if (isShared
+            && queue.nodes().size() == 1
+            && !writer.summary.isDrop()
+            && !partitions.containsKey(writer)
+            && lock.findOverlap(queue.lock()) instanceof LocationLock.Overlap overlap
+            && overlap.isOneTable()
+            && overlap.isInPartition()
+            && !overlap.isInner()) {
+          partitions.put(writer, overlap.ownRows());
+          partitionWriters.put(writer.index, writer);
+          partitionQueues.put(writer, queue);
+        } else {
+          aliasQueues.add(queue);
+        }
+      }
+      selector = new WriterSelector(partitionWriters, writer -> requireNonNull(partitions.get(writer)));
+    }
+
+    NavigableMap<Integer, JobNode> selectPartitionWriters(RowScope rows) {
+      return selector.selectWriters(rows);
+    }
+
+    /** Returns the {@link #aliasQueues}, and the queues of {@code selected} partition writers. */
+    List<WriterQueue> listAliasQueues(Map<Integer, JobNode> selected) {
+      return Stream.concat(
+              aliasQueues.stream(),
+              selected.values().stream().map(writer -> requireNonNull(partitionQueues.get(writer))))
+          .toList();
+    }
+
+    /**
+     * Returns whether a reader of all {@link #partitionWriters} treats the later ones alike: each
+     * is the only writer of its files, and certainly an input.
+     */
+    boolean hasUniformWriters(LocationLock lock, LocationWriters writers) {
+      if (hasUniformWriters == null) {
+        hasUniformWriters =
+            partitionQueues.entrySet().stream()
+                .allMatch(
+                    entry ->
+                        writers.findTableWriters(entry.getValue()).hasOneWriter()
+                            && isFirstLocation(entry.getKey(), entry.getValue().lock())
+                            && entry.getKey().summary.writeScope().equals(RowScope.ALL)
+                            && requireNonNull(lock.findOverlap(entry.getValue().lock())).isExact());
+      }
+      return hasUniformWriters;
+    }
+
+    JoinChains getJoins(List<JobNode> vertices) {
+      if (joins == null) {
+        joins = new JoinChains(partitionWriters, vertices);
+      }
+      return joins;
+    }
+  }
+
   /** Finds a run's writers by location. */
   private static final class LocationWriters {
     final LocationIndex<WriterQueue> index = new LocationIndex<>();
     private final Map<LocationLock, TableWriters> tableWriters = new HashMap<>();
 
+    private final Map<LocationLock, Integer> holderCounts = new HashMap<>();
+    private final Map<LocationLock, Overlaps> overlapsByLock = new HashMap<>();
+
+    /** The jobs, and then the joins. */
+    final List<JobNode> vertices;
+
     LocationWriters(List<JobNode> nodes) {
+      vertices = new ArrayList<>(nodes);
       for (JobNode node : nodes) {
         for (LocationLock lock : node.locationLocks) {
+          holderCounts.merge(lock, 1, Integer::sum);
           if (lock.isWrite()) {
             index
                 .computeIfAbsent(lock, () -> WriterQueue.create(lock))
@@ -171,12 +272,23 @@ final class LocationOrdering {
       }
     }
 
+    Overlaps findOverlaps(LocationLock lock) {
+      return holderCounts.getOrDefault(lock, 0) > 1
+          ? overlapsByLock.computeIfAbsent(
+              lock,
+              _ -> new Overlaps(lock, index.findOverlapping(lock, _ -> true), /* isShared= */ true))
+          : new Overlaps(lock, index.findOverlapping(lock, _ -> true), /* isShared= */ false);
+    }
+
     /** Returns the writers of the files of {@code read} before {@code reader} or in its file. */
     EarlierWriters findEarlierWriters(JobNode reader, LocationLock read) {
+      Overlaps overlaps = findOverlaps(read);
       return new EarlierWriters(
           reader,
-          index.findOverlapping(read, _ -> true).stream()
-              .map(queue -> queue.selectInputWriters(reader, read))
+          Stream.concat(
+                  Stream.concat(overlaps.ownQueues.stream(), overlaps.aliasQueues.stream())
+                      .map(queue -> queue.selectInputWriters(reader, read)),
+                  Stream.of(overlaps.selectPartitionWriters(reader.getReadScope(read.name()))))
               .toList());
     }
 
@@ -213,8 +325,8 @@ final class LocationOrdering {
     }
   }
 
-  /** Requires the edges by name. */
-  static void addLocationEdges(List<JobNode> nodes) {
+  /** Requires the edges by name. Returns {@code nodes}, and then the joins between them. */
+  static List<JobNode> addLocationEdges(List<JobNode> nodes) {
     LocationWriters writers = new LocationWriters(nodes);
     for (JobNode node : nodes) {
       for (LocationLock lock : node.locationLocks) {
@@ -225,13 +337,51 @@ final class LocationOrdering {
         }
       }
     }
-    nodes.forEach(node -> addAcyclicEdges(node, node.optionalWriters));
-    nodes.forEach(node -> addAcyclicEdges(node, node.unrelatedWriters));
+    AcyclicEdges<JobNode> edges = new AcyclicEdges<>(writers.vertices);
+    nodes.forEach(node -> node.requiredJoins.forEach(joins -> joins.followAllJobs(node, edges)));
+    for (JobNode node : nodes) {
+      addAcyclicEdges(node, node.optionalWriters, edges);
+      node.optionalJoins.forEach(joins -> joins.followIndependentJobs(node, Integer.MAX_VALUE, edges));
+    }
+    for (JobNode node : nodes) {
+      addAcyclicEdges(node, node.unrelatedWriters, edges);
+      node.unrelatedJoinEnds.forEach((joins, end) -> joins.followIndependentJobs(node, end, edges));
+    }
+    return writers.vertices;
+  }
+
+  /**
+   * Adds the edges that joins can stand for, and returns the queues for which the caller adds them.
+   * Both ways order the jobs alike.
+   */
+  private static List<WriterQueue> joinPartitionWriters(
+      JobNode node, LocationLock lock, RowScope rows, LocationWriters writers) {
+    Overlaps overlaps = writers.findOverlaps(lock);
+    if (overlaps.partitionWriters.isEmpty()) {
+      return overlaps.aliasQueues;
+    }
+    JoinChains joins = overlaps.getJoins(writers.vertices);
+    NavigableMap<Integer, JobNode> selected = overlaps.selectPartitionWriters(rows);
+    if (selected.size() < overlaps.partitionWriters.size()) {
+      node.unrelatedJoinEnds.put(joins, lock.isWrite() ? node.index : Integer.MAX_VALUE);
+      return overlaps.listAliasQueues(selected);
+    }
+    joins.followEarlierJobs(node);
+    if (lock.isWrite()) {
+      joins.precedeLaterJobs(node);
+      return overlaps.aliasQueues;
+    }
+    if (!overlaps.hasUniformWriters(lock, writers)) {
+      return overlaps.listAliasQueues(selected.tailMap(node.index, true));
+    }
+    boolean mustMove = writers.findEarlierWriters(node, lock).isEmpty() && isFirstLocation(node, lock);
+    (mustMove ? node.requiredJoins : node.optionalJoins).add(joins);
+    return overlaps.aliasQueues;
   }
 
   private static void addLocationWriter(
       JobNode writer, LocationLock lock, LocationWriters writers) {
-    for (WriterQueue alias : writers.index.findAliases(lock)) {
+    for (WriterQueue alias : joinPartitionWriters(writer, lock, writer.summary.writeScope(), writers)) {
       NavigableMap<Integer, JobNode> selected =
           alias.selectTableWriters(writer, lock.findOverlap(alias.lock()));
       NameOrdering.insertAmongWriters(writer, writer.index, selected);
@@ -248,7 +398,7 @@ final class LocationOrdering {
   private static void addLocationReader(
       JobNode reader, LocationLock lock, LocationWriters writers) {
     EarlierWriters earlierWriters = writers.findEarlierWriters(reader, lock);
-    for (WriterQueue alias : writers.index.findAliases(lock)) {
+    for (WriterQueue alias : joinPartitionWriters(reader, lock, reader.getReadScope(lock.name()), writers)) {
       NavigableMap<Integer, JobNode> selected = alias.selectInputWriters(reader, lock);
       if (selected.isEmpty()) {
         reader.unrelatedWriters.add(
@@ -282,16 +432,14 @@ final class LocationOrdering {
   /**
    * Makes {@code node} follow the last job of each of {@code queues} that does not depend on it.
    */
-  private static void addAcyclicEdges(JobNode node, List<NavigableMap<Integer, JobNode>> queues) {
-    if (queues.isEmpty()) {
-      return;
-    }
-    BitSet dependents = DependencyGraph.findDependents(node);
+  private static void addAcyclicEdges(
+      JobNode node, List<NavigableMap<Integer, JobNode>> queues, AcyclicEdges<JobNode> edges) {
     for (NavigableMap<Integer, JobNode> queue : queues) {
-      queue.descendingMap().values().stream()
-          .filter(writer -> !dependents.get(writer.index))
-          .findFirst()
-          .ifPresent(writer -> writer.addSuccessor(node));
+      for (JobNode writer : queue.descendingMap().values()) {
+        if (edges.tryAddEdge(writer, node)) {
+          break;
+        }
+      }
     }
   }
 

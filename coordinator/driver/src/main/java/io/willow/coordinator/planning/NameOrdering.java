@@ -37,6 +37,11 @@ final class NameOrdering {
       NameDefinitions definitions) {
     Map<String, NavigableMap<Integer, JobNode>> writersByTable = new HashMap<>();
     Map<String, List<String>> latestViewInputs = new HashMap<>(earlierViewInputs);
+    Map<String, List<String>> namesByDropTarget =
+        earlierViewInputs.keySet().stream()
+            .filter(name -> !DatabaseTargets.isCreateTarget(name))
+            .sorted()
+            .collect(Collectors.groupingBy(DatabaseTargets::findDropTarget));
     Set<JobNode> ownRefreshes = findOwnRefreshes(nodes);
     Map<String, NavigableMap<Integer, JobNode>> refreshesByTable = new HashMap<>();
     for (JobNode node : nodes) {
@@ -46,7 +51,7 @@ final class NameOrdering {
       for (String target :
           node.summary.isRefresh()
               ? List.<String>of()
-              : listWrittenNames(node, earlierViewInputs.keySet())) {
+              : listWrittenNames(node, namesByDropTarget)) {
         NavigableMap<Integer, JobNode> writers =
             writersByTable.computeIfAbsent(target, _ -> new TreeMap<>());
         if (!writers.isEmpty()) {
@@ -170,18 +175,12 @@ final class NameOrdering {
   }
 
   /**
-   * DROP DATABASE is ordered like a DROP of each of its {@code usedNames}. Many files start with
+   * DROP DATABASE is ordered like a DROP of each used name in its database. Many files start with
    * the same CREATE DATABASE, which must not order them.
    */
-  private static List<String> listWrittenNames(JobNode node, Set<String> usedNames) {
+  private static List<String> listWrittenNames(JobNode node, Map<String, List<String>> namesByDropTarget) {
     if (DatabaseTargets.isDropTarget(node.name)) {
-      return usedNames.stream()
-          .filter(
-              name ->
-                  !DatabaseTargets.isCreateTarget(name)
-                      && DatabaseTargets.findDropTarget(name).equals(node.name))
-          .sorted()
-          .toList();
+      return namesByDropTarget.getOrDefault(node.name, List.of());
     }
     return DatabaseTargets.isCreateTarget(node.name) ? List.of() : node.listTargets();
   }

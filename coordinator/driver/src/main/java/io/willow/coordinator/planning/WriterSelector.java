@@ -1,5 +1,6 @@
 package io.willow.coordinator.planning;
 
+import java.util.function.Function;
 import io.willow.coordinator.dependency.ScopeIndex;
 import io.willow.spi.RowScope;
 import java.util.HashMap;
@@ -14,7 +15,10 @@ final class WriterSelector {
   private final NavigableMap<Integer, JobNode> writers;
   private final Map<Set<String>, ScopeIndex<Integer, JobNode>> indexesByColumns = new HashMap<>();
 
-  WriterSelector(NavigableMap<Integer, JobNode> writers) {
+  private final Function<JobNode, RowScope> scopeGetter;
+
+  WriterSelector(NavigableMap<Integer, JobNode> writers, Function<JobNode, RowScope> scopeGetter) {
+    this.scopeGetter = scopeGetter;
     this.writers = writers;
   }
 
@@ -37,7 +41,7 @@ final class WriterSelector {
     ScopeIndex<Integer, JobNode> index = new ScopeIndex<>(columns);
     writers
         .values()
-        .forEach(writer -> index.put(writer.index, writer.summary.writeScope(), writer));
+        .forEach(writer -> index.put(writer.index, scopeGetter.apply(writer), writer));
     return index;
   }
 }

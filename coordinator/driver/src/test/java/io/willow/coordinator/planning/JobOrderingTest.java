@@ -1,5 +1,8 @@
 package io.willow.coordinator.planning;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.Stream;
+import io.willow.coordinator.state.WorkCounters;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.RunRequest;
@@ -396,6 +399,40 @@ class JobOrderingTest {
                 "CREATE TABLE b AS SELECT 1"))
         .extracting(JobSpec::name)
         .containsExactly("b", "a", "a", "$grants:t:table");
+  }
+
+  /** Each statement becomes a file for every partition. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WRITE | CREATE TABLE r# AS SELECT * FROM attached WHERE p = #",
+        "WRITE | CREATE TABLE r# AS TABLE attached",
+        "CREATE TABLE r# AS TABLE attached | WRITE",
+        "WRITE | INSERT INTO attached SELECT #",
+        "WRITE; ALTER TABLE attached ADD PARTITION (p = #)",
+        "WRITE | ALTER TABLE attached ADD PARTITION (p = #)"
+      })
+  void writersOfPartitionDirectoriesAreOrderedWithLinearWork(String statements) {
+    WorkCounters.assertLinearGrowth(50, count -> measureOrdering(statements, count));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each glob is compared with the directory of every partition",
+      withExceptions = AssertionError.class)
+  void readersOfDifferentGlobsAreOrderedWithLinearWork() {
+    WorkCounters.assertLinearGrowth(
+        20, count -> measureOrdering("WRITE | CREATE TABLE r# AS TABLE parquet.`/d/*/q=#`", count));
+  }
+
+  private static long measureOrdering(String statements, int partitionCount) {
+    String write = "INSERT OVERWRITE DIRECTORY '/d/p=#' USING parquet SELECT 1";
+    String[] files =
+        Stream.of(statements.replace("WRITE", write).split(" \\| "))
+            .flatMap(sql -> IntStream.range(0, partitionCount).mapToObj(p -> sql.replace("#", "" + p)))
+            .toArray(String[]::new);
+    return WorkCounters.measureAllocatedBytes(
+        () -> assertThat(orderFiles(files)).allMatch(job -> job.statement() instanceof JobSpec.Sql));
   }
 
   private static List<JobSpec> orderFiles(String... scripts) {

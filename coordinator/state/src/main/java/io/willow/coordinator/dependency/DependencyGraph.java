@@ -23,6 +23,9 @@ public final class DependencyGraph {
     /** The job's position in the listed order, which breaks ties. */
     public int index;
 
+    /** It stands for edges from all its predecessors to all its successors, and is no job. */
+    public boolean isJoin;
+
     protected abstract V getSelf();
 
     public void addSuccessor(V successor) {
@@ -34,6 +37,11 @@ public final class DependencyGraph {
 
   private DependencyGraph() {}
 
+  /** A join comes first, so that it delays no job. */
+  static <V extends Vertex<V>> Comparator<V> getReadyOrder() {
+    return Comparator.comparingInt(vertex -> vertex.isJoin ? -1 : vertex.index);
+  }
+
   /**
    * Empties the {@code predecessors} of all vertices. Each cycle is broken, and passed to {@code
    * onCycle} with each member before its predecessor.
@@ -41,14 +49,14 @@ public final class DependencyGraph {
   public static <V extends Vertex<V>> List<V> sortTopologically(
       List<V> vertices, Consumer<List<V>> onCycle) {
     SequencedSet<V> unsorted = new LinkedHashSet<>(vertices);
-    Queue<V> ready = new PriorityQueue<>(Comparator.comparingInt(vertex -> vertex.index));
+    Queue<V> ready = new PriorityQueue<>(getReadyOrder());
     vertices.stream().filter(vertex -> vertex.predecessors.isEmpty()).forEach(ready::add);
     List<V> sorted = new ArrayList<>();
     while (!unsorted.isEmpty()) {
       while (ready.isEmpty()) {
         List<V> cycle = findCycle(unsorted.getFirst());
         breakCycle(cycle);
-        onCycle.accept(cycle);
+        onCycle.accept(cycle.stream().filter(member -> !member.isJoin).toList());
         cycle.stream().filter(member -> member.predecessors.isEmpty()).forEach(ready::add);
       }
       V vertex = ready.remove();
@@ -74,12 +82,12 @@ public final class DependencyGraph {
     return path.subList(path.indexOf(vertex), path.size());
   }
 
-  /** The edges in listed order stay, because they also order the jobs around the cycle. */
+  /** The edges in listed order stay, because they also order the jobs around the cycle. A join on a cycle has no others. */
   private static <V extends Vertex<V>> void breakCycle(List<V> cycle) {
     for (int index = 0; index < cycle.size(); index++) {
       V member = cycle.get(index);
       V predecessor = cycle.get((index + 1) % cycle.size());
-      if (predecessor.index > member.index) {
+      if (predecessor.index > member.index && !predecessor.isJoin && !member.isJoin) {
         member.predecessors.remove(predecessor);
         predecessor.successors.remove(member);
       }

@@ -177,9 +177,7 @@ public final class JobTable {
   /** Sums the parameters of the unfinished runs, and the statements that are on the heap. */
   public long countUnfinishedCharacters() {
     return jobs.getUnfinishedCharacterCount()
-        + listUnfinishedRuns().stream()
-            .mapToLong(run -> run.spec().countCharacters(List.of()))
-            .sum();
+        + runs.getUnfinishedCharacterCount();
   }
 
   /** Returns whether the job is known to have ended. A lagging replica errs towards false. */

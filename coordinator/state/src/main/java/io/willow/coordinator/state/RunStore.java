@@ -24,6 +24,7 @@ final class RunStore {
   private final Map<RunRetention.Category, RecordCompressor<Run>> compressors =
       new EnumMap<>(RunRetention.Category.class);
   private final RunRetention retention = new RunRetention();
+  private long unfinishedCharacterCount;
 
   RunStore(JobStore jobs, ApplySteps steps) {
     this.steps = steps;
@@ -56,12 +57,20 @@ final class RunStore {
   }
 
   void putRun(Run run) {
-    runs.put(run.spec().id(), () -> run);
+    Supplier<Run> previous = runs.put(run.spec().id(), () -> run);
+    // The parameters change only while the run is finished.
     if (run.isFinished()) {
-      unfinishedRunIds.remove(run.spec().id());
-    } else {
-      unfinishedRunIds.add(run.spec().id());
+      if (unfinishedRunIds.remove(run.spec().id())) {
+        unfinishedCharacterCount -= requireNonNull(previous).get().spec().countCharacters(List.of());
+      }
+    } else if (unfinishedRunIds.add(run.spec().id())) {
+      unfinishedCharacterCount += run.spec().countCharacters(List.of());
     }
+  }
+
+  /** Returns the length of the unfinished runs' parameters. */
+  long getUnfinishedCharacterCount() {
+    return unfinishedCharacterCount;
   }
 
   /** Shrinks a finished run, and makes it the newest of its category. */
@@ -125,6 +134,7 @@ final class RunStore {
   void restoreRuns(List<Run> restored, RunRetention.Snapshot retained) {
     runs.clear();
     unfinishedRunIds.clear();
+    unfinishedCharacterCount = 0;
     retention.restoreExpiredIds(retained);
     restored.forEach(this::putRun);
   }

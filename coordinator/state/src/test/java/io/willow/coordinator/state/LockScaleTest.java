@@ -93,6 +93,28 @@ class LockScaleTest {
   }
 
   @Test
+  void submissionDoesNotVisitTheUnfinishedRuns() {
+    WorkCounters.assertLinearGrowth(
+        100,
+        runCount -> {
+          StateBuilder builder = new StateBuilder();
+          JobTable jobs = builder.getState().getJobs();
+          long bytes =
+              WorkCounters.measureAllocatedBytes(
+                  () -> {
+                    for (int index = 1; index <= runCount; index++) {
+                      RunSpec run = RunSpec.createDefault("run" + index).withParameters(Map.of("a", "b"));
+                      builder.applyCommand(new Command.SubmitRun(run, List.of(StateBuilder.createJob("t" + index))));
+                      assertThat(jobs.countUnfinishedCharacters()).isEqualTo(2L * index);
+                    }
+                  });
+          builder.commitJob(1, StateBuilder.CREATE, 0);
+          assertThat(jobs.countUnfinishedCharacters()).isEqualTo(2L * (runCount - 1));
+          return bytes;
+        });
+  }
+
+  @Test
   void retryComparesItsWritersWithLinearWork() {
     WorkCounters.assertLinearGrowth(
         200,

@@ -1,6 +1,6 @@
 # Requests and periodic checks visited every job
 
-Found by a model that did not write the code, with a script for each row but the last two, which were found by reading.
+Found by a model that did not write the code, with a script for each row but the last three, which were found by reading.
 The times are CPU times on an overloaded machine, before and after.
 
 | Trigger | Cause | Fix | Before | After | Test |
@@ -16,6 +16,7 @@ The times are CPU times on an overloaded machine, before and after.
 | A repair | Each copy encoded its manifest | The last 16 manifests with changed replicas are written later | 0.6 to 0.8 ms per copy on a follower | 0.11 ms | `StateScaleTest.repairOfAJobsFilesIsLinear` |
 | `DROP DATABASE` commits | It listed the running jobs for each table with grants | One pass | | | `AccessControlTest.dropOfADatabaseVisitsEachRunningJobOnce` |
 | `DROP DATABASE` is queued | Each check scanned every locked name | `NamedQueues` indexes them by database | | | `LockScaleTest.dropsOfDatabasesAreQueuedWithLinearWork` |
+| A submission | It summed the parameters of all unfinished runs | `RunStore` keeps the sum | | 0.6 to 0.7 ms with up to 15,000 queued runs | `LockScaleTest.submissionDoesNotVisitTheUnfinishedRuns` |
 
 - **Cost:** From 64 running jobs on, their progress may be 1 ms old for each four of them. So may the analysis of a run from 2,000 jobs on. A poll's job states are always current.
   From 5,000 files on, instead of 50,000, requests share a census. Each retained job takes 24 bytes more.

@@ -1,6 +1,5 @@
 package io.willow.coordinator.planning;
 
-import java.util.LinkedHashMap;
 import io.willow.coordinator.dependency.DependencyGraph;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.state.JobSpec;
@@ -12,6 +11,7 @@ import io.willow.sql.script.Script;
 import io.willow.sql.session.CacheOwner;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -331,7 +331,9 @@ public final class JobOrdering {
     for (JobNode node : orderedVertices.reversed()) {
       node.downstreamBytes =
           node.successors.stream()
-              .mapToLong(successor -> (successor.isJoin ? 0 : 1 + successor.inputBytes) + successor.downstreamBytes)
+              .mapToLong(
+                  successor ->
+                      (successor.isJoin ? 0 : 1 + successor.inputBytes) + successor.downstreamBytes)
               .max()
               .orElse(0);
     }

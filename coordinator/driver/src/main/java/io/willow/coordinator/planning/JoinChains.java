@@ -1,13 +1,12 @@
 package io.willow.coordinator.planning;
 
-import io.willow.coordinator.dependency.AcyclicEdges;
 import static java.util.Objects.requireNonNull;
 
+import io.willow.coordinator.dependency.AcyclicEdges;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /**
  * Orders a job after or before many unordered {@code jobs} with one edge. Thousands of users of a

@@ -1,19 +1,17 @@
 package io.willow.coordinator.planning;
 
-import java.util.Iterator;
-import io.willow.coordinator.dependency.AcyclicEdges;
 import static java.util.Objects.requireNonNull;
 
-import io.willow.coordinator.dependency.DependencyGraph;
+import io.willow.coordinator.dependency.AcyclicEdges;
 import io.willow.coordinator.dependency.LocationIndex;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.FileConnector;
 import io.willow.spi.RowScope;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -64,7 +62,8 @@ final class LocationOrdering {
       LocationLock lock, NavigableMap<Integer, JobNode> nodes, WriterSelector selector) {
     static WriterQueue create(LocationLock lock) {
       NavigableMap<Integer, JobNode> nodes = new TreeMap<>();
-      return new WriterQueue(lock, nodes, new WriterSelector(nodes, node -> node.summary.writeScope()));
+      return new WriterQueue(
+          lock, nodes, new WriterSelector(nodes, node -> node.summary.writeScope()));
     }
 
     /** Returns the jobs that may write {@code rows} at the first location of {@code overlap}. */
@@ -205,7 +204,8 @@ final class LocationOrdering {
           aliasQueues.add(queue);
         }
       }
-      selector = new WriterSelector(partitionWriters, writer -> requireNonNull(partitions.get(writer)));
+      selector =
+          new WriterSelector(partitionWriters, writer -> requireNonNull(partitions.get(writer)));
     }
 
     NavigableMap<Integer, JobNode> selectPartitionWriters(RowScope rows) {
@@ -341,7 +341,8 @@ final class LocationOrdering {
     nodes.forEach(node -> node.requiredJoins.forEach(joins -> joins.followAllJobs(node, edges)));
     for (JobNode node : nodes) {
       addAcyclicEdges(node, node.optionalWriters, edges);
-      node.optionalJoins.forEach(joins -> joins.followIndependentJobs(node, Integer.MAX_VALUE, edges));
+      node.optionalJoins.forEach(
+          joins -> joins.followIndependentJobs(node, Integer.MAX_VALUE, edges));
     }
     for (JobNode node : nodes) {
       addAcyclicEdges(node, node.unrelatedWriters, edges);
@@ -374,14 +375,16 @@ final class LocationOrdering {
     if (!overlaps.hasUniformWriters(lock, writers)) {
       return overlaps.listAliasQueues(selected.tailMap(node.index, true));
     }
-    boolean mustMove = writers.findEarlierWriters(node, lock).isEmpty() && isFirstLocation(node, lock);
+    boolean mustMove =
+        writers.findEarlierWriters(node, lock).isEmpty() && isFirstLocation(node, lock);
     (mustMove ? node.requiredJoins : node.optionalJoins).add(joins);
     return overlaps.aliasQueues;
   }
 
   private static void addLocationWriter(
       JobNode writer, LocationLock lock, LocationWriters writers) {
-    for (WriterQueue alias : joinPartitionWriters(writer, lock, writer.summary.writeScope(), writers)) {
+    for (WriterQueue alias :
+        joinPartitionWriters(writer, lock, writer.summary.writeScope(), writers)) {
       NavigableMap<Integer, JobNode> selected =
           alias.selectTableWriters(writer, lock.findOverlap(alias.lock()));
       NameOrdering.insertAmongWriters(writer, writer.index, selected);
@@ -398,7 +401,8 @@ final class LocationOrdering {
   private static void addLocationReader(
       JobNode reader, LocationLock lock, LocationWriters writers) {
     EarlierWriters earlierWriters = writers.findEarlierWriters(reader, lock);
-    for (WriterQueue alias : joinPartitionWriters(reader, lock, reader.getReadScope(lock.name()), writers)) {
+    for (WriterQueue alias :
+        joinPartitionWriters(reader, lock, reader.getReadScope(lock.name()), writers)) {
       NavigableMap<Integer, JobNode> selected = alias.selectInputWriters(reader, lock);
       if (selected.isEmpty()) {
         reader.unrelatedWriters.add(

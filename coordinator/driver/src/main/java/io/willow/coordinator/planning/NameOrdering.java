@@ -178,7 +178,8 @@ final class NameOrdering {
    * DROP DATABASE is ordered like a DROP of each used name in its database. Many files start with
    * the same CREATE DATABASE, which must not order them.
    */
-  private static List<String> listWrittenNames(JobNode node, Map<String, List<String>> namesByDropTarget) {
+  private static List<String> listWrittenNames(
+      JobNode node, Map<String, List<String>> namesByDropTarget) {
     if (DatabaseTargets.isDropTarget(node.name)) {
       return namesByDropTarget.getOrDefault(node.name, List.of());
     }

@@ -1,6 +1,5 @@
 package io.willow.coordinator.planning;
 
-import java.util.function.Function;
 import io.willow.coordinator.dependency.ScopeIndex;
 import io.willow.spi.RowScope;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Selects the jobs that may write given rows. The jobs must not change after the first call. */
 final class WriterSelector {
@@ -39,9 +39,7 @@ final class WriterSelector {
 
   private ScopeIndex<Integer, JobNode> buildIndex(Set<String> columns) {
     ScopeIndex<Integer, JobNode> index = new ScopeIndex<>(columns);
-    writers
-        .values()
-        .forEach(writer -> index.put(writer.index, scopeGetter.apply(writer), writer));
+    writers.values().forEach(writer -> index.put(writer.index, scopeGetter.apply(writer), writer));
     return index;
   }
 }

@@ -1,8 +1,5 @@
 package io.willow.coordinator.planning;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.stream.Stream;
-import io.willow.coordinator.state.WorkCounters;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.RunRequest;
@@ -11,16 +8,19 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.WorkCounters;
 import io.willow.sql.script.CacheScope;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobOrderingTest {
   @Test
@@ -429,10 +429,12 @@ class JobOrderingTest {
     String write = "INSERT OVERWRITE DIRECTORY '/d/p=#' USING parquet SELECT 1";
     String[] files =
         Stream.of(statements.replace("WRITE", write).split(" \\| "))
-            .flatMap(sql -> IntStream.range(0, partitionCount).mapToObj(p -> sql.replace("#", "" + p)))
+            .flatMap(
+                sql -> IntStream.range(0, partitionCount).mapToObj(p -> sql.replace("#", "" + p)))
             .toArray(String[]::new);
     return WorkCounters.measureAllocatedBytes(
-        () -> assertThat(orderFiles(files)).allMatch(job -> job.statement() instanceof JobSpec.Sql));
+        () ->
+            assertThat(orderFiles(files)).allMatch(job -> job.statement() instanceof JobSpec.Sql));
   }
 
   private static List<JobSpec> orderFiles(String... scripts) {

@@ -82,7 +82,10 @@ public final class DependencyGraph {
     return path.subList(path.indexOf(vertex), path.size());
   }
 
-  /** The edges in listed order stay, because they also order the jobs around the cycle. A join on a cycle has no others. */
+  /**
+   * The edges in listed order stay, because they also order the jobs around the cycle. A join on a
+   * cycle has no others.
+   */
   private static <V extends Vertex<V>> void breakCycle(List<V> cycle) {
     for (int index = 0; index < cycle.size(); index++) {
       V member = cycle.get(index);

@@ -176,8 +176,7 @@ public final class JobTable {
 
   /** Sums the parameters of the unfinished runs, and the statements that are on the heap. */
   public long countUnfinishedCharacters() {
-    return jobs.getUnfinishedCharacterCount()
-        + runs.getUnfinishedCharacterCount();
+    return jobs.getUnfinishedCharacterCount() + runs.getUnfinishedCharacterCount();
   }
 
   /** Returns whether the job is known to have ended. A lagging replica errs towards false. */

@@ -61,7 +61,8 @@ final class RunStore {
     // The parameters change only while the run is finished.
     if (run.isFinished()) {
       if (unfinishedRunIds.remove(run.spec().id())) {
-        unfinishedCharacterCount -= requireNonNull(previous).get().spec().countCharacters(List.of());
+        unfinishedCharacterCount -=
+            requireNonNull(previous).get().spec().countCharacters(List.of());
       }
     } else if (unfinishedRunIds.add(run.spec().id())) {
       unfinishedCharacterCount += run.spec().countCharacters(List.of());

@@ -103,8 +103,10 @@ class LockScaleTest {
               WorkCounters.measureAllocatedBytes(
                   () -> {
                     for (int index = 1; index <= runCount; index++) {
-                      RunSpec run = RunSpec.createDefault("run" + index).withParameters(Map.of("a", "b"));
-                      builder.applyCommand(new Command.SubmitRun(run, List.of(StateBuilder.createJob("t" + index))));
+                      RunSpec run =
+                          RunSpec.createDefault("run" + index).withParameters(Map.of("a", "b"));
+                      builder.applyCommand(
+                          new Command.SubmitRun(run, List.of(StateBuilder.createJob("t" + index))));
                       assertThat(jobs.countUnfinishedCharacters()).isEqualTo(2L * index);
                     }
                   });

@@ -4,14 +4,12 @@ Run it with a Python that has the PySpark client. The workers use the same one.
 """
 
 import argparse
-import json
 import os
 import random
 import signal
 import sys
 import threading
 import time
-from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -24,6 +22,7 @@ from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
 
 from engines.willow_cluster import ClusterSettings
+from faults.command_line import create_parser, record_history, report_violations
 from faults.deployment import Deployment, Node
 from faults.history import History
 from faults.injector import TARGETS, Fault, FaultInjector
@@ -164,26 +163,15 @@ def run_on_local_cluster(arguments: argparse.Namespace, history: History) -> Non
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="a new directory for data and logs")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--faults", type=int, default=18, help="the number of faults")
-    parser.add_argument("--interval", type=float, default=8, help="seconds between faults")
+    parser = create_parser(__doc__, default_fault_count=18)
     parser.add_argument("--kinds", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS)
     arguments = parser.parse_args()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the nodes.
-    arguments.out = arguments.out.resolve()
-    arguments.out.mkdir(parents=True)
-    history = History(arguments.out / "history.jsonl")
-    history.run_recording_errors(partial(run_on_local_cluster, arguments, history))
+    history = record_history(arguments, run_on_local_cluster)
     peak_mib = max((event["mib"] for event in history.list_events("peak-memory")), default=0)
-    violations = [*(event["message"] for event in history.list_events("error")), *check_tables(history)]
+    violations = list(check_tables(history))
     if peak_mib > WORKER_MEMORY_MIB:
         violations.append(f"P1: a worker with its children had {peak_mib} MiB, expected at most {WORKER_MEMORY_MIB}")
-    counts = Counter(" ".join(filter(None, [event["type"], event.get("kind")])) for event in history.events)
-    print(json.dumps({"seed": arguments.seed, "violation_count": len(violations), "peak_mib": peak_mib, **counts}))
-    if violations:
-        sys.exit("\n".join(violations[:20]))
+    report_violations(history, violations, seed=arguments.seed, peak_mib=peak_mib)
 
 
 if __name__ == "__main__":

@@ -4,19 +4,15 @@ Each job must give the rows that its query gives alone. Needs root.
 """
 
 import argparse
-import json
 import random
-import signal
-import sys
 import threading
-from collections import Counter
 from contextlib import suppress
 from functools import partial
 from itertools import count, product
-from pathlib import Path
 from typing import Any
 
 from engines.willow_cluster import ClusterSettings
+from faults.command_line import create_parser, record_history, report_violations
 from faults.deployment import Deployment
 from faults.history import History
 from faults.injector import TARGETS, FaultInjector
@@ -149,27 +145,15 @@ def run_on_local_cluster(arguments: argparse.Namespace, history: History) -> Non
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="a new directory for data and logs")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--faults", type=int, default=12, help="the number of faults")
-    parser.add_argument("--interval", type=float, default=8, help="seconds between faults")
+    parser = create_parser(__doc__, default_fault_count=12)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node property")
     arguments = parser.parse_args()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the nodes.
-    arguments.out = arguments.out.resolve()
-    arguments.out.mkdir(parents=True)
-    history = History(arguments.out / "history.jsonl")
-    history.run_recording_errors(partial(run_on_local_cluster, arguments, history))
-    violations = [event["message"] for event in history.list_events("error")]
-    violations += [*check_resources(history), *check_tables(history)]
+    history = record_history(arguments, run_on_local_cluster)
+    violations = [*check_resources(history), *check_tables(history)]
     if not history.list_events("copied-stage"):
         violations.append("no job copied a stage, so the run checked no sharing")
-    counts = Counter(" ".join(filter(None, [event["type"], event.get("kind")])) for event in history.events)
-    print(json.dumps({"seed": arguments.seed, "violation_count": len(violations), **counts}))
-    if violations:
-        sys.exit("\n".join(violations[:20]))
+    report_violations(history, violations, seed=arguments.seed)
 
 
 if __name__ == "__main__":

@@ -1,13 +1,9 @@
 """Run row changes, backfills, maintenance and retries under faults, on workers that have two disks each."""
 
 import argparse
-import json
 import shutil
-import signal
-import sys
 import threading
 import time
-from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
@@ -16,6 +12,7 @@ from typing import Any
 
 from engines.willow_cluster import ClusterSettings
 from faults import table_clients
+from faults.command_line import create_parser, record_history, report_violations
 from faults.deployment import Deployment
 from faults.history import History
 from faults.injector import TARGETS, Fault, FaultInjector
@@ -91,26 +88,14 @@ def run_on_local_cluster(arguments: argparse.Namespace, history: History) -> Non
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="a new directory for data and logs")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--faults", type=int, default=12, help="the number of faults")
-    parser.add_argument("--interval", type=float, default=8, help="seconds between faults")
+    parser = create_parser(__doc__, default_fault_count=12)
     parser.add_argument("--kinds", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node property")
     parser.add_argument("--runtime-jar", type=Path, help="iceberg-spark-runtime: adds Spark as a concurrent writer")
     arguments = parser.parse_args()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the nodes.
-    arguments.out = arguments.out.resolve()
-    arguments.out.mkdir(parents=True)
-    history = History(arguments.out / "history.jsonl")
-    history.run_recording_errors(partial(run_on_local_cluster, arguments, history))
-    violations = [event["message"] for event in history.list_events("error")]
-    violations += [*check_resources(history), *table_clients.check_tables(history)]
-    counts = Counter(" ".join(filter(None, [event["type"], event.get("kind")])) for event in history.events)
-    print(json.dumps({"seed": arguments.seed, "violation_count": len(violations), **counts}))
-    if violations:
-        sys.exit("\n".join(violations[:20]))
+    history = record_history(arguments, run_on_local_cluster)
+    violations = [*check_resources(history), *table_clients.check_tables(history)]
+    report_violations(history, violations, seed=arguments.seed)
 
 
 if __name__ == "__main__":

@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits ready jobs in the order of a {@link JobQueue}, within each run's limit and the cluster's.
  *
- * <p>Small jobs are bound by the coordinators, and large ones by the cores. So a run that exceeds
- * the cluster's limit alternates between its largest and its smallest jobs, such that the admitted
+ * <p>Small jobs are bound by the coordinators, and large ones by the cores. So a large run alternates between its largest and its smallest jobs, such that the admitted
  * ones have the mean size. Both resources then last equally long, and the run ends with jobs of
  * medium size. See journal/many-small-jobs.md.
  */
@@ -46,8 +45,8 @@ public final class AdmissionQueue {
   /** Bounds the number of drivers, each of which observes every worker failure. */
   private static final int MAX_JOB_LIMIT = 4_096;
 
-  /** A job of a few short tasks mostly waits for its plan, its messages and its commit. */
-  private static final int UNDERLOADED_LIMIT_FACTOR = 4;
+  /** Among many workers, most tasks wait for the network, and each worker needs its own backlog. */
+  private static final int JOBS_PER_CORE_ON_MANY_WORKERS = 4;
 
   private static final Comparator<Candidate> ORDER =
       Comparator.<Candidate>comparingLong(candidate -> candidate.rank.millis())
@@ -88,13 +87,16 @@ public final class AdmissionQueue {
 
   /** Returns the number of jobs of normal priority that may run at once. */
   public static int getJobLimit(ClusterCapacity capacity) {
-    return Math.clamp(capacity.coreCount(), MIN_JOB_LIMIT, MAX_JOB_LIMIT);
+    return clampJobCount(capacity.coreCount() * (capacity.hasManyWorkers() ? JOBS_PER_CORE_ON_MANY_WORKERS : 1));
   }
 
-  /** As above, but higher if the workers have too few tasks to stay busy. */
-  public static int getJobLimit(ClusterCapacity capacity, boolean isUnderloaded) {
-    return Math.min(
-        MAX_JOB_LIMIT, getJobLimit(capacity) * (isUnderloaded ? UNDERLOADED_LIMIT_FACTOR : 1));
+  /** Returns whether {@code jobCount} jobs fill the cores even if each runs one task at a time. */
+  static boolean isLargeRun(int jobCount, ClusterCapacity capacity) {
+    return jobCount > clampJobCount(capacity.coreCount());
+  }
+
+  private static int clampJobCount(int jobCount) {
+    return Math.clamp(jobCount, MIN_JOB_LIMIT, MAX_JOB_LIMIT);
   }
 
   public void addCandidate(Candidate candidate) {
@@ -105,8 +107,8 @@ public final class AdmissionQueue {
   }
 
   /** Removes and returns the next job to admit, which counts as running from now on. */
-  public @Nullable Candidate admitNext(ClusterCapacity capacity, boolean isUnderloaded) {
-    return admitNext(capacity, getJobLimit(capacity, isUnderloaded));
+  public @Nullable Candidate admitNext(ClusterCapacity capacity) {
+    return admitNext(capacity, getJobLimit(capacity));
   }
 
   /** As above, with {@code jobLimit} for the jobs of normal priority in this queue. */
@@ -115,13 +117,12 @@ public final class AdmissionQueue {
       return null;
     }
     Candidate head = heads.first();
-    int urgentLimit = Math.max(jobLimit, getJobLimit(capacity, true)) + getJobLimit(capacity);
-    if (runningJobIds.size() >= (head.priority() > 0 ? urgentLimit : jobLimit)) {
+    if (runningJobIds.size() >= jobLimit + (head.priority() > 0 ? getJobLimit(capacity) : 0)) {
       return null;
     }
     RunQueue run = requireNonNull(runs.get(head.runId));
     Candidate next = run.candidates.getNextJob(capacity.coreCount());
-    if (run.runningCount + run.candidatesBySize.size() > getJobLimit(capacity)) {
+    if (isLargeRun(run.runningCount + run.candidatesBySize.size(), capacity)) {
       next = run.surplusNanos <= 0 ? run.candidatesBySize.first() : next;
       run.surplusNanos += next.work.cpuNanos() - run.candidates.getMeanWorkNanos();
     }

@@ -37,7 +37,7 @@ public record ClusterCapacity(int workerCount, int coreCount, long poolBytes) {
   public ClusterCapacity getTaskShare(int runningJobCount) {
     return getJobShare(
         runningJobCount,
-        workerCount >= MANY_WORKERS ? MIN_JOB_CORES_ON_MANY_WORKERS : MIN_JOB_CORES);
+        hasManyWorkers() ? MIN_JOB_CORES_ON_MANY_WORKERS : MIN_JOB_CORES);
   }
 
   /**
@@ -51,6 +51,10 @@ public record ClusterCapacity(int workerCount, int coreCount, long poolBytes) {
   /** Replaces {@link #getTaskShare} while {@link #isSaturatedBy} holds. */
   public ClusterCapacity getSaturatedShare(int runningJobCount) {
     return getCoreShare(Math.max(1, coreCount * SATURATED_OVERSUBSCRIPTION / runningJobCount));
+  }
+
+  boolean hasManyWorkers() {
+    return workerCount >= MANY_WORKERS;
   }
 
   /** Returns about {@code fraction} of this capacity, and at least one core. */

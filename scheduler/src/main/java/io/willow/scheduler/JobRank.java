@@ -49,7 +49,7 @@ public record JobRank(long runMillis, long millis, boolean isInteractive) {
 
   /**
    * Returns the rank of a job that starts {@code waitMillis} after its submission, in a run of
-   * {@code runJobCount} jobs. A run that exceeds the job limit keeps the order in which its jobs
+   * {@code runJobCount} jobs. A large run keeps the order in which its jobs
    * start: by size, its large jobs would wait for all small ones, and then end last.
    */
   public static JobRank ofStartedJob(
@@ -59,7 +59,7 @@ public record JobRank(long runMillis, long millis, boolean isInteractive) {
       long waitMillis,
       int runJobCount,
       ClusterCapacity capacity) {
-    return runJobCount > AdmissionQueue.getJobLimit(capacity)
+    return AdmissionQueue.isLargeRun(runJobCount, capacity)
         ? create(submittedAtMillis, priority, Math.max(0, waitMillis) / WAIT_UNIT_MILLIS)
         : of(submittedAtMillis, priority, work);
   }

@@ -33,12 +33,11 @@ public final class WeightedAdmission {
   }
 
   /**
-   * Removes and returns the next job to admit, which counts as running from now on. {@code
-   * isUnderloaded} tells that the workers have too few tasks to stay busy.
+   * Removes and returns the next job to admit, which counts as running from now on.
    */
   public AdmissionQueue.@Nullable Candidate admitNext(
-      ClusterCapacity capacity, boolean isUnderloaded) {
-    int jobLimit = AdmissionQueue.getJobLimit(capacity, isUnderloaded);
+      ClusterCapacity capacity) {
+    int jobLimit = AdmissionQueue.getJobLimit(capacity);
     int freeCount =
         jobLimit - queues.values().stream().mapToInt(AdmissionQueue::getRunningCount).sum();
     int totalWeight = queues.keySet().stream().mapToInt(weights).sum();

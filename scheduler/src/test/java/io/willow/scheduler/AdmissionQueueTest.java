@@ -19,11 +19,11 @@ class AdmissionQueueTest {
     queue.addCandidate(createCandidate(2, 10, 0, "limited", 1));
     queue.addCandidate(createCandidate(3, 30, 0, "other", 0));
 
-    assertThat(queue.admitNext(CAPACITY, /* isUnderloaded= */ false).jobId()).isEqualTo(2);
-    assertThat(queue.admitNext(CAPACITY, /* isUnderloaded= */ false).jobId()).isEqualTo(3);
-    assertThat(queue.admitNext(CAPACITY, /* isUnderloaded= */ false)).isNull();
+    assertThat(queue.admitNext(CAPACITY).jobId()).isEqualTo(2);
+    assertThat(queue.admitNext(CAPACITY).jobId()).isEqualTo(3);
+    assertThat(queue.admitNext(CAPACITY)).isNull();
     queue.removeJob(2, "limited");
-    assertThat(queue.admitNext(CAPACITY, /* isUnderloaded= */ false).jobId()).isEqualTo(1);
+    assertThat(queue.admitNext(CAPACITY).jobId()).isEqualTo(1);
   }
 
   @Test
@@ -33,19 +33,15 @@ class AdmissionQueueTest {
     queue.addCandidate(createCandidate(1_000, 0, 0, "night", 0));
     queue.addCandidate(createCandidate(1_001, 60_000, 1, "urgent", 0));
 
-    assertThat(queue.admitNext(CAPACITY, /* isUnderloaded= */ false).jobId()).isEqualTo(1_001);
-    assertThat(queue.admitNext(CAPACITY, /* isUnderloaded= */ false)).isNull();
+    assertThat(queue.admitNext(CAPACITY).jobId()).isEqualTo(1_001);
+    assertThat(queue.admitNext(CAPACITY)).isNull();
   }
 
   @Test
-  void underloadedWorkersRaiseTheLimitAndUrgentJobsStillExceedIt() {
-    IntStream.range(0, 1_000)
-        .forEach(jobId -> queue.addCandidate(createSizedCandidate(jobId, 1, 0)));
-
-    assertThat(admitJobs(/* isUnderloaded= */ false)).hasSize(128);
-    assertThat(admitJobs(/* isUnderloaded= */ true)).hasSize(3 * 128);
-    queue.addCandidate(createCandidate(1_001, 60_000, 1, "urgent", 0));
-    assertThat(admitJobs(/* isUnderloaded= */ false)).containsExactly(1_001L);
+  void manyWorkersRunSeveralJobsForEachCore() {
+    assertThat(AdmissionQueue.getJobLimit(new ClusterCapacity(1, 200, 1 << 30))).isEqualTo(200);
+    assertThat(AdmissionQueue.getJobLimit(new ClusterCapacity(25, 200, 1 << 30))).isEqualTo(800);
+    assertThat(AdmissionQueue.getJobLimit(new ClusterCapacity(400, 19_200, 1 << 30))).isEqualTo(4_096);
   }
 
   @Test
@@ -55,7 +51,7 @@ class AdmissionQueueTest {
             jobId -> queue.addCandidate(createSizedCandidate(jobId, jobId % 10 == 0 ? 100 : 1, 0)));
 
     for (int round = 0; round < 6; round++) {
-      List<Long> admitted = admitJobs(/* isUnderloaded= */ false);
+      List<Long> admitted = admitJobs();
       assertThat(admitted.stream().filter(jobId -> jobId % 10 == 0).count()).isBetween(11L, 14L);
       admitted.forEach(jobId -> queue.removeJob(jobId, "night"));
     }
@@ -67,7 +63,7 @@ class AdmissionQueueTest {
         .forEach(jobId -> queue.addCandidate(createSizedCandidate(jobId, 1 + jobId % 9, 0)));
     queue.addCandidate(createSizedCandidate(1_000, 5, 100L << 30));
 
-    assertThat(admitJobs(/* isUnderloaded= */ false)).startsWith(1_000L);
+    assertThat(admitJobs()).startsWith(1_000L);
   }
 
   @Test
@@ -80,8 +76,8 @@ class AdmissionQueueTest {
             JobRank.ofStartedJob(0, 0, WorkEstimate.ZERO, 2_000, 128, CAPACITY).millis());
   }
 
-  private List<Long> admitJobs(boolean isUnderloaded) {
-    return Stream.generate(() -> queue.admitNext(CAPACITY, isUnderloaded))
+  private List<Long> admitJobs() {
+    return Stream.generate(() -> queue.admitNext(CAPACITY))
         .takeWhile(Objects::nonNull)
         .map(AdmissionQueue.Candidate::jobId)
         .toList();

@@ -154,14 +154,14 @@ class QueueSharesTest {
                             0)));
     LongStream.range(0, 500).forEach(jobId -> addJob.accept("first", jobId));
     assertThat(
-            Stream.generate(() -> admission.admitNext(capacity, /* isUnderloaded= */ false))
+            Stream.generate(() -> admission.admitNext(capacity))
                 .takeWhile(Objects::nonNull)
                 .toList())
         .hasSize(128);
 
     LongStream.range(500, 1_000).forEach(jobId -> addJob.accept("second", jobId));
     assertThat(
-            Stream.generate(() -> admission.admitNext(capacity, /* isUnderloaded= */ false))
+            Stream.generate(() -> admission.admitNext(capacity))
                 .takeWhile(Objects::nonNull)
                 .toList())
         .hasSize(64)

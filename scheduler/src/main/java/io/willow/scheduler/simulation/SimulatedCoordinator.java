@@ -109,7 +109,7 @@ final class SimulatedCoordinator {
   void startTasks() {
     List<SimulatedJob> admittedJobs = new ArrayList<>();
     for (AdmissionQueue.Candidate next;
-        (next = admission.admitNext(capacity, /* isUnderloaded= */ false)) != null; ) {
+        (next = admission.admitNext(capacity)) != null; ) {
       admittedJobs.add(jobs.get((int) next.jobId()));
     }
     // Planning takes longer than admission, so each job is sized with all of these running.

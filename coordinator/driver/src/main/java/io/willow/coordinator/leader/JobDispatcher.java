@@ -171,9 +171,8 @@ public final class JobDispatcher {
 
   private void admitJobs() {
     List<Long> liveSessions = selectVoting(reachability.selectConnected(listResponsiveSessions()));
-    boolean isUnderloaded = !workers.getPlacement().isBacklogged();
     for (AdmissionQueue.Candidate next;
-        (next = admission.admitNext(workers.getCapacity(), isUnderloaded)) != null; ) {
+        (next = admission.admitNext(workers.getCapacity())) != null; ) {
       assignDriver(next.jobId(), 1, liveSessions);
     }
   }

@@ -131,7 +131,7 @@ record JobView(
         ? "The run executes at most " + run.spec().maxJobs() + " jobs at once"
         : "The cluster executes at most "
             + AdmissionQueue.getJobLimit(live.capacity())
-            + " jobs at once while its workers are busy";
+            + " jobs at once";
   }
 
   /** The two times may come from the clocks of different coordinators. */

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits ready jobs in the order of a {@link JobQueue}, within each run's limit and the cluster's.
  *
- * <p>Small jobs are bound by the coordinators, and large ones by the cores. So a large run alternates between its largest and its smallest jobs, such that the admitted
- * ones have the mean size. Both resources then last equally long, and the run ends with jobs of
- * medium size. See journal/many-small-jobs.md.
+ * <p>Small jobs are bound by the coordinators, and large ones by the cores. So a large run
+ * alternates between its largest and its smallest jobs, such that the admitted ones have the mean
+ * size. Both resources then last equally long, and the run ends with jobs of medium size. See
+ * journal/many-small-jobs.md.
  */
 public final class AdmissionQueue {
   /**
@@ -87,7 +88,8 @@ public final class AdmissionQueue {
 
   /** Returns the number of jobs of normal priority that may run at once. */
   public static int getJobLimit(ClusterCapacity capacity) {
-    return clampJobCount(capacity.coreCount() * (capacity.hasManyWorkers() ? JOBS_PER_CORE_ON_MANY_WORKERS : 1));
+    return clampJobCount(
+        capacity.coreCount() * (capacity.hasManyWorkers() ? JOBS_PER_CORE_ON_MANY_WORKERS : 1));
   }
 
   /** Returns whether {@code jobCount} jobs fill the cores even if each runs one task at a time. */

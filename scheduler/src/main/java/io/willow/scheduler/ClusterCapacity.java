@@ -36,8 +36,7 @@ public record ClusterCapacity(int workerCount, int coreCount, long poolBytes) {
    */
   public ClusterCapacity getTaskShare(int runningJobCount) {
     return getJobShare(
-        runningJobCount,
-        hasManyWorkers() ? MIN_JOB_CORES_ON_MANY_WORKERS : MIN_JOB_CORES);
+        runningJobCount, hasManyWorkers() ? MIN_JOB_CORES_ON_MANY_WORKERS : MIN_JOB_CORES);
   }
 
   /**

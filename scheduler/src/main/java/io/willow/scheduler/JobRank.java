@@ -49,8 +49,8 @@ public record JobRank(long runMillis, long millis, boolean isInteractive) {
 
   /**
    * Returns the rank of a job that starts {@code waitMillis} after its submission, in a run of
-   * {@code runJobCount} jobs. A large run keeps the order in which its jobs
-   * start: by size, its large jobs would wait for all small ones, and then end last.
+   * {@code runJobCount} jobs. A large run keeps the order in which its jobs start: by size, its
+   * large jobs would wait for all small ones, and then end last.
    */
   public static JobRank ofStartedJob(
       long submittedAtMillis,

@@ -32,11 +32,8 @@ public final class WeightedAdmission {
     return queues.values().stream().mapToInt(AdmissionQueue::getQueuedCount).sum();
   }
 
-  /**
-   * Removes and returns the next job to admit, which counts as running from now on.
-   */
-  public AdmissionQueue.@Nullable Candidate admitNext(
-      ClusterCapacity capacity) {
+  /** Removes and returns the next job to admit, which counts as running from now on. */
+  public AdmissionQueue.@Nullable Candidate admitNext(ClusterCapacity capacity) {
     int jobLimit = AdmissionQueue.getJobLimit(capacity);
     int freeCount =
         jobLimit - queues.values().stream().mapToInt(AdmissionQueue::getRunningCount).sum();

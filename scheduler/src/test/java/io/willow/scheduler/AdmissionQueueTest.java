@@ -41,7 +41,8 @@ class AdmissionQueueTest {
   void manyWorkersRunSeveralJobsForEachCore() {
     assertThat(AdmissionQueue.getJobLimit(new ClusterCapacity(1, 200, 1 << 30))).isEqualTo(200);
     assertThat(AdmissionQueue.getJobLimit(new ClusterCapacity(25, 200, 1 << 30))).isEqualTo(800);
-    assertThat(AdmissionQueue.getJobLimit(new ClusterCapacity(400, 19_200, 1 << 30))).isEqualTo(4_096);
+    assertThat(AdmissionQueue.getJobLimit(new ClusterCapacity(400, 19_200, 1 << 30)))
+        .isEqualTo(4_096);
   }
 
   @Test

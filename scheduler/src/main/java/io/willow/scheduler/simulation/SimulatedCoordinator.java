@@ -108,8 +108,7 @@ final class SimulatedCoordinator {
 
   void startTasks() {
     List<SimulatedJob> admittedJobs = new ArrayList<>();
-    for (AdmissionQueue.Candidate next;
-        (next = admission.admitNext(capacity)) != null; ) {
+    for (AdmissionQueue.Candidate next; (next = admission.admitNext(capacity)) != null; ) {
       admittedJobs.add(jobs.get((int) next.jobId()));
     }
     // Planning takes longer than admission, so each job is sized with all of these running.

@@ -345,6 +345,11 @@ public final class RaftNode implements AutoCloseable {
     return member.isCaughtUp();
   }
 
+  /** Returns the current server, which a reopened log replaces. */
+  RatisMember getMember() {
+    return member;
+  }
+
   /** Waits for a concurrent {@link #start} or close. */
   @Override
   public synchronized void close() throws IOException {

@@ -753,6 +753,10 @@ final class RatisMember implements AutoCloseable {
         });
   }
 
+  boolean isClosed() {
+    return executor.isShutdown();
+  }
+
   private void executeUnlessClosed(Runnable action) {
     try {
       executor.execute(action);

@@ -64,7 +64,7 @@ class RaftNodeTest {
   private static final List<String> MEMBER_IDS = List.of("a", "b", "c");
   private static final String SNAPSHOT_HEADER = "snapshot of a set of strings\n";
 
-  /** Every {@link PeerTransport} has a timeout, or a leader would wait for a closed member. */
+  /** Only for calls to a closed server, so that a call that hangs otherwise fails its test. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private static final String ATTACHED_PREFIX = "attached-";
@@ -87,6 +87,7 @@ class RaftNodeTest {
         try {
           attachmentIds.add(attachments.writeFile(entry));
         } catch (IOException e) {
+          assertThat(hasAttachmentFault).as("Cannot write an attachment: %s", e).isTrue();
           throw new UncheckedIOException(e);
         }
       } else if (value.equals(DETACHMENT)) {
@@ -161,6 +162,7 @@ class RaftNodeTest {
   private List<String> removedIds = List.of();
 
   private volatile Duration voteDelay = Duration.ZERO;
+  private volatile boolean hasAttachmentFault;
 
   @AfterEach
   void stopMembers() throws IOException {
@@ -1414,6 +1416,7 @@ class RaftNodeTest {
 
   @Test
   void memberResumesAfterAFailedWriteOfAnAttachment() throws Exception {
+    hasAttachmentFault = true;
     startSingleMember(directory.resolve("a"), RaftNode.StartMode.BOOTSTRAP);
     commitValue("first", 0);
     Path blocker = Files.createFile(findAttachment("a", 0).getParent());
@@ -1431,6 +1434,7 @@ class RaftNodeTest {
 
   @Test
   void memberStopsAndReplaysItsLogIfANewAttachmentHasNoIntactCopy() throws Exception {
+    hasAttachmentFault = true;
     encodingPermit = new CompletableFuture<>();
     isDropped = (_, request) -> request.kind() == RaftRequest.Kind.GET_ATTACHMENT;
     startAllMembers();
@@ -1717,14 +1721,21 @@ class RaftNodeTest {
     members.put(id, new Member(node, state));
   }
 
-  /** A member that closes never completes its pending append, which must not block the caller. */
+  /** A server that closes never completes its pending append. Any other call must return. */
   private static byte[] callInterruptibly(RaftNode node, RaftRequest request) throws IOException {
+    RatisMember server = node.getMember();
     FutureTask<byte[]> call = new FutureTask<>(() -> node.handleRequest(request));
     Thread.startVirtualThread(call);
     try {
-      return call.get(CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (TimeoutException e) {
-      throw new IOException(request.kind() + " timed out", e);
+      while (true) {
+        try {
+          return call.get(CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+          if (server.isClosed()) {
+            throw new IOException(request.kind() + " timed out", e);
+          }
+        }
+      }
     } catch (ExecutionException e) {
       throw new IOException(e.getCause());
     } catch (InterruptedException _) {

@@ -28,8 +28,7 @@ final class RunProgress {
     long pollMillis = MIN_POLL_MILLIS;
     for (int pollCount = 1; ; pollCount++) {
       RunReport report = client.getRun(runId, pollMillis);
-      pollMillis =
-          Math.max(MIN_POLL_MILLIS, 1_000L * report.jobs().size() / REPORTED_JOBS_PER_SECOND);
+      pollMillis = computePollMillis(report.jobs().size());
       for (JobStatus job : report.jobs()) {
         if (job.state().isTerminal() && endedIds.add(job.id())) {
           System.err.printf(
@@ -72,6 +71,12 @@ final class RunProgress {
                 : "; about " + Math.round(report.remainingSeconds()) + " s left");
       }
     }
+  }
+
+  /** Waits 1 ms for each job up to the summary's interval, and longer only to bound the rate. */
+  private static long computePollMillis(long jobCount) {
+    return Math.max(
+        Math.clamp(jobCount, MIN_POLL_MILLIS, SUMMARY_MILLIS), 1_000 * jobCount / REPORTED_JOBS_PER_SECOND);
   }
 
   static long countJobs(RunReport report, JobState state) {

@@ -76,7 +76,8 @@ final class RunProgress {
   /** Waits 1 ms for each job up to the summary's interval, and longer only to bound the rate. */
   private static long computePollMillis(long jobCount) {
     return Math.max(
-        Math.clamp(jobCount, MIN_POLL_MILLIS, SUMMARY_MILLIS), 1_000 * jobCount / REPORTED_JOBS_PER_SECOND);
+        Math.clamp(jobCount, MIN_POLL_MILLIS, SUMMARY_MILLIS),
+        1_000 * jobCount / REPORTED_JOBS_PER_SECOND);
   }
 
   static long countJobs(RunReport report, JobState state) {

@@ -1,5 +1,6 @@
 package io.willow.coordinator.membership;
 
+import io.willow.columnar.Hashing;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -38,6 +39,9 @@ public final class PlacementPolicy {
   private static final long POOL_BYTES_PER_PARTNER = 64 << 20;
 
   private static final int MIN_PARTNER_COUNT = 16;
+
+  /** The tasks that share their replicas' workers. More would overload those workers' links. */
+  private static final int ADJACENT_TASK_COUNT = 16;
 
   /**
    * Outlasts the restart of a worker, and the move of jobs away from a coordinator that alone
@@ -189,6 +193,25 @@ public final class PlacementPolicy {
    * outside the writer's rack if there are enough such workers, so any one replica spans two racks.
    */
   public List<WorkerAddress> chooseReplicaCandidates(WorkerSession writer) {
+    return findReplicaCandidates(writer, chooseSuccessorIndex(writer));
+  }
+
+  /**
+   * Like {@link #chooseReplicaCandidates(WorkerSession)}, but the adjacent tasks of a job prefer the
+   * same workers. A scan of their files, and often its shuffle, then stays on one host. See
+   * journal/worker-cpu.md.
+   */
+  public List<WorkerAddress> chooseReplicaCandidates(
+      WorkerSession writer, long jobId, int taskIndex) {
+    int workerCount = topology.get().getRing().size();
+    if (countPartners(writer) < workerCount) {
+      return chooseReplicaCandidates(writer);
+    }
+    long hash = Hashing.hashLong(Hashing.hashLong(jobId) + taskIndex / ADJACENT_TASK_COUNT);
+    return findReplicaCandidates(writer, Math.floorMod(hash, Math.max(1, workerCount)));
+  }
+
+  private List<WorkerAddress> findReplicaCandidates(WorkerSession writer, int start) {
     Set<String> domains = new HashSet<>(Set.of(getFailureDomain(writer)));
     int copyCount = getTargetCopyCount();
     Predicate<WorkerSession> isEligible =
@@ -196,7 +219,6 @@ public final class PlacementPolicy {
             copyCount > 2
                 ? domains.add(getFailureDomain(worker))
                 : !domains.contains(getFailureDomain(worker));
-    int start = chooseSuccessorIndex(writer);
     List<WorkerSession> targets = new ArrayList<>();
     if (canSpanRacks()) {
       targets.addAll(
@@ -242,10 +264,12 @@ public final class PlacementPolicy {
         : chooseReplicaTargets(source, Set.of(getFailureDomain(source)), count);
   }
 
+  private static long countPartners(WorkerSession source) {
+    return Math.max(MIN_PARTNER_COUNT, source.getInfo().poolBytes() / POOL_BYTES_PER_PARTNER);
+  }
+
   private int chooseSuccessorIndex(WorkerSession source) {
-    long partnerCount =
-        Math.max(MIN_PARTNER_COUNT, source.getInfo().poolBytes() / POOL_BYTES_PER_PARTNER);
-    int width = Math.clamp(partnerCount, 1, Math.max(1, topology.get().getRing().size()));
+    int width = Math.clamp(countPartners(source), 1, Math.max(1, topology.get().getRing().size()));
     return topology.get().findRingIndex(source) + 1 + random.nextInt(width);
   }
 

@@ -69,6 +69,21 @@ class RepairScaleTest {
         .hasSize(3);
   }
 
+  @Test
+  void adjacentTasksShareAReplicaWorkerAndAllTasksUseMany() {
+    SimulatedCluster cluster = SimulatedCluster.createLarge(1, 12);
+    cluster.time.runFor(10_000);
+    WorkerRegistry registry = cluster.coordinators.getFirst().controlPlane.getWorkers();
+    var writer = registry.findAvailable(cluster.workers.getFirst().id);
+    List<WorkerAddress> replicas = new ArrayList<>();
+    for (int task = 0; task < 1_000; task++) {
+      replicas.add(registry.getPlacementPolicy().chooseReplicaCandidates(writer, 1, task).getFirst());
+    }
+
+    assertThat(replicas.subList(0, 16)).containsOnly(replicas.getFirst());
+    assertThat(replicas.stream().distinct()).hasSizeGreaterThan(8);
+  }
+
   private static long measureRepairMillis(int hostCount) {
     SimulatedCluster cluster = SimulatedCluster.createLarge(1, hostCount);
     cluster.copyMillis = 1_000;

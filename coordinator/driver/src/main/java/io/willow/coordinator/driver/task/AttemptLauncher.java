@@ -320,7 +320,10 @@ public final class AttemptLauncher {
     PlacementPolicy policy = workers.getPlacementPolicy();
     List<WorkerAddress> replicaCandidates = List.of();
     if (stage.plan.output() == PreparedStage.Output.TABLE && policy.getMinCopyCount() > 1) {
-      replicaCandidates = policy.chooseReplicaCandidates(worker);
+      replicaCandidates = 
+          affinity.isClusterBusy()
+              ? policy.chooseReplicaCandidates(worker, jobId, task.index)
+              : policy.chooseReplicaCandidates(worker);
       if (replicaCandidates.isEmpty()) {
         return NO_REPLICA_REASON;
       }

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates a task's slice into the input of each leaf of its stage. */
 final class TaskInputs {
+  /** A worker with this fraction of the best one's bytes of a scan is as good a choice. */
+  private static final double MIN_RELATIVE_BYTES = 0.75;
+
   private final WorkerRegistry workers;
   private final BlockLocator locator;
 
@@ -195,7 +198,7 @@ final class TaskInputs {
   }
 
   /**
-   * Returns the workers that store the task's largest input block, its first map output, or its
+   * Returns the workers that store most of the task's scanned bytes, its first map output, or its
    * merged input. A merger has connections to the others of its range.
    */
   List<WorkerSlots> findPreferredWorkers(
@@ -213,7 +216,7 @@ final class TaskInputs {
               .getSlots());
     }
     List<WorkerAddress> replicas = List.of();
-    long maxBytes = -1;
+    Map<WorkerAddress, Long> bytesByHolder = new LinkedHashMap<>();
     for (TaskInput input : inputs.values()) {
       if (input instanceof TaskInput.Merged merged) {
         replicas = merged.merges().stream().map(MergeTarget::worker).toList();
@@ -222,12 +225,18 @@ final class TaskInputs {
       } else if (input instanceof TaskInput.Scan scan && !scan.replicas().isEmpty()) {
         for (ScanSplit split : scan.splits()) {
           BlockId blockId = BlockId.parseLocation(split.file().location());
-          if (blockId != null && split.estimatedBytes() > maxBytes) {
-            maxBytes = split.estimatedBytes();
-            replicas = requireNonNull(scan.replicas().get(blockId));
+          if (blockId != null) {
+            for (WorkerAddress holder : requireNonNull(scan.replicas().get(blockId))) {
+              bytesByHolder.merge(holder, split.estimatedBytes(), Long::sum);
+            }
           }
         }
       }
+    }
+    if (!bytesByHolder.isEmpty()) {
+      long maxBytes = Collections.max(bytesByHolder.values());
+      bytesByHolder.values().removeIf(bytes -> bytes < MIN_RELATIVE_BYTES * maxBytes);
+      replicas = List.copyOf(bytesByHolder.keySet());
     }
     if (replicas.isEmpty() && slice instanceof TaskSlice.Splits range) {
       return findWorkersOnBlockHosts(stage, range);

@@ -1,5 +1,6 @@
 package io.willow.worker.store;
 
+import io.willow.filesystem.InputFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -154,7 +155,12 @@ class BlockStoreTest {
   private byte[] readRange(int readerIndex, List<WorkerAddress> replicas, int offset, int length)
       throws IOException {
     ByteBuffer target = ByteBuffer.allocate(length);
-    nodes.get(readerIndex).blocks.openBlock(BLOCK_ID, replicas).read(offset, target);
+    InputFile file = nodes.get(readerIndex).blocks.openBlock(BLOCK_ID, replicas);
+    // As a task does.
+    CompletableFuture<Boolean> started = file.tryStartRead(offset, target.slice());
+    if (started == null || !started.join()) {
+      file.read(offset, target);
+    }
     return target.array();
   }
 

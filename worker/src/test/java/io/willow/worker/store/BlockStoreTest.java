@@ -1,10 +1,10 @@
 package io.willow.worker.store;
 
-import io.willow.filesystem.InputFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.InputFile;
 import io.willow.filesystem.OutputFile;
 import io.willow.rpc.BlockDigests;
 import io.willow.rpc.BlockId;

@@ -1,9 +1,9 @@
 package io.willow.coordinator.membership;
 
-import io.willow.columnar.Hashing;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.willow.columnar.Hashing;
 import io.willow.coordinator.state.Members;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.DiskId;
@@ -197,8 +197,8 @@ public final class PlacementPolicy {
   }
 
   /**
-   * Like {@link #chooseReplicaCandidates(WorkerSession)}, but the adjacent tasks of a job prefer the
-   * same workers. A scan of their files, and often its shuffle, then stays on one host. See
+   * Like {@link #chooseReplicaCandidates(WorkerSession)}, but the adjacent tasks of a job prefer
+   * the same workers. A scan of their files, and often its shuffle, then stays on one host. See
    * journal/worker-cpu.md.
    */
   public List<WorkerAddress> chooseReplicaCandidates(

@@ -77,7 +77,8 @@ class RepairScaleTest {
     var writer = registry.findAvailable(cluster.workers.getFirst().id);
     List<WorkerAddress> replicas = new ArrayList<>();
     for (int task = 0; task < 1_000; task++) {
-      replicas.add(registry.getPlacementPolicy().chooseReplicaCandidates(writer, 1, task).getFirst());
+      replicas.add(
+          registry.getPlacementPolicy().chooseReplicaCandidates(writer, 1, task).getFirst());
     }
 
     assertThat(replicas.subList(0, 16)).containsOnly(replicas.getFirst());

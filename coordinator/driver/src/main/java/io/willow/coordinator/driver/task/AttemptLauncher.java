@@ -320,7 +320,7 @@ public final class AttemptLauncher {
     PlacementPolicy policy = workers.getPlacementPolicy();
     List<WorkerAddress> replicaCandidates = List.of();
     if (stage.plan.output() == PreparedStage.Output.TABLE && policy.getMinCopyCount() > 1) {
-      replicaCandidates = 
+      replicaCandidates =
           affinity.isClusterBusy()
               ? policy.chooseReplicaCandidates(worker, jobId, task.index)
               : policy.chooseReplicaCandidates(worker);

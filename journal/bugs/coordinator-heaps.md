@@ -34,7 +34,7 @@ definitions to leave the heap, and one a bounded reply. The new ones measure the
 | Create tables of 100 columns, each with its own schema | Refused from about 41,400 | 0.07 s |
 | Queue jobs over a view of 365 tables | 20,625 accepted; the last refusal took 1.5 s. One request got status 503 | 0.4 s |
 | Queue jobs over one table | 103,125 more accepted | Below 0.05 s |
-| A follower installs a snapshot beside its old state | No crash, and no full collection | 9.8 s |
+| A follower installs a snapshot beside its old state | No crash or full collection, but 1,957 of 2,048 MB were in use after a young collection; the others stayed below 1,130 | 9.8 s |
 | Kill the leader; kill all coordinators | All answer after 22 s; after 29 s | 9.0 s; 11.0 s |
 | Cancel the job on which all others depend | They are skipped within 12 s | 0.45 s |
 

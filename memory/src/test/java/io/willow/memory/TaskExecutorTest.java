@@ -32,6 +32,32 @@ class TaskExecutorTest extends ManagerTestBase {
     return handle;
   }
 
+  /** The tasks block without giving up their cores, as if they were in the kernel's run queue. */
+  @Test
+  void timeOnACoreWithoutAProcessorIsNoCpuTime() {
+    startManager(newConfig().cores(8));
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    List<TaskHandle<Boolean>> handles = new ArrayList<>();
+    for (int rank = 0; rank < 8; rank++) {
+      handles.add(
+          manager.submit(new TaskSpec("starved", rank, PAGE_BYTES, 0, 0), _ -> release.join()));
+    }
+    try {
+      TaskHandle<Boolean> first = handles.getFirst();
+      waitUntil(
+          () -> {
+            TaskStatistics statistics = first.getStatistics();
+            return statistics.cpuNanos() + statistics.queuedNanos()
+                > Duration.ofSeconds(2).toNanos();
+          });
+
+      TaskStatistics statistics = first.getStatistics();
+      assertThat(statistics.cpuNanos()).isLessThan(statistics.queuedNanos());
+    } finally {
+      release.complete(true);
+    }
+  }
+
   @Test
   void leavesCoresIdleRatherThanAdmitTasksBelowAUsefulShare() {
     startManager(newConfig().cores(4).usefulShareBytes(10 << 20));

@@ -1,5 +1,6 @@
 package io.willow.coordinator.driver.job;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.driver.preparation.PreparationAttempts;
@@ -201,7 +202,12 @@ public final class StageSequencer {
             createSizing(stage, workers.getCapacity().getJobShare(countCompetingJobs())),
             sharedStages::alignPartitionCount);
     if (!stage.sharing.isCopying()) {
-      return graph.prepareShape(stage, createSizing(stage, capacity), partitionCount);
+      // A task that spans files aggregates more rows at once, but can run on fewer workers.
+      BitSet colocatedStarts =
+          sharesSaturatedCluster()
+              ? stage.plan.findColocatedStarts(state.getCatalog()::getReplicas)
+              : new BitSet();
+      return graph.prepareShape(stage, createSizing(stage, capacity), partitionCount, colocatedStarts);
     }
     return stage.sharing.findCopiedShape(partitionCount) instanceof StageShape shape
         ? () -> shape

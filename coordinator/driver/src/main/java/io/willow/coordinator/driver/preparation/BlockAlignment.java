@@ -1,5 +1,11 @@
 package io.willow.coordinator.driver.preparation;
 
+import io.willow.rpc.BlockId;
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Map;
+import java.util.SortedMap;
 import io.willow.scheduler.TaskSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +22,30 @@ final class BlockAlignment {
   /** A task may exceed the usual size by this much instead of becoming two. */
   private static final double MAX_EXCESS_FRACTION = 0.4;
 
+  /** A task that is local to only one worker would wait for it too often. */
+  private static final int MIN_COMMON_HOLDER_COUNT = 2;
+
   private BlockAlignment() {}
+
+  /**
+   * Returns the keys of those {@code blockIds} that need no cut, because some workers hold both the
+   * file and all those since the last cut.
+   */
+  static BitSet findColocatedStarts(
+      SortedMap<Integer, BlockId> blockIds, Function<BlockId, List<String>> holderFinder) {
+    BitSet starts = new BitSet();
+    Set<String> commonHolders = new HashSet<>();
+    for (Map.Entry<Integer, BlockId> block : blockIds.entrySet()) {
+      List<String> holders = holderFinder.apply(block.getValue());
+      commonHolders.retainAll(holders);
+      if (commonHolders.size() >= MIN_COMMON_HOLDER_COUNT) {
+        starts.set(block.getKey());
+      } else {
+        commonHolders.addAll(holders);
+      }
+    }
+    return starts;
+  }
 
   /**
    * Returns the scan tasks cut at each large file, and evenly within it, followed by the others.

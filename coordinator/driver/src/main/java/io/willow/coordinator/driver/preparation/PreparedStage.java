@@ -1,5 +1,6 @@
 package io.willow.coordinator.driver.preparation;
 
+import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.AdaptiveSlicing;
 import io.willow.scheduler.ClusterCapacity;
@@ -152,11 +153,26 @@ public record PreparedStage(
         .toArray();
   }
 
+  /** Returns the groups that start a stored file which a task can read locally with the last one. */
+  public BitSet findColocatedStarts(Function<BlockId, List<String>> holderFinder) {
+    BitSet starts = new BitSet();
+    int firstGroup = 0;
+    for (Scan scan : scans) {
+      int offset = firstGroup;
+      BlockAlignment.findColocatedStarts(scan.splits().getLargeBlockIds(), holderFinder).stream()
+          .forEach(group -> starts.set(offset + group));
+      firstGroup += scan.splits().getGroupCount();
+    }
+    return starts;
+  }
+
   /**
    * Aligns {@code slices} with the stored files and the cached ranges, and divides those that have
    * too many splits for one assignment.
+   *
+   * @param colocatedStarts from {@link #findColocatedStarts}, or empty
    */
-  public List<TaskSlice> limitAssignments(List<TaskSlice> slices, ClusterCapacity capacity) {
+  public List<TaskSlice> limitAssignments(List<TaskSlice> slices, ClusterCapacity capacity, BitSet colocatedStarts) {
     long[] costBytes = listGroupCosts();
     long[] encodedBytes = mapGroups(splits -> splits::getEncodedBytes);
     long[] startFlags = mapGroups(splits -> group -> splits.startsLargeBlock(group) ? 1 : 0);
@@ -164,6 +180,7 @@ public record PreparedStage(
     IntStream.range(0, startFlags.length)
         .filter(group -> startFlags[group] != 0)
         .forEach(blockStarts::set);
+    blockStarts.andNot(colocatedStarts);
     if (benefitsFromCacheLocality(capacity)) {
       long[] rangeIds = mapGroups(splits -> splits::getRangeId);
       blockStarts.or(BlockAlignment.findLargeRanges(slices, costBytes, rangeIds));

@@ -1,5 +1,8 @@
 package io.willow.coordinator.driver.preparation;
 
+import java.util.Collections;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.filesystem.FileStore;
 import io.willow.filesystem.FileStores;
@@ -55,6 +58,9 @@ public final class SplitList {
   /** A smaller stored file is not worth a task boundary. */
   static final long MIN_LARGE_BLOCK_BYTES = 2 << 20;
 
+  /** Bounds the heap of {@link #largeBlockIds}, and the event loop's lookups of their replicas. */
+  private static final int MAX_LARGE_BLOCK_IDS = 256;
+
   /** The largest part of a file that one worker caches. */
   private static final long MAX_RANGE_BYTES = 64 << 20;
 
@@ -68,6 +74,7 @@ public final class SplitList {
   private final long[] groupCostBytes;
   private final int[] groupRangeIds;
   private final BitSet largeBlockStarts;
+  private final SortedMap<Integer, BlockId> largeBlockIds;
   private final long decodedBytes;
   private final long rowCount;
   private final List<ScanSplit> summary;
@@ -94,6 +101,7 @@ public final class SplitList {
     splitCount = builder.splitCount;
     groupSize = builder.groupSize;
     largeBlockStarts = builder.largeBlockStarts;
+    largeBlockIds = groupSize == 1 ? builder.largeBlockIds : Collections.emptySortedMap();
     groupCostBytes = Arrays.copyOf(builder.groupCostBytes, Math.ceilDiv(splitCount, groupSize));
     groupRangeIds = Arrays.copyOf(builder.groupRangeIds, groupCostBytes.length);
     decodedBytes = builder.decodedBytes;
@@ -196,6 +204,11 @@ public final class SplitList {
     return !largeBlockStarts.get(groupIndex * groupSize, (groupIndex + 1) * groupSize).isEmpty();
   }
 
+  /** Returns the first large files in the workers' store, by the group in which each starts. */
+  SortedMap<Integer, BlockId> getLargeBlockIds() {
+    return Collections.unmodifiableSortedMap(largeBlockIds);
+  }
+
   boolean hasParquetFiles() {
     return hasParquetFiles;
   }
@@ -283,6 +296,7 @@ public final class SplitList {
     private long[] groupCostBytes = new long[PAGE_SPLIT_COUNT];
     private int[] groupRangeIds = new int[PAGE_SPLIT_COUNT];
     private final BitSet largeBlockStarts = new BitSet();
+    private final SortedMap<Integer, BlockId> largeBlockIds = new TreeMap<>();
     private boolean hasParquetFiles;
     private boolean hasStoredFiles;
     private boolean hasFilesToLocate;
@@ -317,7 +331,8 @@ public final class SplitList {
         makeRoomForGroups();
       }
       String location = split.file().location();
-      boolean isStored = BlockId.parseLocation(location) != null;
+      BlockId blockId = BlockId.parseLocation(location);
+      boolean isStored = blockId != null;
       hasStoredFiles |= isStored;
       boolean isLocated = GroupHosts.isWorthLocating(split.file());
       hasFilesToLocate |= isLocated;
@@ -325,6 +340,9 @@ public final class SplitList {
           && !location.equals(lastLocation)
           && split.file().length() >= MIN_LARGE_BLOCK_BYTES) {
         largeBlockStarts.set(splitCount);
+        if (blockId != null && largeBlockIds.size() < MAX_LARGE_BLOCK_IDS) {
+          largeBlockIds.put(splitCount, blockId);
+        }
       }
       long openBytes = FileStores.isRemote(location) ? REMOTE_OPEN_BYTES : LOCAL_OPEN_BYTES;
       hasParquetFiles |=

@@ -1,5 +1,6 @@
 package io.willow.coordinator.driver.stage;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.StageStatus;
@@ -221,7 +222,7 @@ public final class StageGraph {
   }
 
   /** Returns code, for any thread, that decides the tasks of a stage whose inputs are complete. */
-  public Supplier<StageShape> prepareShape(StageExecution stage, StageSizing jobSizing, int count) {
+  public Supplier<StageShape> prepareShape(StageExecution stage, StageSizing jobSizing, int count, BitSet colocatedStarts) {
     List<AdaptiveSlicing.Input> inputs = listPartitionedInputs(stage);
     StageSizing broadcastSizing = jobSizing.withBroadcastBytes(stage.findLargestBroadcastBytes());
     StageSizing sizing =
@@ -241,7 +242,7 @@ public final class StageGraph {
           count,
           plan.limitAssignments(
               AdaptiveSlicing.sliceStage(plan.listGroupCosts(), inputs, sizing),
-              sizing.getCapacity()));
+              sizing.getCapacity(), colocatedStarts));
     };
   }
 

@@ -1,5 +1,10 @@
 package io.willow.coordinator.driver.preparation;
 
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.BlockId;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.plan.file.DataFile;
@@ -45,7 +50,7 @@ class SplitListTest {
     for (TaskSlice slice :
         stage.limitAssignments(
             List.of(new TaskSlice.Splits(0, splits.getGroupCount(), 0)),
-            new ClusterCapacity(1, 1, 1L << 30))) {
+            new ClusterCapacity(1, 1, 1L << 30), new BitSet())) {
       TaskSlice.Splits range = (TaskSlice.Splits) slice;
       List<ScanSplit> assigned = splits.readGroups(range.first(), range.end()).decodeSplits();
       assertThat(splits.decodeGroups(range.first(), range.end())).isEqualTo(assigned);
@@ -59,6 +64,21 @@ class SplitListTest {
       nextIndex += assigned.size();
     }
     assertThat(nextIndex).isEqualTo(splitCount);
+  }
+
+  @Test
+  void filesNeedNoCutWhileTwoWorkersHoldAllOfThem() {
+    List<String> holders = List.of("a b c", "a b d", "a d e", "d e f", "d e a", "x y z");
+    SortedMap<Integer, BlockId> blockIds = new TreeMap<>();
+    for (int file = 0; file < holders.size(); file++) {
+      blockIds.put(10 * file, new BlockId(new TaskAttemptId(1, 0, 0, 0), file));
+    }
+
+    BitSet starts =
+        BlockAlignment.findColocatedStarts(
+            blockIds, id -> List.of(holders.get(id.fileIndex()).split(" ", -1)));
+
+    assertThat(starts.stream()).containsExactly(10, 30, 40);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.willow.coordinator.driver.job;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.driver.preparation.PreparationAttempts;
@@ -26,6 +25,7 @@ import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.SizingOptions;
 import io.willow.scheduler.StageShape;
 import io.willow.scheduler.StageSizing;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -207,7 +207,8 @@ public final class StageSequencer {
           sharesSaturatedCluster()
               ? stage.plan.findColocatedStarts(state.getCatalog()::getReplicas)
               : new BitSet();
-      return graph.prepareShape(stage, createSizing(stage, capacity), partitionCount, colocatedStarts);
+      return graph.prepareShape(
+          stage, createSizing(stage, capacity), partitionCount, colocatedStarts);
     }
     return stage.sharing.findCopiedShape(partitionCount) instanceof StageShape shape
         ? () -> shape

@@ -1,16 +1,16 @@
 package io.willow.coordinator.driver.preparation;
 
 import io.willow.rpc.BlockId;
-import java.util.function.Function;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
-import java.util.SortedMap;
 import io.willow.scheduler.TaskSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.Function;
 
 /** Moves the bounds of scan tasks to those of stored files, so that a task has a local replica. */
 final class BlockAlignment {

@@ -153,7 +153,9 @@ public record PreparedStage(
         .toArray();
   }
 
-  /** Returns the groups that start a stored file which a task can read locally with the last one. */
+  /**
+   * Returns the groups that start a stored file which a task can read locally with the last one.
+   */
   public BitSet findColocatedStarts(Function<BlockId, List<String>> holderFinder) {
     BitSet starts = new BitSet();
     int firstGroup = 0;
@@ -172,7 +174,8 @@ public record PreparedStage(
    *
    * @param colocatedStarts from {@link #findColocatedStarts}, or empty
    */
-  public List<TaskSlice> limitAssignments(List<TaskSlice> slices, ClusterCapacity capacity, BitSet colocatedStarts) {
+  public List<TaskSlice> limitAssignments(
+      List<TaskSlice> slices, ClusterCapacity capacity, BitSet colocatedStarts) {
     long[] costBytes = listGroupCosts();
     long[] encodedBytes = mapGroups(splits -> splits::getEncodedBytes);
     long[] startFlags = mapGroups(splits -> group -> splits.startsLargeBlock(group) ? 1 : 0);

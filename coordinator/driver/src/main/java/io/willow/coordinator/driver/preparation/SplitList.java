@@ -1,8 +1,5 @@
 package io.willow.coordinator.driver.preparation;
 
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.filesystem.FileStore;
 import io.willow.filesystem.FileStores;
@@ -25,10 +22,13 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;

@@ -1,6 +1,5 @@
 package io.willow.coordinator.driver.stage;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.StageStatus;
@@ -18,6 +17,7 @@ import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -222,7 +222,8 @@ public final class StageGraph {
   }
 
   /** Returns code, for any thread, that decides the tasks of a stage whose inputs are complete. */
-  public Supplier<StageShape> prepareShape(StageExecution stage, StageSizing jobSizing, int count, BitSet colocatedStarts) {
+  public Supplier<StageShape> prepareShape(
+      StageExecution stage, StageSizing jobSizing, int count, BitSet colocatedStarts) {
     List<AdaptiveSlicing.Input> inputs = listPartitionedInputs(stage);
     StageSizing broadcastSizing = jobSizing.withBroadcastBytes(stage.findLargestBroadcastBytes());
     StageSizing sizing =
@@ -242,7 +243,8 @@ public final class StageGraph {
           count,
           plan.limitAssignments(
               AdaptiveSlicing.sliceStage(plan.listGroupCosts(), inputs, sizing),
-              sizing.getCapacity(), colocatedStarts));
+              sizing.getCapacity(),
+              colocatedStarts));
     };
   }
 

@@ -1,17 +1,17 @@
 package io.willow.coordinator.driver.preparation;
 
-import io.willow.rpc.TaskAttemptId;
-import io.willow.rpc.BlockId;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.plan.file.DataFile;
 import io.willow.plan.file.ScanSplit;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.TaskSlice;
+import java.util.BitSet;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +50,8 @@ class SplitListTest {
     for (TaskSlice slice :
         stage.limitAssignments(
             List.of(new TaskSlice.Splits(0, splits.getGroupCount(), 0)),
-            new ClusterCapacity(1, 1, 1L << 30), new BitSet())) {
+            new ClusterCapacity(1, 1, 1L << 30),
+            new BitSet())) {
       TaskSlice.Splits range = (TaskSlice.Splits) slice;
       List<ScanSplit> assigned = splits.readGroups(range.first(), range.end()).decodeSplits();
       assertThat(splits.decodeGroups(range.first(), range.end())).isEqualTo(assigned);

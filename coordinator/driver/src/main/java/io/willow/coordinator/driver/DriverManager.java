@@ -51,9 +51,9 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   /**
    * Each round examines the jobs that wait for certain workers again. The next one is delayed in
-   * proportion to their number, so that this takes about 1% of the loop.
+   * proportion to their number, so that this takes a few percent of the loop.
    */
-  private static final int WAITING_JOBS_PER_PAUSE_MILLI = 128;
+  private static final int WAITING_JOBS_PER_PAUSE_MILLI = 64;
 
   /** Planning pauses while this many jobs wait for slots, because plans and splits are large. */
   private static final int MIN_BACKLOG_LIMIT = 128;

@@ -10,9 +10,10 @@ Found by a model that did not write the code.
 - **Fix:** `ScopeIndex` groups jobs by their ranges in the columns of a search. A `LockQueue` builds it at its first search, so a night without failures needs no more heap.
   A job that is already being skipped leaves the index. `LocationQueues` keeps the union of the queues beneath a directory that has more than eight.
 - **Result:** The skipping takes 4 s of the event loop's CPU time, including the submission. The second run is queued after 8 s.
+  With 120,000 dependents and three coordinators on an overloaded machine, the cancellation took 11 s, and the longest turn 0.5 s.
 - **Replay:** No result changes. `LockIndexTest` compares each index with a scan. `LockReplayTest` hashes the states, errors and blockers of 40 random logs; its constant comes from the jars of 353a5cc7.
 - **Tests:** `StateScaleTest.dependentsAreSkippedWithLinearWork`, `LockScaleTest`, `LocationOrderingScaleTest`.
 - **Rejected:** An index of single columns leaves 200 candidates for each job of 200 days and 200 tenants. A tree of bounds in id order prunes nothing, since `tenant_10` is listed before `tenant_2`.
   An index alone does not help readers of the whole table: there the result itself was quadratic.
 - **Cost:** About 300 bytes for each queued job of a table after one of its writers has failed, for up to five indexes.
-- **Remaining:** A failed job still visits the overlapping jobs that do not depend on it, such as other runs' appends. Ranges of words and of quoted digits are compared one by one.
+- **Remaining:** A failed job still visits the overlapping jobs that do not depend on it, such as other runs' appends (`LockScaleTest.appendsOfSeparateRunsFailWithLinearWork`). Ranges of words and of quoted digits are compared one by one.

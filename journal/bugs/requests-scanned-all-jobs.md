@@ -5,7 +5,7 @@ The times are CPU times on an overloaded machine, before and after.
 
 | Trigger | Cause | Fix | Before | After | Test |
 |---|---|---|---|---|---|
-| 1,000 clients poll their runs | Each poll collected the progress of all running jobs, and each log entry evaluated every poll | `SharedResults`; `EventLoopClient.pollUntil`; a count of running jobs by run | 6 ms per poll | 0.6 ms | `RequestScaleTest.pollOfARunIsIndependentOfOtherRuns` |
+| 1,000 clients poll their runs | Each poll collected the progress of all running jobs, and each log entry evaluated every poll | `SharedResults`; `EventLoopClient.pollUntil`; a count of running jobs by run | 6 ms per poll | 0.2 and 0.6 ms in two runs | `RequestScaleTest.pollOfARunIsIndependentOfOtherRuns` |
 | A query of a table with 30,000 queued writers | It inflated and parsed each | `PendingWriters` visits a job once, and never reads a writer of a partition | 40 to 67 s | 0.1 to 0.4 s | `queryParsesNoQueuedWriterAgain`, `repeatedQueryIsIndependentOfTheQueuedWriters` |
 | Eight viewers of a run of 60,000 jobs | Each refresh decoded and analyzed it | `SharedResults`; the page refreshes every 15 s instead of 2 s | 31 of 54 refreshes failed | 4 of 66, still at 2 s | `refreshOfAFinishedRunIsIndependentOfItsSize` |
 | `job show NAME` | It decompressed all retained jobs on the loop | The loop compares a hash of each name | 0.3 to 0.9 s | 0.01 s | `lookupOfAnUnknownNameIsIndependentOfTheRetainedJobs` |

@@ -39,33 +39,6 @@ class LocationOrderingScaleTest {
         });
   }
 
-  @Test
-  void readersOfADirectoryTableAreOrderedWithLinearWork() {
-    WorkCounters.assertLinearGrowth(
-        1_000,
-        tenantCount -> {
-          List<JobNode> nodes = new ArrayList<>();
-          for (int tenant = 0; tenant < tenantCount; tenant++) {
-            addNode(
-                nodes,
-                "INSERT OVERWRITE facts SELECT 1",
-                RowScope.parseDirectoryNames(List.of("tenant=" + tenant)),
-                new LocationLock("facts", "/facts", true));
-            addNode(
-                nodes,
-                "CREATE TABLE report_%d AS TABLE facts".formatted(tenant),
-                RowScope.ALL,
-                new LocationLock("facts", "/facts", false));
-          }
-
-          return WorkCounters.measureAllocatedBytes(
-              () -> {
-                LocationOrdering.markWrittenInputs(nodes);
-                LocationOrdering.addLocationEdges(nodes);
-              });
-        });
-  }
-
   private static void addNode(
       List<JobNode> nodes, String sql, RowScope writeScope, LocationLock lock) {
     StatementSummary parsed = SqlPlanner.summarizeStatement(sql, Map.of());

@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the work of a run grows with its writers of one table's partitions, and their readers. */
 class LockScaleTest {
@@ -113,6 +115,24 @@ class LockScaleTest {
           builder.commitJob(1, StateBuilder.CREATE, 0);
           assertThat(jobs.countUnfinishedCharacters()).isEqualTo(2L * (runCount - 1));
           return bytes;
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A failed append visits the later appends of other runs, which do not depend on it",
+      withExceptions = AssertionError.class)
+  void appendsOfSeparateRunsFailWithLinearWork() {
+    JobSpec.Locks locks = new JobSpec.Locks(Map.of(), RowScope.ALL, null, List.of(), true);
+    JobSpec append = new JobSpec("t", new JobSpec.Sql(""), "t", List.of(), 0, locks);
+    WorkCounters.assertLinearGrowth(
+        50,
+        count -> {
+          StateBuilder builder = new StateBuilder();
+          List<Long> jobIds =
+              Stream.generate(() -> builder.submitRun(List.of(append))).limit(count).toList();
+          return WorkCounters.measureAllocatedBytes(
+              () -> jobIds.forEach(id -> builder.applyCommand(new Command.CancelJob(id, ""))));
         });
   }
 

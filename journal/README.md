@@ -112,6 +112,7 @@ One entry per decision: the problem, each option with its numbers, and what fail
 - [Racks and scaling on real hosts](racks-on-real-hosts.md)
 - [Placement on hundreds of hosts](placement.md)
 - [The coordinators' CPU per job](coordinator-cpu.md)
+- [What the coordinators pay once per job](job-cost.md)
 
 ## Tables and files
 

@@ -30,7 +30,7 @@ take 61% of the tasks' CPU time, nearly all of it in tasks of 32 MB or more.
 | Change | Its own gain |
 |---|---|
 | With more than one job for two cores, a job sizes its stages for twice its share, down to one core | Real hosts: 61,700 tasks became 44,100. Local, alternating in the same JVMs: 138 and 120 CPU seconds became 123 and 103 |
-| A worker reuses a recent symbol table if the strings have its mean length and its ratio | Real hosts: building fell from 1.9% of the samples to below 0.5% |
+| A worker reuses a recent symbol table if the strings have its mean length and its ratio | Real hosts: building fell from 1.9% of the samples to 0.03% |
 | Two deltas are decoded with one load | 2.3 ns for a value became 0.9 in a throwaway benchmark. Real hosts: 4.0% became 1.7% |
 | A stage of up to four tasks on such a cluster uses no symbol tables | Real hosts: encoding fell from 9.4 to 7.5%, but shuffles grew from 95 to 103 GB. Simulated, only 52 to 67% of that output stays on its host, so the gain is small |
 | Strings that a young dictionary refused are offered again. A dictionary may have a sixth of the offered bytes, and a narrow stage expects fewer reading hosts | Local: shuffles fell by 3.5%, and their writer from 11.9 to 10.7% |
@@ -43,6 +43,9 @@ take 61% of the tasks' CPU time, nearly all of it in tasks of 32 MB or more.
 
 **The first four changes together gained nothing measurable on real hosts**: 5,370 CPU seconds before, and 5,240 and 5,360 after. The shares of aggregation and sorting rose by 4.5 points,
 which is about what the others lost. Larger tasks may miss the cache more often: in one report, sorts of 32 MB took 3.9 ns for a byte and those of 64 MB 4.5. But those are also different tenants.
+
+With the next five changes, waking threads had 2.8% of the samples on real hosts, against 3.5%, and collections 0.4% against 0.7%. The night took 5,780 CPU seconds, but twice as much
+was stolen from those hosts as before, so the totals cannot be compared. The last two changes have not run there.
 
 The first form of the untimed wait ended at any fault. A directory that was erased is out of use for a moment, and its writers would then have found no disk. `BlockStoreTest` showed it.
 

@@ -61,7 +61,19 @@ final class BlockInputFile implements InputFile {
 
   @Override
   public @Nullable CompletableFuture<Boolean> tryStartRead(long position, ByteBuffer target) {
-    return replicas.isEmpty() || isRemote() ? null : localReader.tryStartRead(position, target);
+    int index = firstIndex;
+    CompletableFuture<Boolean> read =
+        replicas.isEmpty() || isRemote() ? null : localReader.tryStartRead(position, target);
+    return read == null
+        ? null
+        : read.thenApply(
+            isComplete -> {
+              if (!isComplete) {
+                // The caller's blocking read then tries the local copy last.
+                firstIndex = (index + 1) % replicas.size();
+              }
+              return isComplete;
+            });
   }
 
   private void readRemote(WorkerAddress replica, long position, ByteBuffer target)

@@ -40,8 +40,8 @@ Simulated later, with proportional admission, 40 tenants and scale 0.3. Each row
 | A scan waits for those of its holders that have at least 70% as many of the stage's tasks as the best | 77.3 | 105 | 5% | 14,800 | 76,000 |
 | Each 16 tasks of a job send their replicas to the same workers | 75.5 | 85 | 9% | 12,700 | 58,000 |
 
-Neither is kept. The first sends all jobs over one table to the same few workers: with 8 tenants on 40 hosts, 16% of the scans became remote, and `TenantNightTest` failed.
-The second makes 16 writers share two links and disks, which the simulation does not model, and it helps only tables that one job wrote, not those that grow by a day.
+The first is not kept. It sends all jobs over one table to the same few workers: with 8 tenants on 40 hosts, 16% of the scans became remote, and `TenantNightTest` failed.
+The second [was added later](worker-cpu.md), and gains 0.5 to 2% by itself in the simulation. It makes 16 writers share two links and disks, which the simulation does not model, and it helps only tables that one job wrote, not those that grow by a day.
 
 Running all scans of a job on one host moves its files instead of its shuffle. Simulated for scans of up to 16 tasks that shuffle over a quarter of their decoded input, it saved 20 GB of shuffles
 and added as much in scans, with the same makespan. Not kept.

@@ -7,6 +7,7 @@ Found by a model that did not write the code (connect-3, connect-4, connect-9).
 - Fix: `ConnectSession.updateLog` is the only way to change a session. It reads the session with its version, returns the recorded outcome if the operation's id is among the last 400, checks that the connection is open, and saves by `CompareAndSet`. The ids of a query's responses name their execution.
 - Format: No new command. The outcomes are a setting of the session, which the previous release keeps and ignores. Its coordinators still save unconditionally until they are upgraded.
 - Rejected: A version alone, since the delayed copy reads the new one. A register for each operation or session, which would evict the fences of cancelled requests; sessions share 4,096.
-- Calls without an id: `conf.set`, `cache()` and `unpersist()` have none in the protocol, so their delayed copies applied if nobody had closed the connection. A client that has gone on has saved the session elsewhere. So a coordinator that finds a change of another one answers the next such call with `UNAVAILABLE`, and only a waiting client repeats it. That costs one retry after each failover. Doing so for each new connection would never end behind a proxy that opens one for each call. Of two delayed calls of one session, the second still applies.
+- Open: `conf.set`, `cache()` and `unpersist()` have no id in the protocol, so only the closed connection stops their delayed copies (`ConnectSessionTest.delayedSettingOnAnOpenConnectionHasNoEffect`).
+- Undone: A coordinator that found another one's change answered the next such call with `UNAVAILABLE`, which only a waiting client repeats. A model that did not write the code showed that `cache()` then never returned behind a balancer that rotates for each call: each refused attempt had saved a record, and so was a missed change for the next coordinator. `conf.set` took three retries. Test: `callsThatAlternateBetweenCoordinatorsAreNotRefused`.
 - Cost: Up to 16 KB more in a session's state.
 - Test: `ConnectSessionTest`; `test_repeated_change_of_a_session_applies_once` and `test_result_does_not_continue_that_of_another_execution` in `test_dataframes.py`.

@@ -59,11 +59,6 @@ public enum Annotation {
                 .hashCode());
   }
 
-  /** Returns whether the record with {@code key} holds what a DataFrame has found in the data. */
-  public static boolean isDataKey(String key) {
-    return key.startsWith(LISTINGS.name()) || key.startsWith(PIVOT_VALUES.name());
-  }
-
   /** Adds the {@code records} of a session to the relations in {@code root}. */
   static <T extends Message> T annotateRelations(T root, Map<String, String> records) {
     return records.isEmpty()

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public record SessionLog(List<Message> entries) {
   public static final SessionLog EMPTY = new SessionLog(List.of());
 
-  /** The key of the entry that starts each client process's requests. It is no setting. */
+  /** The key of a session's first entry, which is no setting. */
   static final String RANDOM_SEED_KEY = "willow.session.randomSeed";
 
   private static final int SETTING_FIELD = 1;
@@ -45,13 +45,12 @@ public record SessionLog(List<Message> entries) {
 
   /** Returns the log of a new session. */
   public static SessionLog create(long randomSeed) {
-    return EMPTY.withRandomSeed(randomSeed);
-  }
-
-  /** The views that exist keep their random values. */
-  public SessionLog withRandomSeed(long randomSeed) {
-    return addEntry(
-        KeyValue.newBuilder().setKey(RANDOM_SEED_KEY).setValue(Long.toString(randomSeed)).build());
+    return new SessionLog(
+        List.of(
+            KeyValue.newBuilder()
+                .setKey(RANDOM_SEED_KEY)
+                .setValue(Long.toString(randomSeed))
+                .build()));
   }
 
   public byte[] encode() {

@@ -26,10 +26,7 @@ public enum SessionRecords {
   ANNOTATIONS("annotations", 128 << 10),
 
   /** The cached views before and after the effect of each recent write, by its job's id. */
-  WRITE_EFFECTS("writeEffects", 16 << 10),
-
-  /** What is known about the latest client process. */
-  CLIENT("client", 1 << 10);
+  WRITE_EFFECTS("writeEffects", 16 << 10);
 
   private static final String KEY_PREFIX = "willow.session.records.";
 

@@ -10,18 +10,10 @@ import java.util.function.BooleanSupplier;
  * @param observedId empty until the client has had a response in its session
  * @param id equal in all copies of an operation. Other calls have none in the protocol, so theirs
  *     is random
- * @param isAnonymous whether the session cannot recognize another copy of the client's call
  */
-record ClientCall(String observedId, String id, BooleanSupplier isConnected, boolean isAnonymous) {
-  /** Returns a call that has no id in the protocol. */
-  static ClientCall createAnonymous(String observedId, BooleanSupplier isConnected) {
-    return new ClientCall(
-        observedId, UUID.randomUUID().toString(), isConnected, /* isAnonymous= */ true);
-  }
-
+record ClientCall(String observedId, String id, BooleanSupplier isConnected) {
   static ClientCall create(String observedId, BooleanSupplier isConnected) {
-    return new ClientCall(
-        observedId, UUID.randomUUID().toString(), isConnected, /* isAnonymous= */ false);
+    return new ClientCall(observedId, UUID.randomUUID().toString(), isConnected);
   }
 
   /** Returns the call for a change that must happen whether or not the client still waits. */
@@ -31,7 +23,7 @@ record ClientCall(String observedId, String id, BooleanSupplier isConnected, boo
 
   /** Returns the call for a change that is part of this one, but may be repeated. */
   ClientCall createRepeatableCall() {
-    return new ClientCall(observedId, UUID.randomUUID().toString(), isConnected, isAnonymous);
+    return create(observedId, isConnected);
   }
 
   /** A client that has left may have had an answer to another copy, and have gone on since. */

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Message;
-import com.google.rpc.Code;
-import io.willow.connect.plan.Annotation;
 import io.willow.connect.plan.ConnectFormat;
 import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.SessionLog;
@@ -56,9 +54,6 @@ final class ConnectSession {
 
   private static final String NOT_APPLIED = "-";
 
-  /** The key of a record: the client repeats {@link #serverSideId} once it has had a response. */
-  private static final String OBSERVES_ID_KEY = "observesId";
-
   record CacheChange(CachedViews before, CachedViews after) {}
 
   /**
@@ -67,7 +62,6 @@ final class ConnectSession {
    */
   record Update(@Nullable SessionLog log, String outcome) {}
 
-  /** Unless {@code isStored}, {@code log} has the effects of a client's arrival. */
   private record Snapshot(SessionLog log, long version, boolean isStored) {}
 
   final String id;
@@ -84,17 +78,6 @@ final class ConnectSession {
   private final ConnectBackend backend;
   private final Map<String, Operation> operations = new ConcurrentHashMap<>();
   private volatile long usedAtNanos;
-
-  /**
-   * The id of the latest change that this coordinator has found in the session. Guarded by this.
-   */
-  private String knownChangeId = "";
-
-  /** The id of the latest change that this coordinator has tried to save. Guarded by this. */
-  private String attemptedChangeId = "";
-
-  /** Whether another coordinator has saved a change since the last refusal. Guarded by this. */
-  private boolean hasMissedChange;
 
   ConnectSession(String id, ConnectBackend backend) {
     this.id = id;
@@ -126,9 +109,7 @@ final class ConnectSession {
   private Snapshot readSnapshot(ClientCall call) {
     ConnectBackend.StoredSession stored = backend.readSession(id);
     if (stored.state() instanceof String state) {
-      SessionLog log = decodeState(state);
-      SessionLog followed = followClient(log, call);
-      return new Snapshot(followed, stored.version(), followed.equals(log));
+      return new Snapshot(decodeState(state), stored.version(), true);
     }
     if (!call.observedId().isEmpty()) {
       throw RpcException.createWithCondition(
@@ -139,28 +120,6 @@ final class ConnectSession {
     }
     return new Snapshot(
         SessionLog.create(UUID.randomUUID().getLeastSignificantBits()), stored.version(), false);
-  }
-
-  /**
-   * A process that resumes the session starts its plan ids again, so it must not get the seeds,
-   * listings and pivot values of its predecessor. Only its first call has no observed id, unless
-   * the client never sends one.
-   */
-  private static SessionLog followClient(SessionLog log, ClientCall call) {
-    SequencedMap<String, String> client = SessionRecords.CLIENT.readRecords(log);
-    if (!call.observedId().isEmpty()) {
-      return client.putIfAbsent(OBSERVES_ID_KEY, "") == null
-          ? SessionRecords.CLIENT.writeRecords(log, client)
-          : log;
-    }
-    if (client.remove(OBSERVES_ID_KEY) == null) {
-      return log;
-    }
-    SequencedMap<String, String> annotations = SessionRecords.ANNOTATIONS.readRecords(log);
-    annotations.keySet().removeIf(Annotation::isDataKey);
-    return SessionRecords.ANNOTATIONS
-        .writeRecords(SessionRecords.CLIENT.writeRecords(log, client), annotations)
-        .withRandomSeed(UUID.randomUUID().getLeastSignificantBits());
   }
 
   private static SessionLog decodeState(String state) {
@@ -180,34 +139,10 @@ final class ConnectSession {
       Update result = update.apply(snapshot.log);
       // A client that leaves after this check saves a newer version with its next change.
       call.checkConnected();
-      if (call.isAnonymous() && result.log != null) {
-        checkNoMissedChange(snapshot.log);
-      }
       if (result.log == null || trySaveLog(call, snapshot, result.log, result.outcome)) {
         return result.outcome;
       }
     }
-  }
-
-  /**
-   * If the session has been changed elsewhere, an anonymous call may be a delayed copy that the
-   * client has since repeated there, on a connection that nobody has closed. A client that still
-   * waits sends the call again.
-   */
-  private void checkNoMissedChange(SessionLog log) {
-    observeLatestChange(log);
-    if (hasMissedChange) {
-      hasMissedChange = false;
-      throw new RpcException(
-          Code.UNAVAILABLE, "Another coordinator has changed the session. Send the call again");
-    }
-  }
-
-  private void observeLatestChange(SessionLog log) {
-    SequencedMap<String, String> outcomes = SessionRecords.OUTCOMES.readRecords(log);
-    String latestId = outcomes.isEmpty() ? "" : outcomes.lastEntry().getKey();
-    hasMissedChange |= !latestId.equals(knownChangeId) && !latestId.equals(attemptedChangeId);
-    knownChangeId = latestId;
   }
 
   /** Returns null unless a copy of {@code call} has changed the session. */
@@ -215,10 +150,7 @@ final class ConnectSession {
     return SessionRecords.OUTCOMES.readRecords(log).get(call.id());
   }
 
-  private synchronized boolean trySaveLog(
-      ClientCall call, Snapshot base, SessionLog log, String outcome) {
-    observeLatestChange(base.log);
-    attemptedChangeId = call.id();
+  private boolean trySaveLog(ClientCall call, Snapshot base, SessionLog log, String outcome) {
     SequencedMap<String, String> outcomes = SessionRecords.OUTCOMES.readRecords(log);
     outcomes.putLast(call.id(), outcome);
     byte[] state =
@@ -455,10 +387,7 @@ final class ConnectSession {
                   /* isQuery= */ request.getPlan().hasRoot());
           ClientCall call =
               new ClientCall(
-                  request.getClientObservedServerSideSessionId(),
-                  operationId,
-                  isConnected,
-                  /* isAnonymous= */ false);
+                  request.getClientObservedServerSideSessionId(), operationId, isConnected);
           return operation.start(
               () ->
                   new PlanExecutor(this, backend, operation, call, request.getPlan())

@@ -28,7 +28,7 @@ record PlanAnalyzer(ConnectSession session, ConnectBackend backend) {
 
   AnalyzePlanResponse analyzePlan(AnalyzePlanRequest original, BooleanSupplier isConnected) {
     ClientCall call =
-        ClientCall.createAnonymous(original.getClientObservedServerSideSessionId(), isConnected);
+        ClientCall.create(original.getClientObservedServerSideSessionId(), isConnected);
     SessionQueries queries = SessionQueries.create(session, backend, call, RunIds.generateId());
     Session settings = session.replaySettings(queries.log());
     FrameRecorder recorder = new FrameRecorder(session, call);

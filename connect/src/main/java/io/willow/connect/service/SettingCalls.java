@@ -54,7 +54,7 @@ record SettingCalls(ConnectSession session) {
 
   ConfigResponse applyOperation(ConfigRequest request, BooleanSupplier isConnected) {
     ClientCall call =
-        ClientCall.createAnonymous(request.getClientObservedServerSideSessionId(), isConnected);
+        ClientCall.create(request.getClientObservedServerSideSessionId(), isConnected);
     ConfigRequest.Operation operation = request.getOperation();
     ConfigResponse.Builder response =
         ConfigResponse.newBuilder()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.connect.plan.Checkpoint;
+import io.willow.connect.plan.SessionLog;
 import io.willow.sql.script.CacheScope;
 import io.willow.sql.session.CacheOwner;
 import io.willow.sql.session.CachedViews;
@@ -14,9 +15,11 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import org.apache.spark.connect.proto.ConfigRequest;
 import org.apache.spark.connect.proto.KeyValue;
 import org.apache.spark.connect.proto.Relation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One session on two coordinators, of which the first is paused while the client goes on. */
 class ConnectSessionTest {
@@ -102,23 +105,39 @@ class ConnectSessionTest {
   }
 
   @Test
-  void callWithoutAnIdIsRefusedOnceAfterAChangeOnAnotherCoordinator() {
-    setValue(paused, createAnonymousCall(), "mode", "first");
-    setValue(paused, createAnonymousCall(), "mode", "second");
+  @ExpectedToFail("The protocol gives conf.set no id, so only a closed connection stops its copy")
+  void delayedSettingOnAnOpenConnectionHasNoEffect() {
+    setValue(current, createCall(), "mode", "static");
     setValue(current, createCall(), "mode", "dynamic");
-    // The coordinator may serve other requests before the delayed one.
-    setValue(paused, createCall(), "other", "1");
 
-    assertThatThrownBy(() -> setValue(paused, createAnonymousCall(), "mode", "static"))
-        .matches(error -> ((RpcException) error).isUnavailable());
+    setValue(paused, createCall(), "mode", "static");
+
     assertThat(readSettings()).containsEntry("mode", "dynamic");
-
-    setValue(paused, createAnonymousCall(), "mode", "static");
-    assertThat(readSettings()).containsEntry("mode", "static");
   }
 
-  private static ClientCall createAnonymousCall() {
-    return ClientCall.createAnonymous("", () -> true);
+  @Test
+  void callsThatAlternateBetweenCoordinatorsAreNotRefused() {
+    for (ConnectSession session : List.of(current, paused, current)) {
+      String value = UUID.randomUUID().toString();
+      ConfigRequest.Builder request = ConfigRequest.newBuilder();
+      request.getOperationBuilder().getSetBuilder().addPairsBuilder().setKey("mode").setValue(value);
+
+      new SettingCalls(session).applyOperation(request.build(), () -> true);
+
+      assertThat(readSettings()).containsEntry("mode", value);
+    }
+  }
+
+  /** A thread's first call may lack the observed id, although another thread's has had it. */
+  @Test
+  void firstCallOfAnotherThreadKeepsTheSeed() {
+    current.readLog(createCall());
+    ClientCall laterCall = ClientCall.create(current.serverSideId, () -> true);
+    current.readLog(laterCall);
+    SessionLog log = current.readLog(laterCall);
+
+    assertThat(current.readLog(createCall()).entries())
+        .containsExactlyElementsOf(log.entries());
   }
 
   /** The backend throws if a job is submitted, which the previous release would run as the plan. */

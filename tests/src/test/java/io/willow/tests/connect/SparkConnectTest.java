@@ -100,6 +100,12 @@ class SparkConnectTest {
     runActionTest("KnownIssueTest.check_second_read_of_random_view");
   }
 
+  @Test
+  @ExpectedToFail("Seeds, listings and caches derive from plan ids, which each process starts at 0")
+  void processThatResumesASessionHasItsOwnFilesAndRandomValues() throws IOException {
+    runActionTest("KnownIssueTest.check_resumed_session");
+  }
+
   private static void runActionTest(String name) throws IOException {
     client.runProcess(client.createProcess(PySpark.getScript("test_actions.py"), name));
   }

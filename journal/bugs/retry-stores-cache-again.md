@@ -16,8 +16,18 @@ Found by a model that did not write the code.
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A later file overwrote the cached table's directory by its path. The retry stored the new files, and the batch was lost | A finished job has no location locks, so only equal names or two paths matched | The locks come from the retry's own jobs, which are ordered before they are selected. A writer whose table the run has since dropped has the location of its definition in the run. Without one, or if the retry lacks the writer, it may have written any location, and the rows are kept |
+| A later file overwrote the cached table's directory by its path. The retry stored the new files, and the batch was lost | A finished job has no location locks, so only equal names or two paths matched | The locks come from the retry's own jobs, which are ordered before they are selected. A writer whose table the run has since dropped has the location of its definition in the run. Without one, or if the retry lacks the writer, it may have written any location, and the retry is refused |
 | A third attempt read the first one's rows, although the second had added a load before the cache | Each writer with a higher job id counted as a later one | A writer from a later attempt that precedes the cache in the run's order outdates the rows. The view is stored again, or the retry is refused if other jobs have relied on the rows |
 
 - **Rejected:** Keeping the locations in finished jobs, which changes the replay of existing logs. Treating a cache job as outdated once a later attempt has an equal one: that may be a refresh, and the first rows would be lost.
 - **Test:** `CachedViewTest.retryKeepsTheRowsOfACacheWhoseSourceWasReplacedUnderAnotherName`, `retrySeesARepairedDirectoryBesideTheWritersOfOtherTables` and `thirdAttemptSeesAWriterThatTheSecondAddedBeforeTheCache`.
+
+## A regression of those fixes
+
+Found by a model that did not write the code.
+
+- **Symptom:** Another file wrote an unrelated table and dropped it, or was left out of the retry. The retry then kept the cache, and committed a count of 3 although its source had 4 rows.
+- **Cause:** A writer with an unknown location counted as one that had overwritten the source. Either guess gives wrong rows for some run.
+- **Fix:** Only a known overlap keeps the rows. If the decision depends on an unknown location, `checkWriterLocationsKnown` refuses the retry and names the table.
+- **Cost:** That also refuses retries whose dropped table was unrelated, which the previous release ran. Telling them apart needs the locations in finished jobs, which is a change of the stored format.
+- **Test:** `CachedViewTest.retryReadsNoOutdatedCacheAfterTheDropOfAnUnrelatedTable`. Two cases of `retryKeepsTheRowsOfACacheWhoseSourceWasReplacedUnderAnotherName` now expect the refusal. `retryIgnoresTheDropOfAnUnrelatedManagedTable` is expected to fail.

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a retry's jobs that store cached views have committed. Which of these jobs a
@@ -28,7 +29,8 @@ import java.util.stream.Stream;
  * statement of the file that writes one of its inputs, and a later job has read its rows or written
  * its source. Any other runs again, and so sees a source that was repaired for the retry.
  *
- * <p>A finished job has no location locks, so they come from the retry's job that matches it.
+ * <p>A finished job has no location locks, so they come from the retry's job that matches it. If
+ * the decision depends on a writer whose location is unknown, the retry is refused.
  */
 final class CacheJobMatcher {
   private final List<FinishedJob> committedJobs;
@@ -103,23 +105,36 @@ final class CacheJobMatcher {
       List<Integer> committed = statements.stream().filter(statementsByIndex::containsKey).toList();
       long lastCommitId =
           committed.stream().map(statementsByIndex::get).mapToLong(FinishedJob::id).max().orElse(0);
-      if (committed.stream().anyMatch(statement -> statement > index)
-          || unmatchedJobs.stream()
+      List<FinishedJob> replacedJobs =
+          unmatchedJobs.stream()
               // An earlier job for a table that the retry keeps is one that it no longer needs.
               .filter(
                   stored ->
                       stored.id() > lastCommitId || !keptTables.contains(stored.spec().target()))
-              .anyMatch(
-                  stored ->
-                      mayStoreSameView(stored.spec(), jobs.get(index))
-                          && hasCommittedDependent(stored, index))) {
+              .filter(stored -> mayStoreSameView(stored.spec(), jobs.get(index)))
+              .toList();
+      if (committed.stream().anyMatch(statement -> statement > index)
+          || replacedJobs.stream().anyMatch(stored -> hasCommittedDependent(stored, index))) {
         throw new ApiException(
             ApiException.Kind.CONFLICT,
             "The retry would store a cached view of %s again, although later statements that read it or write its tables have committed. Restore the statements and settings before those, or submit the remaining jobs under a new id"
                 .formatted(fileKey));
       }
+      replacedJobs.forEach(stored -> checkWriterLocationsKnown(stored, index));
     }
     return committedIndexes;
+  }
+
+  /** The stored rows may be outdated, or the only copy of files that have been overwritten. */
+  private void checkWriterLocationsKnown(FinishedJob stored, int cacheIndex) {
+    for (FinishedJob later : streamLaterStatements(stored).toList()) {
+      if (!isAddedBefore(later, stored, cacheIndex) && hasUnknownLocation(later, cacheIndex)) {
+        throw new ApiException(
+            ApiException.Kind.CONFLICT,
+            "The retry cannot tell whether the run's write to %s has changed the files of a cached view of %s, because that statement is missing or its table has since been dropped, renamed or replaced. Restore a missing statement, or submit the remaining jobs under a new id, which reads the current files"
+                .formatted(later.spec().target(), getFileKey(stored.spec())));
+      }
+    }
   }
 
   private boolean tryRemoveMatch(
@@ -140,7 +155,7 @@ final class CacheJobMatcher {
                     .noneMatch(
                         later ->
                             isAddedBefore(later, stored, cacheIndex)
-                                && mayWriteSource(later, stored, cacheIndex)))
+                                && (mayWriteSource(later, stored, cacheIndex) || hasUnknownLocation(later, cacheIndex))))
         .filter(stored -> hasCommittedDependent(stored, cacheIndex))
         .findFirst()
         .map(candidates::remove)
@@ -185,13 +200,22 @@ final class CacheJobMatcher {
   }
 
   private boolean mayWriteSource(FinishedJob writer, FinishedJob stored, int cacheIndex) {
-    if (indexesByJobId.get(writer.id()) instanceof Integer index) {
-      return mayWriteSource(jobs.get(index), stored, cacheIndex)
-          || mayWriteFormerLocation(index, jobs.get(cacheIndex).locks().locations());
+    if (!(indexesByJobId.get(writer.id()) instanceof Integer index)) {
+      return mayWriteSource(writer.spec(), stored, cacheIndex);
     }
-    // The retry lacks the statement, so its target may have been at any location.
-    return mayWriteSource(writer.spec(), stored, cacheIndex)
-        || (writer.spec().target() != null && !jobs.get(cacheIndex).locks().locations().isEmpty());
+    List<LocationLock> reads = jobs.get(cacheIndex).locks().locations();
+    return mayWriteSource(jobs.get(index), stored, cacheIndex)
+        || (findFormerLocations(index) instanceof List<LocationLock> locations
+            && locations.stream()
+                .anyMatch(lock -> reads.stream().anyMatch(read -> read.findOverlap(lock) != null)));
+  }
+
+  /** Returns whether the cached view reads files, and it is unknown which {@code writer} wrote. */
+  private boolean hasUnknownLocation(FinishedJob writer, int cacheIndex) {
+    return !jobs.get(cacheIndex).locks().locations().isEmpty()
+        && (indexesByJobId.get(writer.id()) instanceof Integer index
+            ? findFormerLocations(index) == null
+            : writer.spec().target() != null);
   }
 
   private boolean mayWriteSource(JobSpec writer, FinishedJob stored, int cacheIndex) {
@@ -200,26 +224,24 @@ final class CacheJobMatcher {
 
   /**
    * A committed job's locks follow the current catalog. If the run has since dropped or redefined
-   * its target, only an earlier definition in the run tells which files it has written.
+   * its target, only an earlier definition in the run tells which files it has written. Returns
+   * null if there is none, and an empty list if the job's own locks are still valid.
    */
-  private boolean mayWriteFormerLocation(int writerIndex, List<LocationLock> reads) {
+  private @Nullable List<LocationLock> findFormerLocations(int writerIndex) {
     JobSpec writer = jobs.get(writerIndex);
-    if (reads.isEmpty()
-        || writer.locks().ordering() != null
+    if (writer.locks().ordering() != null
         || !(writer.target() instanceof String target)
         || (findDefinitions(target).higher(writerIndex) == null
             && findDefinitions(DatabaseTargets.findDropTarget(target)).higher(writerIndex)
                 == null)) {
-      return false;
+      return List.of();
     }
-    if (!(findDefinitions(target).lower(writerIndex) instanceof Integer definitionIndex)) {
-      return true;
-    }
-    JobSpec definition = jobs.get(definitionIndex);
-    return definition.locks().secondTarget() != null
-        || definition.locks().locations().stream()
+    return findDefinitions(target).lower(writerIndex) instanceof Integer definitionIndex
+            && jobs.get(definitionIndex).locks().secondTarget() == null
+        ? jobs.get(definitionIndex).locks().locations().stream()
             .filter(lock -> lock.name().equals(target))
-            .anyMatch(lock -> reads.stream().anyMatch(read -> read.findOverlap(lock) != null));
+            .toList()
+        : null;
   }
 
   private NavigableSet<Integer> findDefinitions(String target) {

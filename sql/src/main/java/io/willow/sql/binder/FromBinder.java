@@ -147,13 +147,13 @@ final class FromBinder {
     } else {
       right = bindFrom(join.right(), environment);
     }
+    boolean isProjection = join.isLateral() && RowOrders.isLateralProjection(right.relation());
     // Spark moves a semi or anti join below the sort of its left input.
-    boolean keepsSort =
-        join.kind() == JoinKind.SEMI
-            || join.kind() == JoinKind.ANTI
-            || RowOrders.isLateralProjection(right.relation());
-    return joinInputs(
-        join, keepsSort ? left : removeSort(left), removeSort(right), conjuncts, environment);
+    boolean keepsSort = join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI || isProjection;
+    BoundQuery joined =
+        joinInputs(
+            join, keepsSort ? left : removeSort(left), removeSort(right), conjuncts, environment);
+    return isProjection ? new BoundQuery(joined.relation(), joined.columns(), left.order()) : joined;
   }
 
   private static BoundQuery removeSort(BoundQuery input) {

@@ -179,6 +179,30 @@ class CacheTest(SessionTest):
         self.spark.range(2).write.mode("append").parquet(self.path)
         self.assertEqual(rows.count(), 3)
 
+    def test_refresh_of_a_cached_view_lists_its_path_again(self) -> None:
+        directory = Path(self.path)
+        directory.mkdir()
+        (directory / "1.txt").write_text("a\n")
+        self.spark.read.text(self.path).createTempView("landing")
+        self.spark.sql("CACHE TABLE landing")
+        for expected, refresh in (
+            (2, lambda: self.spark.sql("REFRESH TABLE landing")),
+            (3, lambda: self.spark.catalog.refreshTable("landing")),
+        ):
+            (directory / f"{expected}.txt").write_text("a\n")
+            self.assertEqual(self.spark.table("landing").count(), expected - 1)
+            refresh()
+            self.assertEqual(self.spark.table("landing").count(), expected)
+
+    def test_cache_of_a_path_sees_an_insert_through_a_dropped_table(self) -> None:
+        self.spark.range(1).write.parquet(self.path)
+        cached = self.spark.read.parquet(self.path).cache()
+        self.assertEqual(cached.count(), 1)
+        self.spark.sql(f"CREATE TABLE {self.table} (id BIGINT) USING parquet LOCATION '{self.path}'")
+        self.spark.sql(f"INSERT INTO {self.table} VALUES (5)")
+        self.spark.sql(f"DROP TABLE {self.table}")
+        self.assertEqual((cached.count(), self.spark.read.parquet(self.path).count()), (2, 2))
+
     def test_view_with_the_name_of_a_qualified_input_keeps_the_cache(self) -> None:
         source = self.spark.table("default." + self.source)
         clock = source.select(F.current_timestamp()).cache()

@@ -189,7 +189,7 @@ record CatalogCalls(
           clientCall,
           replay -> {
             Session state = replay.getSession();
-            state.addCacheChange(CachedViews.ChangeKind.WRITE, nameResolver.apply(state));
+            state.refreshCaches(nameResolver.apply(state));
           });
     }
     return NO_RESULT;

@@ -105,8 +105,9 @@ record SessionCaches(ConnectSession session, ClientCall call, String requestId) 
       return;
     }
     Statement statement = session.replayLog(log).translatePlan(write);
+    List<String> locations = queries.listWrittenLocations(write);
     Consumer<SessionReplay> effect =
-        replay -> session.createCacheTracker(replay).followJob(statement);
+        replay -> session.createCacheTracker(replay).followJob(statement, locations);
     FrameRecorder recorder = new FrameRecorder(session, call);
     // The first copy of a repeated request may have written the files of this listing.
     String listing = recorder.findListingOfIgnoredPath(queries, write);

@@ -135,12 +135,12 @@ record SessionQueries(
     SessionQueries prepared = storeCaches(write);
     // This precedes the job, which commits even if this coordinator dies.
     new FrameRecorder(caches.session(), caches.call())
-        .removeCachedListings(
-            prepared,
-            () ->
-                backend.listWrittenLocations(
-                    prepared.createPayload(write, /* isExplained= */ false)));
+        .removeCachedListings(prepared, () -> prepared.listWrittenLocations(write));
     caches.followWrite(runId, prepared, write);
+  }
+
+  List<String> listWrittenLocations(Plan write) {
+    return backend.listWrittenLocations(createPayload(write, /* isExplained= */ false));
   }
 
   /** Stores the stale caches that {@code plan} reads, and returns the session with their rows. */

@@ -82,8 +82,7 @@ record SessionStatements(ParseContext context, Session session) {
       case UncacheTableContext uncache ->
           session.uncacheView(readCacheName(uncache.identifierReference()));
       case RefreshTableContext refresh ->
-          session.addCacheChange(
-              CachedViews.ChangeKind.WRITE, readCacheName(refresh.identifierReference()));
+          session.refreshCaches(readCacheName(refresh.identifierReference()));
       case RefreshResourceContext refresh ->
           session.addCacheChange(
               CachedViews.ChangeKind.WRITE,

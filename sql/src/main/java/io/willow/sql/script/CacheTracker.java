@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,9 @@ public final class CacheTracker {
   private final Map<String, NameKind> definedViews = new HashMap<>();
 
   private final Set<String> createdTables = new HashSet<>();
+
+  /** The LOCATION of each table that the script has created with one. */
+  private final Map<String, String> locationsByTable = new HashMap<>();
 
   private final Set<String> tables = new LinkedHashSet<>();
 
@@ -199,6 +203,14 @@ public final class CacheTracker {
 
   /** Records what Spark's cache would do after {@code statement}. */
   public void followJob(Statement statement) {
+    followJob(statement, Stream.ofNullable(locationsByTable.get(statement.target())).toList());
+  }
+
+  /**
+   * A write also records the {@code writtenLocations} of its target, because the table may be
+   * dropped or renamed before a reader of the cache looks up its location.
+   */
+  public void followJob(Statement statement, List<String> writtenLocations) {
     if (!(statement.target() instanceof String target)) {
       return;
     }
@@ -226,6 +238,13 @@ public final class CacheTracker {
     }
     if (findChangeKind(statement) instanceof ChangeKind kind) {
       session.addCacheChange(kind, target);
+      if (kind == ChangeKind.WRITE) {
+        writtenLocations.forEach(
+            location -> session.addCacheChange(kind, TableScope.formatPathName(location)));
+      }
+    }
+    if (statement instanceof Statement.CreateTable create) {
+      locationsByTable.compute(target, (_, _) -> create.spec().location());
     }
     if (statement instanceof Statement.CreateTable create
         && create.query() != null

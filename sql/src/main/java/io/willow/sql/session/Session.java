@@ -231,6 +231,12 @@ public final class Session {
     }
   }
 
+  /** Applies REFRESH. The view of a DataFrame shares that DataFrame's cache. */
+  public void refreshCaches(String name) {
+    addCacheChange(CachedViews.ChangeKind.WRITE, name);
+    addCacheChange(CachedViews.ChangeKind.WRITE, resolveCacheName(name));
+  }
+
   public boolean isViewCached(String view) {
     return cachedViews.findEntry(resolveCacheName(view)) != null;
   }

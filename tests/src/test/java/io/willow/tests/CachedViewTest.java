@@ -35,6 +35,8 @@ class CachedViewTest {
   private static final String CACHE_BATCH =
       "CACHE TABLE batch AS SELECT int(id) FROM range(3) WHERE id > (SELECT max(id) FROM cached_source)";
 
+  private static final String UNKNOWN_LOCATION_ERROR = "cannot tell whether";
+
   private final TestCluster cluster = TestCluster.getShared();
 
   @BeforeEach
@@ -420,21 +422,25 @@ class CachedViewTest {
     assertThat(cluster.queryRows("TABLE cached_archive")).containsExactly(List.of("1"));
   }
 
-  /** The table and the path have the same files. The retry may lack the file that wrote them. */
+  /**
+   * The table and the path have the same files. The retry cannot know that if it lacks the file
+   * that wrote them, or the definition of their dropped table.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '"',
       textBlock =
           """
-      {table} | INSERT OVERWRITE DIRECTORY '{path}' USING parquet @ | false
-      parquet.`{path}` | INSERT OVERWRITE {table} @ | false
-      parquet.`{path}` | INSERT OVERWRITE {table} @ | true
-      {table} | INSERT OVERWRITE {table}_alias @; DROP TABLE {table}_alias | false
-      {table} | CREATE TABLE {table}_new (id INT) USING parquet LOCATION '{path}'; INSERT OVERWRITE {table}_new @; DROP TABLE {table}_new | false
+      {table} | INSERT OVERWRITE DIRECTORY '{path}' USING parquet @ | false | false
+      parquet.`{path}` | INSERT OVERWRITE {table} @ | false | false
+      parquet.`{path}` | INSERT OVERWRITE {table} @ | true | true
+      {table} | INSERT OVERWRITE {table}_alias @; DROP TABLE {table}_alias | false | true
+      {table} | CREATE TABLE {table}_new (id INT) USING parquet LOCATION '{path}'; INSERT OVERWRITE {table}_new @; DROP TABLE {table}_new | false | false
       """)
   void retryKeepsTheRowsOfACacheWhoseSourceWasReplacedUnderAnotherName(
-      String source, String overwrite, boolean removesWriter) throws IOException {
+      String source, String overwrite, boolean removesWriter, boolean isRefused)
+      throws IOException {
     String name = "cached_alias_" + UUID.randomUUID().toString().substring(0, 8);
     Path directory = Files.createDirectory(cluster.getFilesDirectory().resolve(name));
     UnaryOperator<String> addNames =
@@ -459,8 +465,83 @@ class CachedViewTest {
     if (removesWriter) {
       Files.delete(writer);
     }
+    if (isRefused) {
+      assertThat(cluster.tryCommand(command).errors()).contains(UNKNOWN_LOCATION_ERROR);
+      return;
+    }
     cluster.runCommand(command);
     assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("3"));
+  }
+
+  @Test
+  void retryReadsNoOutdatedCacheAfterTheDropOfAnUnrelatedTable() throws IOException {
+    assertThat(retryAfterUnrelatedDrop("cached_refused").errors())
+        .contains(UNKNOWN_LOCATION_ERROR, "cached_times");
+  }
+
+  @Test
+  @ExpectedToFail("A finished job does not record whether its table had a location")
+  void retryIgnoresTheDropOfAnUnrelatedManagedTable() throws IOException {
+    assertThat(retryAfterUnrelatedDrop("cached_unrelated").exitCode()).isZero();
+    assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("3"));
+  }
+
+  private TestCluster.CommandResult retryAfterUnrelatedDrop(String name) throws IOException {
+    Path directory = Files.createDirectory(cluster.getFilesDirectory().resolve(name));
+    cluster.queryRows(
+        "CREATE TABLE %s USING parquet LOCATION '%s_data' AS SELECT 1 AS id"
+            .formatted(name, directory));
+    String reader =
+        "CACHE TABLE c AS TABLE "
+            + name
+            + "; CREATE OR REPLACE TABLE cached_copy AS SELECT sum(%s) AS n FROM c";
+    Files.writeString(directory.resolve("1.sql"), reader.formatted("absent"));
+    Files.writeString(
+        directory.resolve("2.sql"),
+        "INSERT INTO cached_times SELECT now(); DROP TABLE cached_times");
+    Object[] command = {"run", directory, "--id", name, "--retry-failed"};
+    assertThat(cluster.tryCommand(command).exitCode()).isNotZero();
+
+    cluster.queryRows("INSERT INTO " + name + " VALUES (2)");
+    Files.writeString(directory.resolve("1.sql"), reader.formatted("id"));
+    return cluster.tryCommand(command);
+  }
+
+  @Test
+  void cachedPathSeesAnInsertThroughATableThatTheScriptCreatesAndDrops() {
+    assertThat(countRowsAfterDroppedWriter("cached_own_writer", /* isCreatedInScript= */ true))
+        .containsExactly(List.of("2"));
+  }
+
+  @Test
+  @ExpectedToFail("A script records the name that it writes, whose location the drop removes")
+  void cachedPathSeesAnInsertThroughAnExistingTableThatIsDropped() {
+    assertThat(countRowsAfterDroppedWriter("cached_old_writer", /* isCreatedInScript= */ false))
+        .containsExactly(List.of("2"));
+  }
+
+  private List<List<String>> countRowsAfterDroppedWriter(String table, boolean isCreatedInScript) {
+    Path path = cluster.getFilesDirectory().resolve(table);
+    String creation =
+        "CREATE TABLE %s (id INT) USING parquet LOCATION '%s';".formatted(table, path);
+    cluster.queryRows(
+        "INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT 1 AS id; %s"
+            .formatted(path, isCreatedInScript ? "" : creation));
+    return cluster.queryRows(
+        "%1$s CACHE TABLE c AS TABLE parquet.`%2$s`; INSERT INTO %3$s VALUES (2); DROP TABLE %3$s; SELECT count(*) FROM c"
+            .formatted(isCreatedInScript ? creation : "", path, table));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",", "LEFT JOIN"})
+  void limitFollowsTheSortBelowALateralProjection(String join) {
+    cluster.queryRows(
+        "CREATE OR REPLACE TABLE cached_source AS SELECT id, id * 7 % 10 AS k FROM range(10)");
+    assertThat(
+            cluster.queryRows(
+                "SELECT y FROM (TABLE cached_source ORDER BY k DESC) %s LATERAL (SELECT id + 1 y) LIMIT 3"
+                    .formatted(join)))
+        .containsExactly(List.of("8"), List.of("5"), List.of("2"));
   }
 
   @Test

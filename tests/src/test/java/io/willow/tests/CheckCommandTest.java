@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code willow check} must predict {@code willow run}, and change nothing. */
 class CheckCommandTest {
@@ -38,6 +39,18 @@ class CheckCommandTest {
     TestCluster.CommandResult result = tryCommand("check", "--json");
     assertThat(result.exitCode()).as(result.toString()).isEqualTo(expectedExitCode);
     return Json.GSON.fromJson(result.output(), CheckReport.class);
+  }
+
+  @Test
+  @ExpectedToFail("Only the driver of a REVOKE looks up whether its table exists")
+  void revocationOnAMissingTableIsReported() throws IOException {
+    cluster.queryRows("CREATE ROLE " + database);
+    try {
+      writeJob("a", "REVOKE SELECT ON missing FROM ${database}");
+      checkJobs(1);
+    } finally {
+      cluster.queryRows("DROP ROLE " + database);
+    }
   }
 
   @Test

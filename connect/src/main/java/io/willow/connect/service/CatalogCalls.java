@@ -9,7 +9,6 @@ import io.willow.connect.arrow.RowSet;
 import io.willow.connect.plan.PlanErrors;
 import io.willow.connect.plan.SessionReplay;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.TableScope;
 import java.util.Arrays;

@@ -120,7 +120,12 @@ class ConnectSessionTest {
     for (ConnectSession session : List.of(current, paused, current)) {
       String value = UUID.randomUUID().toString();
       ConfigRequest.Builder request = ConfigRequest.newBuilder();
-      request.getOperationBuilder().getSetBuilder().addPairsBuilder().setKey("mode").setValue(value);
+      request
+          .getOperationBuilder()
+          .getSetBuilder()
+          .addPairsBuilder()
+          .setKey("mode")
+          .setValue(value);
 
       new SettingCalls(session).applyOperation(request.build(), () -> true);
 
@@ -136,8 +141,7 @@ class ConnectSessionTest {
     current.readLog(laterCall);
     SessionLog log = current.readLog(laterCall);
 
-    assertThat(current.readLog(createCall()).entries())
-        .containsExactlyElementsOf(log.entries());
+    assertThat(current.readLog(createCall()).entries()).containsExactlyElementsOf(log.entries());
   }
 
   /** The backend throws if a job is submitted, which the previous release would run as the plan. */

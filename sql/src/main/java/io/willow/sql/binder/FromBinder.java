@@ -149,11 +149,14 @@ final class FromBinder {
     }
     boolean isProjection = join.isLateral() && RowOrders.isLateralProjection(right.relation());
     // Spark moves a semi or anti join below the sort of its left input.
-    boolean keepsSort = join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI || isProjection;
+    boolean keepsSort =
+        join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI || isProjection;
     BoundQuery joined =
         joinInputs(
             join, keepsSort ? left : removeSort(left), removeSort(right), conjuncts, environment);
-    return isProjection ? new BoundQuery(joined.relation(), joined.columns(), left.order()) : joined;
+    return isProjection
+        ? new BoundQuery(joined.relation(), joined.columns(), left.order())
+        : joined;
   }
 
   private static BoundQuery removeSort(BoundQuery input) {

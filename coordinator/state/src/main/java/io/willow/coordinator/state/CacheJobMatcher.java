@@ -155,7 +155,8 @@ final class CacheJobMatcher {
                     .noneMatch(
                         later ->
                             isAddedBefore(later, stored, cacheIndex)
-                                && (mayWriteSource(later, stored, cacheIndex) || hasUnknownLocation(later, cacheIndex))))
+                                && (mayWriteSource(later, stored, cacheIndex)
+                                    || hasUnknownLocation(later, cacheIndex))))
         .filter(stored -> hasCommittedDependent(stored, cacheIndex))
         .findFirst()
         .map(candidates::remove)

@@ -23,6 +23,15 @@ Found by a model that did not write the code.
   the failed object was never loaded. Orphan removal spares all subdirectories but `data` and `metadata`, and refuses if a metastore was never loaded, since nothing marks a directory table's files. A refused list of namespaces is a refusal of the catalog.
 - **Rejected:** Ignoring failures for default locations gives a user another team's files after a restart during an outage.
 - **Tests:** `CatalogPrivilegeTest.catalogFailureStopsNeitherCreationNorOrphanRemoval` and `defaultLocationWithFilesWaitsForATableThatFailsToLoad`.
-- **A catalog that hangs:** All catalogs shared one index and its lock, so each creation waited for the timeouts of any of them. Each now has its own. A default location waits for its own catalog, and takes another for failed once none of its requests
-  has ended for 10 s. A limit on the whole wait would also skip the check when a healthy catalog is merely large (`MetastorePrivilegeTest.creationDoesNotWaitForAnotherCatalog`).
-- **What remains:** During a failure, an empty default location may lie inside a table that was never loaded. A creation waits for a listing of its own catalog (`hangingListingDoesNotDelayCreation`), and orphan removal, which deletes files, for every catalog.
+
+## A paused catalog gave a user another team's directory
+
+Found by a model that did not write the code.
+
+- **Symptom:** The administrator created a REST table whose empty `write.data.path` was the default location of a user's future metastore table. While the REST catalog paused for 35 s, the user created that table, and later read and deleted the administrator's rows.
+- **Cause:** To spare creations the timeouts of a catalog that hangs, a default location took another catalog for failed after 10 s without an answer. A failure did not block an empty location, even for a table that a job had just created and no lookup had loaded.
+- **Fix:** The timeout is removed, so each lookup waits for every catalog. A longer pause ends as an I/O error, so a failed load of an object that a job has changed now blocks every default location.
+- **Rejected:** Indexing a job's locations without the catalog needs them in the log. Blocking for every object that was never loaded lets one broken table of another engine stop all creations for good.
+- **Tests:** `MetastorePrivilegeTest.creationWaitsForTheOwnersInAnotherCatalog` and `CatalogPrivilegeTest.emptyDefaultLocationWaitsForATableThatAJobHasChanged`.
+- **Cost:** Users' creations and renames wait for any catalog that hangs (`hangingListingDoesNotDelayCreation`). They are retried and then fail if a catalog goes down between a job's change there and the next lookup.
+- **What remains:** An empty default location may lie inside a table that the catalog refuses to describe, or that has failed to load ever since another engine created it or the coordinator started (`emptyDefaultLocationWaitsForATableOfAnotherEngine`).

@@ -352,7 +352,55 @@ class CatalogPrivilegeTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail("A creation waits for the listing of its own catalog")
+  void emptyDefaultLocationWaitsForATableThatAJobHasChanged() {
+    TestUser user = createUser("CREATE ON DATABASE lake.db");
+    String location = cluster.getFilesDirectory() + "/warehouse/db/claimed";
+    execute("CREATE TABLE lake.db.claiming (n INT) TBLPROPERTIES ('write.data.path'='%s')".formatted(location));
+    AtomicInteger failureCount = new AtomicInteger(16);
+    server.interceptReads(
+        "db.claiming",
+        read -> {
+          if (failureCount.getAndDecrement() > 0) {
+            throw new IllegalStateException("The metadata file is missing");
+          }
+          return read.get();
+        });
+
+    user.assertDenied("CREATE TABLE lake.db.claimed (n INT)", "table lake.db.claiming");
+  }
+
+  @Test
+  @ExpectedToFail("A table that never loads would otherwise stop every user's creations")
+  void emptyDefaultLocationWaitsForATableOfAnotherEngine() {
+    TestUser user = createUser("CREATE ON DATABASE lake.db");
+    execute("CREATE TABLE lake.db.listed (n INT)");
+    AtomicInteger failureCount = new AtomicInteger(Integer.MAX_VALUE);
+    server.interceptReads(
+        "db.unknown",
+        read -> {
+          if (failureCount.getAndDecrement() > 0) {
+            throw new IllegalStateException("The metadata file is missing");
+          }
+          return read.get();
+        });
+    try {
+      server
+          .getBackend()
+          .buildTable(TableIdentifier.of("db", "unknown"), new org.apache.iceberg.Schema())
+          .withProperty("write.data.path", cluster.getFilesDirectory() + "/warehouse/db/taken")
+          .create();
+      // This lists the catalog at once.
+      execute("CALL lake.system.remove_orphan_files(table => 'db.listed')");
+      failureCount.set(16);
+
+      user.assertDenied("CREATE TABLE lake.db.taken (n INT)", "table lake.db.unknown");
+    } finally {
+      failureCount.set(0);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A creation waits for the listing of every catalog")
   void hangingListingDoesNotDelayCreation() throws Exception {
     TestUser user = createUser("CREATE ON DATABASE lake.db");
     execute("CREATE DATABASE lake.hanging", "CREATE TABLE lake.db.listing (n INT)");

@@ -101,7 +101,7 @@ public final class LocationAuthorizer {
    */
   void checkAssignment(String resolved, String table, boolean exists) {
     if (!exists
-        || owners.findOverlapsFor(table, resolved).owners().stream()
+        || owners.findOverlaps(resolved).owners().stream()
             .noneMatch(owner -> isOwner(table, owner) && owner.location().equals(resolved))) {
       checkBackups(resolved, resolved, Privilege.MODIFY);
       checkUse(new Use(UseKind.ASSIGNED, resolved, resolved, Privilege.OWNERSHIP, table));
@@ -272,10 +272,7 @@ public final class LocationAuthorizer {
   }
 
   private void checkOwners(Use use) {
-    Overlaps overlaps =
-        use.kind == UseKind.ASSIGNED
-            ? owners.findOverlapsFor(use.exemptTable, use.resolved)
-            : owners.findOverlaps(use.resolved);
+    Overlaps overlaps = owners.findOverlaps(use.resolved);
     if (findBlockingFailure(use, overlaps).isPresent()) {
       privileges.catalogs().getExternalLocations().expireListing();
       overlaps = owners.findOverlaps(use.resolved);
@@ -301,14 +298,21 @@ public final class LocationAuthorizer {
 
   /**
    * A user can aim a path at any table, so it needs current locations. A default location needs
-   * only the former ones, and none at all while it has no files.
+   * those of the objects that jobs have changed. Of the others it needs only the former ones, and
+   * none at all while it has no files.
    */
   private Optional<Failure> findBlockingFailure(Use use, Overlaps overlaps) {
-    return overlaps.failures().stream()
-        .filter(failure -> use.kind == UseKind.NAMED || !failure.isIndexed())
-        .filter(failure -> !permits(failure.object(), use))
+    List<Failure> failures =
+        overlaps.failures().stream().filter(failure -> !permits(failure.object(), use)).toList();
+    return failures.stream()
+        .filter(failure -> use.kind == UseKind.NAMED || failure.isChanged())
         .findFirst()
-        .filter(_ -> use.kind == UseKind.NAMED || !owners.listEntries(use.resolved).isEmpty());
+        .or(
+            () ->
+                failures.stream()
+                    .filter(failure -> !failure.isIndexed())
+                    .findFirst()
+                    .filter(_ -> !owners.listEntries(use.resolved).isEmpty()));
   }
 
   /** Returns owners with the same files, none of which permits {@code use}, or an empty list. */

@@ -19,7 +19,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,17 +26,8 @@ import java.util.stream.Stream;
 public record LocationOwners(CatalogManager catalogs, TableLocations tables) {
   /** {@code location} is resolved, and may be a pattern. */
   Overlaps findOverlaps(String location) {
-    return findOverlaps(location, _ -> true);
-  }
-
-  /** As above, but only the catalog of {@code table} is awaited. */
-  Overlaps findOverlapsFor(String table, String location) {
-    return findOverlaps(location, catalog -> catalog.equals(catalogs.findCatalog(table)));
-  }
-
-  private Overlaps findOverlaps(String location, Predicate<ExternalCatalog> isAwaited) {
     List<LocationOwner> own = tables.listOverlappingTables(location, this::loadOwners);
-    Overlaps external = catalogs.getExternalLocations().findOverlaps(location, tables, isAwaited);
+    Overlaps external = catalogs.getExternalLocations().findOverlaps(location, tables);
     return new Overlaps(
         Stream.concat(own.stream(), external.owners().stream()).toList(),
         external.refusals(),

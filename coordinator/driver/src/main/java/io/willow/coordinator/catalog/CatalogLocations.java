@@ -16,7 +16,6 @@ import io.willow.spi.TableSnapshot;
 import io.willow.sql.DatabaseTargets;
 import io.willow.sql.access.Securable;
 import io.willow.sql.session.TableScope;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -67,15 +66,17 @@ final class CatalogLocations {
   private final CatalogManager catalogs;
   private final ExternalCatalog catalog;
 
-  /**
-   * The key of a database is the target of its CREATE DATABASE. A change holds both this object's
-   * lock and the index's, so a reader needs only one, and can avoid waiting for the catalog.
-   */
+  /** The key of a database is the target of its CREATE DATABASE. */
+  @GuardedBy("this")
   private final TableLocationIndex index = new TableLocationIndex();
 
   /** They stay here until they are loaded, so a lookup that fails is continued by the next. */
   @GuardedBy("this")
   private final Set<String> staleNames = new HashSet<>();
+
+  /** The keys that jobs have changed, until a load ends without an I/O error. */
+  @GuardedBy("this")
+  private final Set<String> changedNames = new HashSet<>();
 
   /** The indexed tables, the least recently loaded first. */
   @GuardedBy("this")
@@ -116,7 +117,6 @@ final class CatalogLocations {
   private final Map<String, List<String>> pendingChanges = new ConcurrentHashMap<>();
 
   private final AtomicBoolean hasUnknownChanges = new AtomicBoolean();
-  private final LookupTimeout timeout = new LookupTimeout(Duration.ofSeconds(10));
 
   CatalogLocations(CatalogManager catalogs, ExternalCatalog catalog) {
     this.catalogs = catalogs;
@@ -149,26 +149,11 @@ final class CatalogLocations {
     }
   }
 
-  /** Returns the former locations, with a failure, if the catalog does not answer. */
-  Overlaps findOverlapsWithTimeout(String location) {
-    if (timeout.tryLookup(() -> findOverlaps(location)) instanceof Overlaps overlaps) {
-      return overlaps;
-    }
-    String message = "Catalog " + catalog.getName() + " has not answered in time";
-    Failure failure =
-        new Failure(
-            getSecurable(),
-            new UncheckedIOException(message, new IOException(message)),
-            /* isIndexed= */ false);
-    synchronized (index) {
-      return new Overlaps(index.listOverlappingTables(location), Map.of(), List.of(failure));
-    }
-  }
-
   @GuardedBy("this")
   private void refreshIndex() {
     for (String key : List.copyOf(pendingChanges.keySet())) {
       if (pendingChanges.remove(key) instanceof List<String> written && !isIndexed(key, written)) {
+        changedNames.add(key);
         staleNames.add(key);
       }
     }
@@ -316,7 +301,7 @@ final class CatalogLocations {
 
   @GuardedBy("this")
   private void addListingFailure(UncheckedIOException error) {
-    listingFailures.add(new Failure(getSecurable(), error, isListed));
+    listingFailures.add(new Failure(getSecurable(), error, isListed, /* isChanged= */ false));
   }
 
   /** Returns the tables of {@code database}, and marks those that are new as stale. */
@@ -329,7 +314,6 @@ final class CatalogLocations {
     Securable securable = Securable.ofDatabase(database);
     try {
       List<String> names = catalog.listTables(database);
-      timeout.recordProgress();
       for (String name : names) {
         if (existingNames.add(name)) {
           staleNames.add(name);
@@ -425,14 +409,15 @@ final class CatalogLocations {
 
   @GuardedBy("this")
   private void putResult(String key, LoadResult result) {
-    timeout.recordProgress();
     loadFailures.remove(key);
     if (result.error() instanceof UncheckedIOException error) {
       Securable object =
           isDatabase(key)
               ? Securable.ofDatabase(TableScope.getDatabase(key))
               : Securable.ofTable(key);
-      loadFailures.put(key, new Failure(object, error, !index.listEntries(key).isEmpty()));
+      loadFailures.put(key, new Failure(object, error, !index.listEntries(key).isEmpty(), changedNames.contains(key)));
+    } else {
+      changedNames.remove(key);
     }
     List<LocationOwner> owners =
         result.error() == null
@@ -447,14 +432,10 @@ final class CatalogLocations {
       existingNames.add(key);
     }
     if (owners.isEmpty() && !existingNames.contains(key)) {
-      synchronized (index) {
-        index.removeTable(key);
-      }
+      index.removeTable(key);
       loadOrder.remove(key);
     } else {
-      synchronized (index) {
-        index.putTable(key, owners);
-      }
+      index.putTable(key, owners);
       loadOrder.addLast(key);
     }
   }
@@ -503,8 +484,6 @@ final class CatalogLocations {
                           ? described.managedLocation()
                           : described.locations().getFirst());
       return new LoadResult(createOwners(table, known, name), error);
-    } finally {
-      timeout.recordProgress();
     }
   }
 

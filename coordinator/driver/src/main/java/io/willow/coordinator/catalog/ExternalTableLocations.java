@@ -12,11 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 
 /**
  * Finds the tables and databases of external catalogs whose files a path reaches. Each catalog has
- * its own {@link CatalogLocations}, so one that does not answer blocks no other's. Thread-safe.
+ * its own {@link CatalogLocations}. A lookup waits for all, since any may own the path. Thread-safe.
  */
 public final class ExternalTableLocations {
   /**
@@ -31,8 +30,9 @@ public final class ExternalTableLocations {
    * An I/O error in the latest load or listing of {@code object}.
    *
    * @param isIndexed whether an earlier one has succeeded
+   * @param isChanged whether a job has created or changed the object since it was last loaded
    */
-  public record Failure(Securable object, UncheckedIOException error, boolean isIndexed) {}
+  public record Failure(Securable object, UncheckedIOException error, boolean isIndexed, boolean isChanged) {}
 
   private final CatalogManager catalogs;
   private final Map<String, CatalogLocations> indexesByCatalog = new ConcurrentHashMap<>();
@@ -43,12 +43,6 @@ public final class ExternalTableLocations {
 
   /** {@code changes} knows what jobs have changed. */
   public Overlaps findOverlaps(String location, TableLocations changes) {
-    return findOverlaps(location, changes, _ -> true);
-  }
-
-  /** A catalog that is not {@code isAwaited} and does not answer gives a failure instead. */
-  public Overlaps findOverlaps(
-      String location, TableLocations changes, Predicate<ExternalCatalog> isAwaited) {
     List<LocationOwner> owners = new ArrayList<>();
     Map<Securable, String> refusals = new LinkedHashMap<>();
     List<Failure> failures = new ArrayList<>();
@@ -56,10 +50,7 @@ public final class ExternalTableLocations {
       distributeChanges(changes);
     }
     for (ExternalCatalog catalog : catalogs.listCatalogs()) {
-      Overlaps overlaps =
-          isAwaited.test(catalog)
-              ? getIndex(catalog).findOverlaps(location)
-              : getIndex(catalog).findOverlapsWithTimeout(location);
+      Overlaps overlaps = getIndex(catalog).findOverlaps(location);
       owners.addAll(overlaps.owners());
       refusals.putAll(overlaps.refusals());
       failures.addAll(overlaps.failures());

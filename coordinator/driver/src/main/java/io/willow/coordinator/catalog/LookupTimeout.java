@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends the wait for a catalog that a statement does not use, once no request to it has ended for
- * the duration of the timeout. A long series of requests is still awaited. Thread-safe.
+ * Ends the wait for a catalog that a statement does not use, once no lookup in it has ended for
+ * the duration of the timeout. Thread-safe.
  */
 final class LookupTimeout {
   private final Duration timeout;
@@ -23,11 +23,6 @@ final class LookupTimeout {
     this.timeout = timeout;
   }
 
-  /** Call when a request within a lookup has ended. */
-  void recordProgress() {
-    progressCount.incrementAndGet();
-  }
-
   /**
    * Returns null after a timeout, and at once until there is progress. The lookup keeps running.
    */
@@ -37,7 +32,7 @@ final class LookupTimeout {
     }
     CompletableFuture<T> running =
         CompletableFuture.supplyAsync(lookup, Thread::startVirtualThread)
-            .whenComplete((_, _) -> recordProgress());
+            .whenComplete((_, _) -> progressCount.incrementAndGet());
     while (true) {
       long count = progressCount.get();
       T result =

@@ -8,10 +8,10 @@ Found by a model that did not write the code.
 - **Test:** `FunctionFaultTest.caughtLackOfNativeMemoryGivesNoWrongResult`; `test_caught_native_failure_gives_no_wrong_result` in `test_functions.py`.
 - **Cost:** Between two samples a child can touch memory above its limit, at most its size again, so a busy child is sampled every 2 ms instead of 10. Each reply costs one read of `/proc/PID/status`. A Python function that allocates without end passed its size by at most 5 MB in 18 processes, on a machine with three times as much load as cores. [Timings](function-sandbox.md#cost).
 - **Found by a tester of the fix:** Closing a mapped file of 600 MB failed the job, and so did mimalloc's first reservation of 1 GB (v-sandbox-2, 3).
-  - The kernel keeps no peak of private data, so whatever was unmapped may have been data, and an allocation may have failed. If only that exceeds the limit, the batch is repeated in a child of the same size whose `RLIMIT_DATA` is higher by twice the amount plus its size. There the same mappings cannot have caused a refusal.
-  - The resident size and the current data keep their limits, but for such a function only the sampler enforces them up to that allowance. A brief reservation that touches no page now succeeds instead of failing the job.
-  - Two environment variables make mimalloc reserve its address space without access.
-  - The tests are `test_unmapped_file_needs_no_memory` and `test_mimalloc_reserves_only_what_it_uses`.
+  - Two environment variables make mimalloc reserve its address space without access (`test_mimalloc_reserves_only_what_it_uses`).
+  - The kernel keeps no peak of private data, so whatever was unmapped counts as data. This is open (`PythonFunctionTest.unmappedFileNeedsNoMemory`).
+  - An attempt repeated such a batch with `RLIMIT_DATA` raised by twice the unmapped size. A second model then had a child reach 1,252 MB on a paused worker of 512 MB. That is worse than a failed job, so the attempt is undone (`test_unmapped_file_raises_no_kernel_limit`).
+- **Open:** A function gets NULL from `malloc`, frees its untouched buffers and maps a large file, all between two samples. The mapping returns `VmPeak - VmSize` to 0, so the wrong result counts (`PythonFunctionTest.mappingHidesNoFailedAllocation`). Counting all growth of the address space as data fixes that test, but libraries and reservations then count too: on a worker of 384 MB, a plain function that imports pandas failed, and so did one that uses mimalloc.
 
 | Rejected without a trial | Why |
 |---|---|

@@ -25,6 +25,7 @@ from typing import Any
 
 import pandas as pd
 import pyarrow as pa
+from pyspark.errors import PySparkException
 from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
 
@@ -204,17 +205,22 @@ class FaultTest(unittest.TestCase):
             return all(addresses)
 
         self.assertEqual(call_in_child(derive_key), "64")
-        self.assertEqual(call_in_child(reserve_briefly), "True")
+        with self.assertRaisesRegex(Exception, "raise --worker-memory"):
+            call_in_child(reserve_briefly)
 
-    def test_unmapped_file_needs_no_memory(self) -> None:
-        def read_mapped_byte() -> int:
+    def test_unmapped_file_raises_no_kernel_limit(self) -> None:
+        """Only that limit bounds the child of a paused worker."""
+
+        def get_data_limit() -> int:
             with tempfile.TemporaryFile() as file:
-                file.write(b"*")
                 file.truncate(900 << 20)
-                with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as mapped:
-                    return mapped[0]
+                mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ).close()
+            return resource.getrlimit(resource.RLIMIT_DATA)[0]
 
-        self.assertEqual(call_in_child(read_mapped_byte), "42")
+        try:
+            self.assertLess(int(call_in_child(get_data_limit)), 900 << 20)
+        except PySparkException as error:
+            self.assertIn("raise --worker-memory", str(error))
 
     def test_mimalloc_reserves_only_what_it_uses(self) -> None:
         def count_values() -> int:
@@ -390,6 +396,40 @@ class FaultTest(unittest.TestCase):
 
         with self.assertRaisesRegex(Exception, "PermissionError"):
             sum_results(F.udf(lambda value: len(mmap.mmap(-1, 1 << 20)), "long"), 1)
+
+
+class KnownIssueTest(unittest.TestCase):
+    """PythonFunctionTest expects each of these to fail."""
+
+    def check_unmapped_file(self) -> None:
+        def read_mapped_byte() -> int:
+            with tempfile.TemporaryFile() as file:
+                file.write(b"*")
+                file.truncate(900 << 20)
+                with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as mapped:
+                    return mapped[0]
+
+        self.assertEqual(call_in_child(read_mapped_byte), "42")
+
+    def check_failed_allocation_before_mapping(self) -> None:
+        def count_buffers() -> int:
+            with tempfile.TemporaryFile() as file:
+                file.truncate(900 << 20)
+                libc = ctypes.CDLL(None)
+                libc.malloc.restype = ctypes.c_void_p
+                libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
+                addresses = [libc.malloc(40 << 20) for _ in range(6)]
+                for address in addresses:
+                    libc.free(ctypes.c_void_p(address))
+                libc.mmap(None, 900 << 20, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), 0)
+            return sum(map(bool, addresses))
+
+        # A sample between the allocations and the mapping reveals the failure, so one call may not show it.
+        for _ in range(10):
+            try:
+                self.assertEqual(call_in_child(count_buffers), "6")
+            except PySparkException as error:
+                self.assertIn("raise --worker-memory", str(error))
 
 
 if __name__ == "__main__":

@@ -113,7 +113,7 @@ final class ChildProcess {
   private volatile @Nullable Long deadlineNanos;
 
   private volatile boolean hasTimedOut;
-  private volatile MemoryLimit.@Nullable Excess memoryExcess;
+  private volatile boolean hasExceededMemory;
   private volatile boolean hasExceededDisk;
   private volatile boolean isKilled;
   private volatile boolean isIsolated;
@@ -148,11 +148,6 @@ final class ChildProcess {
 
   long getMemoryBytes() {
     return memoryBytes;
-  }
-
-  /** See {@link MemoryLimit.Excess}. Returns 0 if the process was not ended for an excess. */
-  long getExcessUnmappedBytes() {
-    return memoryExcess instanceof MemoryLimit.Excess excess ? excess.unmappedBytes() : 0;
   }
 
   void runAfterExit(Runnable action) {
@@ -190,12 +185,10 @@ final class ChildProcess {
   private boolean enforceMemoryLimit() {
     boolean wasIsolated = isIsolated;
     try {
-      if (!(memoryLimit.findExcess() instanceof MemoryLimit.Excess excess)) {
+      if (!memoryLimit.wasExceeded()) {
         return true;
       }
-      if (!isKilled) {
-        memoryExcess = excess;
-      }
+      hasExceededMemory = true;
       kill();
     } catch (IOException hasNoMainThread) {
       if (!wasIsolated) {
@@ -243,7 +236,7 @@ final class ChildProcess {
   /**
    * Waits for the runtime and its own libraries, and then limits the memory that user code can add.
    */
-  void prepare(boolean needsPandas, long unmappingAllowanceBytes, long timeoutSeconds) {
+  void prepare(boolean needsPandas, long timeoutSeconds) {
     try {
       memoryLimit.liftDataLimit();
       var _ =
@@ -251,7 +244,7 @@ final class ChildProcess {
               new Request(Protocol.PREPARE, 0, needsPandas ? 1 : 0, 0, timeoutSeconds),
               new byte[0]);
       isIsolated = true;
-      memoryLimit.applyDataLimit(unmappingAllowanceBytes);
+      memoryLimit.applyDataLimit();
     } catch (IOException e) {
       throw describeEnd(timeoutSeconds);
     }
@@ -388,7 +381,7 @@ final class ChildProcess {
           "was killed in a process of %d MB, as the kernel does for lack of memory.%n%s"
               .formatted(memoryBytes >> 20, output));
     }
-    return memoryExcess != null || status == SIGSYS_STATUS || OUT_OF_MEMORY.matcher(output).find()
+    return hasExceededMemory || status == SIGSYS_STATUS || OUT_OF_MEMORY.matcher(output).find()
         ? new ChildException(
             ChildException.Reason.OUT_OF_MEMORY,
             "ran out of memory in a process of %d MB.%n%s".formatted(memoryBytes >> 20, output))

@@ -150,7 +150,7 @@ public final class ClassInspector {
       ChildProcess child = idle != null ? idle : startChild(question.process, memoryBytes);
       try {
         if (idle == null) {
-          child.prepare(false, 0, FunctionProcess.START_TIMEOUT_SECONDS);
+          child.prepare(false, FunctionProcess.START_TIMEOUT_SECONDS);
         }
         FunctionDescription answer = askChild(child, question, code, settings.timeoutSeconds());
         keepIdleChild(new IdleChild(question.process, child));

@@ -52,9 +52,6 @@ final class FunctionProcess {
   private int functionCount;
   private long requiredBytes;
 
-  /** See {@link MemoryLimit}. */
-  private long unmappingAllowanceBytes;
-
   /** Whether the child has done earlier work, whose leak or thread may be what ends it. */
   private boolean isUsed;
 
@@ -127,12 +124,7 @@ final class FunctionProcess {
         throw e.toUserError(definition.function.name());
       }
       String message = String.valueOf(e.toUserError(definition.function.name()).getMessage());
-      long unmappedBytes = Objects.requireNonNull(current.process).getExcessUnmappedBytes();
-      if (unmappedBytes > 0) {
-        // A new child exceeds only a smaller allowance, so each repetition at least doubles it.
-        unmappingAllowanceBytes =
-            Math.max(unmappingAllowanceBytes, 2 * unmappedBytes + memoryBytes);
-      } else if (isRevoked) {
+      if (isRevoked) {
         // Growing again could be revoked again, without end.
         if (requiredBytes > reservation.minimumBytes()) {
           throw new FunctionMemoryException(key, requiredBytes / 2, message);
@@ -164,7 +156,7 @@ final class FunctionProcess {
             && python.evalType() == UserCode.Python.SCALAR_PANDAS;
     ChildProcess process = Objects.requireNonNull(current.process);
     if (!current.isPrepared || (needsPandas && !current.hasPandas)) {
-      process.prepare(needsPandas, unmappingAllowanceBytes, START_TIMEOUT_SECONDS);
+      process.prepare(needsPandas, START_TIMEOUT_SECONDS);
       current.isPrepared = true;
       current.hasPandas |= needsPandas;
     }

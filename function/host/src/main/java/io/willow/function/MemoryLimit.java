@@ -5,7 +5,6 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a child process has ever exceeded its memory. Thread-safe.
@@ -14,10 +13,6 @@ import org.jspecify.annotations.Nullable;
  * sandbox ends a process that requests more than {@code memoryBytes} at once, and RLIMIT_DATA is
  * that much above {@link #maxDataBytes}. So the kernel refuses only a process that is already over
  * its limit, which its peak sizes show even after it has freed the memory.
- *
- * <p>Those sizes cannot tell freed memory from an unmapped file. A process that is over its limit
- * only by what it has unmapped is therefore replaced by one with an allowance for that, which
- * raises RLIMIT_DATA too. Its resident size and its current data have the same limits.
  */
 final class MemoryLimit {
   /** Covers the growth between two samples. */
@@ -30,17 +25,12 @@ final class MemoryLimit {
   private record Usage(
       long residentBytes, long peakResidentBytes, long dataBytes, long unmappedBytes) {}
 
-  /**
-   * @param unmappedBytes 0, unless an allowance of that size would have avoided the excess
-   */
-  record Excess(long unmappedBytes) {}
-
   private final long pid;
   private final long memoryBytes;
   private volatile long maxDataBytes = Long.MAX_VALUE;
 
-  /** What the runtime has unmapped during its start, and the allowance. */
-  private volatile long allowedUnmappedBytes;
+  /** What the runtime has unmapped during its start. */
+  private volatile long initialUnmappedBytes;
 
   MemoryLimit(long pid, long memoryBytes) {
     this.pid = pid;
@@ -54,24 +44,20 @@ final class MemoryLimit {
   }
 
   /** Lets the process reserve as much more as it can make resident. */
-  void applyDataLimit(long allowanceBytes) throws IOException {
+  void applyDataLimit() throws IOException {
     Usage usage = readUsage();
-    allowedUnmappedBytes = usage.unmappedBytes + allowanceBytes;
+    initialUnmappedBytes = usage.unmappedBytes;
     maxDataBytes = usage.dataBytes + memoryBytes - MARGIN_BYTES - usage.residentBytes;
-    SystemCalls.setDataLimit(pid, maxDataBytes + allowedUnmappedBytes + memoryBytes);
+    SystemCalls.setDataLimit(pid, maxDataBytes + initialUnmappedBytes + memoryBytes);
   }
 
   /** Throws if the main thread has ended, without which the kernel reports no sizes. */
-  @Nullable Excess findExcess() throws IOException {
+  boolean wasExceeded() throws IOException {
     long limitBytes = maxDataBytes;
     Usage usage = readUsage();
-    if (usage.peakResidentBytes > memoryBytes - MARGIN_BYTES || usage.dataBytes > limitBytes) {
-      return new Excess(0);
-    }
-    // The kernel keeps no peak of the data, so all that was unmapped may have been data.
-    return usage.dataBytes + usage.unmappedBytes - allowedUnmappedBytes > limitBytes
-        ? new Excess(usage.unmappedBytes)
-        : null;
+    // The kernel keeps no peak of the data, so all that was unmapped counts as data.
+    long peakDataBytes = usage.dataBytes + Math.max(0, usage.unmappedBytes - initialUnmappedBytes);
+    return usage.peakResidentBytes > memoryBytes - MARGIN_BYTES || peakDataBytes > limitBytes;
   }
 
   private Usage readUsage() throws IOException {

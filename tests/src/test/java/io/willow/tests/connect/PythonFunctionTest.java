@@ -39,6 +39,18 @@ class PythonFunctionTest {
   }
 
   @Test
+  @ExpectedToFail("The kernel's peak size cannot tell an unmapped file from freed memory")
+  void unmappedFileNeedsNoMemory() throws IOException {
+    clientTestsPass("KnownIssueTest.check_unmapped_file");
+  }
+
+  @Test
+  @ExpectedToFail("The kernel keeps no peak of the data, only of the whole address space")
+  void mappingHidesNoFailedAllocation() throws IOException {
+    clientTestsPass("KnownIssueTest.check_failed_allocation_before_mapping");
+  }
+
+  @Test
   @ExpectedToFail("The metrics come from a query of their own")
   void observedMetricsDescribeTheWrittenRows() throws IOException {
     PySpark client = new PySpark(cluster);

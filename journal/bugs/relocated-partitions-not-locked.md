@@ -12,4 +12,15 @@ Found by a model that did not write the code (metastore-9, metastore-15).
 
 - **Rejected:** Changing `LocationIndex.findAliases`, on which the replay of existing logs depends. A second name for every relocated partition would serialize all jobs of a table whose partitions are in plain subdirectories.
 - **Cost:** The drop of a managed table lists its partitions at submission and when it is planned. A table with such a partition outside the allowed paths must be dropped in another engine, or lose that partition first.
-- **Plain subdirectories:** There, only a writer gets the second name, and only if another partition has files in its directory (`ordersJobsOfPartitionsThatShareAPlainSubdirectory`). It then conflicts with every job of the table. Finding that out lists the table's partitions once for each submission that writes a partition in such a directory.
+
+## Plain subdirectories
+
+Found by a model that did not write the code.
+
+- **Symptom:** With two partitions in `t/2024/02`, a run that wrote one of them from a reader of `t/2024/01` failed as a dependency cycle. A partition that the run itself added there was not ordered, so its reader stored old rows.
+- **Cause:** The first fix gave the writer a second name for the shared directory, which conflicts with every job of the table. It knew only the partitions that the metastore had at submission.
+- **Fix:** The writer locks `DIRECTORY/column=value` for each other partition in the directory, including those that earlier jobs of the run add. The lock conflicts only with the jobs of those rows, by the existing rule for partition directories.
+- **Rejected:** Adding those partitions to the writer's row scope. A scope has one range for each column, so two words widen it to all rows.
+- **Tests:** `ordersJobsOfPartitionsThatShareAPlainSubdirectory`, `sharedPlainSubdirectoryOrdersNoOtherPartition` and `ordersAPartitionThatItsRunAddsToAPlainSubdirectory`.
+- **Cost:** A submission that writes such a partition, or one that it gives a location, lists the table's partitions once. A sharing partition whose values no row scope can express makes the write conflict with every job of the table.
+- **What remains:** A partition that a queued job of an earlier run adds, because the log has its location but not its values (`ordersAPartitionThatAQueuedJobAddsToAPlainSubdirectory`).

@@ -1,5 +1,6 @@
 package io.willow.sql;
 
+import io.willow.spi.ExternalEntry.RelocatedPartition;
 import java.util.List;
 
 /**
@@ -9,9 +10,10 @@ import java.util.List;
  * @param keepsLocations whether the target may still have its earlier locations, or its earlier
  *     definition as a view, afterwards
  * @param isWrite whether the statement changes files; otherwise it may read them
+ * @param addedPartitions the partitions that get one of {@code locations}
  */
 public record TargetFiles(
-    List<String> locations, boolean keepsLocations, boolean isWrite, ManagedEffect managedEffect) {
+    List<String> locations, boolean keepsLocations, boolean isWrite, ManagedEffect managedEffect, List<RelocatedPartition> addedPartitions) {
   /** What the statement does with a directory that an external catalog chooses and manages. */
   public enum ManagedEffect {
     NONE,
@@ -22,6 +24,10 @@ public record TargetFiles(
     MOVE,
     /** The only location is the parent of the default directories in a new database. */
     LOCATE_DATABASE
+  }
+
+  public TargetFiles(List<String> locations, boolean keepsLocations, boolean isWrite, ManagedEffect managedEffect) {
+    this(locations, keepsLocations, isWrite, managedEffect, List.of());
   }
 
   public TargetFiles(List<String> locations, boolean keepsLocations, boolean isWrite) {

@@ -105,18 +105,23 @@ public final class RowScopes {
     return column + "\0" + timeZone;
   }
 
+  /** Returns the rows whose columns have the constant {@code values}. */
+  static RowScope createPartitionScope(Map<String, Expression> values) {
+    Map<String, RowScope.Range> ranges = new TreeMap<>();
+    values.forEach(
+        (column, value) -> {
+          if (formatConstant(ConstantFolder.foldTree(value)) instanceof String text) {
+            ranges.compute(
+                column.toLowerCase(Locale.ROOT), (_, _) -> RowScope.Range.create(text, text));
+          }
+        });
+    return new RowScope(ranges);
+  }
+
   public static RowScope findWriteScope(Statement statement, Session session) {
     Map<String, RowScope.Range> ranges = new TreeMap<>();
     if (statement instanceof Statement.Insert insert) {
-      insert
-          .partitionConstants()
-          .forEach(
-              (column, value) -> {
-                if (formatConstant(ConstantFolder.foldTree(value)) instanceof String text) {
-                  ranges.compute(
-                      column.toLowerCase(Locale.ROOT), (_, _) -> RowScope.Range.create(text, text));
-                }
-              });
+      ranges.putAll(createPartitionScope(insert.partitionConstants()).ranges());
     }
     Map.copyOf(ranges)
         .forEach(

@@ -3,6 +3,7 @@ package io.willow.sql.analysis;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.spi.DirectoryMode;
+import io.willow.spi.ExternalEntry.RelocatedPartition;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableSpec;
 import io.willow.sql.DatabaseTargets;
@@ -149,11 +150,7 @@ public final class StatementAnalyzer {
       case Statement.CreateTableLike create -> declareFiles(create.spec(), create.ifExists());
       case Statement.WriteDirectory write -> new TargetFiles(List.of(write.target()), false, true);
       case Statement.Insert _ -> TargetFiles.OF_INSERT;
-      case Statement.AddPartitions add ->
-          new TargetFiles(
-              Lists.filter(List.copyOf(add.locations().values()), location -> !location.isEmpty()),
-              true,
-              false);
+      case Statement.AddPartitions add -> declarePartitions(add);
       case Statement.ChangeTable(_, TableChange.SetLocation(String location)) ->
           new TargetFiles(List.of(location), true, false);
       case Statement.CreateFunction function ->
@@ -178,6 +175,16 @@ public final class StatementAnalyzer {
   }
 
   /** The files of an Iceberg table cannot be read by path. */
+  private static TargetFiles declarePartitions(Statement.AddPartitions add) {
+    List<RelocatedPartition> partitions =
+        add.locations().entrySet().stream()
+            .filter(entry -> !entry.getValue().isEmpty())
+            .map(entry -> new RelocatedPartition(RowScopes.createPartitionScope(entry.getKey()), entry.getValue()))
+            .toList();
+    return new TargetFiles(
+        partitions.stream().map(RelocatedPartition::location).toList(), true, false, ManagedEffect.NONE, partitions);
+  }
+
   private static TargetFiles declareFiles(TableSpec spec, IfExists ifExists) {
     return new TargetFiles(
         spec.location() instanceof String location && !spec.format().equals("iceberg")

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each engine reads what the other has defined and written. */
 @EnabledIfSystemProperty(named = "willow.spark.python", matches = ".+")
@@ -343,6 +345,73 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
   @Test
   void ordersJobsOfPartitionsThatShareAPlainSubdirectory() {
     ordersJobsOfPartitionsThatShareADirectory("plain_alias", "warehouse/plain_alias/shared");
+  }
+
+  @Test
+  void sharedPlainSubdirectoryOrdersNoOtherPartition() {
+    execute(
+        "CREATE TABLE monthly (a INT, p INT) USING parquet PARTITIONED BY (p)",
+        "ALTER TABLE monthly ADD PARTITION (p=1) LOCATION '%1$s/01' PARTITION (p=2) LOCATION '%1$s/02' PARTITION (p=3) LOCATION '%1$s/02'"
+            .formatted(directory.resolve("warehouse/monthly/2024")),
+        "INSERT INTO monthly PARTITION (p=1) VALUES (1)",
+        "CREATE TABLE carried (a INT) USING parquet");
+    assertOrdered(
+        "21",
+        "SELECT a FROM monthly WHERE p = 3",
+        "INSERT OVERWRITE monthly PARTITION (p=2) SELECT a FROM carried",
+        "INSERT OVERWRITE carried SELECT a + 20 FROM monthly WHERE p = 1");
+  }
+
+  @Test
+  void ordersAPartitionThatItsRunAddsToAPlainSubdirectory() {
+    String location = " LOCATION '" + directory + "/warehouse/linked/2024/02'";
+    execute(
+        "CREATE TABLE linked (a BIGINT, p INT) USING parquet PARTITIONED BY (p)",
+        "ALTER TABLE linked ADD PARTITION (p=2)" + location,
+        "INSERT INTO linked PARTITION (p=2) VALUES (2)");
+
+    String runId =
+        cluster.submitJobs(
+            List.of(
+                "ALTER TABLE linked ADD PARTITION (p=3)" + location,
+                "CREATE TABLE linked_input AS SELECT max(id % 2) AS a FROM range(2000000) WHERE sha2(string(id), 256) > '8'",
+                "INSERT OVERWRITE linked PARTITION (p=2) SELECT a + 6 FROM linked_input",
+                "CREATE TABLE linked_output AS SELECT a FROM linked WHERE p = 3"));
+
+    assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.error() == null);
+    assertThat(queryRows("TABLE linked_output")).containsExactly("7");
+  }
+
+  @Test
+  @ExpectedToFail("The locks of a queued job have the locations of its partitions, but not their values")
+  void ordersAPartitionThatAQueuedJobAddsToAPlainSubdirectory() {
+    String location = " LOCATION '" + directory + "/warehouse/queued/2024/02'";
+    execute(
+        "CREATE TABLE queued (a BIGINT, p INT) USING parquet PARTITIONED BY (p)",
+        "ALTER TABLE queued ADD PARTITION (p=2)" + location);
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    proxy.setInterceptor(
+        request -> {
+          if (request.header().name.startsWith("add_partitions")) {
+            released.join();
+          }
+          return proxy.forwardRequest(request);
+        });
+    String runId;
+    try {
+      var _ = cluster.submitJobs(List.of("ALTER TABLE queued ADD PARTITION (p=3)" + location));
+      runId =
+          cluster.submitJobs(
+              List.of(
+                  "INSERT OVERWRITE queued PARTITION (p=2) SELECT id / 0 FROM range(1)",
+                  "CREATE TABLE queued_output AS SELECT a FROM queued WHERE p = 3"));
+    } finally {
+      released.complete(null);
+    }
+
+    assertThat(cluster.awaitRun(runId).jobs())
+        .extracting(job -> job.state())
+        .containsExactly(JobState.FAILED, JobState.SKIPPED);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.willow.coordinator.state.TableDefinition;
 import io.willow.spi.ExternalEntry;
 import io.willow.spi.ExternalEntry.Ownership;
 import io.willow.spi.ExternalEntry.PartitionFinder;
+import io.willow.spi.ExternalEntry.RelocatedPartition;
 import io.willow.spi.LinkFinder;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
@@ -47,6 +48,10 @@ public final class NameDefinitions {
   private final Map<String, String> warehouseLocations = new HashMap<>();
   private final Map<String, PartitionFinder> partitionFinders = new HashMap<>();
 
+  /** The partitions that earlier jobs of the run give locations of their own, by table. */
+  private final Map<String, List<RelocatedPartition>> addedPartitions = new HashMap<>();
+
+
   /** The {@link DatabaseTargets#findCreateTarget targets} of the databases that do not exist. */
   private final Set<String> missingDatabases = new HashSet<>();
 
@@ -85,6 +90,7 @@ public final class NameDefinitions {
     copy.unmovedLocations.addAll(unmovedLocations);
     copy.purgedLocations.addAll(purgedLocations);
     copy.partitionFinders.putAll(partitionFinders);
+    copy.addedPartitions.putAll(addedPartitions);
     copy.warehouseLocations.putAll(warehouseLocations);
     copy.missingDatabases.addAll(missingDatabases);
     copy.partitionLocks = partitionLocks;
@@ -208,6 +214,11 @@ public final class NameDefinitions {
                 .toList()
             : listTargetLocations(job, files);
     job.listTargets().forEach(target -> locations.put(target, targetLocations));
+    List<RelocatedPartition> partitions =
+        files.keepsLocations()
+            ? Stream.concat(addedPartitions.getOrDefault(job.target(), List.of()).stream(), files.addedPartitions().stream()).toList()
+            : List.of();
+    job.listTargets().forEach(target -> addedPartitions.put(target, partitions));
     if (!(job.target() instanceof String target)) {
       return;
     }
@@ -289,7 +300,9 @@ public final class NameDefinitions {
             createLocks(target, location, writtenRows, changesManagedFiles || files.isWrite()));
       }
       if (mayWriteRelocatedPartition && files.equals(TargetFiles.OF_INSERT)) {
-        locks.addAll(addAliasLocks(createPartitionLocks(target, writtenRows, true).exactLocks()));
+        List<LocationLock> relocated = createPartitionLocks(target, writtenRows, true).exactLocks();
+        locks.addAll(addAliasLocks(relocated));
+        locks.addAll(createSharingLocks(target, writtenRows, relocated));
       } else if ((changesManagedFiles && files.managedEffect() == ManagedEffect.DELETE)
           || purgesFiles(job, files)) {
         locks.addAll(createPartitionLocks(target, writtenRows, true).exactLocks());
@@ -313,8 +326,8 @@ public final class NameDefinitions {
 
   /**
    * No default partition is in a plain subdirectory, where an alias conflicts with every job of the
-   * table, so it is left to the writer of a directory that is really shared. Outside the table's
-   * directory, an alias of the written partition suffices.
+   * table; see {@link #createSharingLocks}. Outside the table's directory, an alias of the written
+   * partition suffices.
    */
   private boolean needsAlias(LocationLock partition) {
     return locations.getOrDefault(partition.name(), List.of()).stream()
@@ -323,14 +336,39 @@ public final class NameDefinitions {
         .anyMatch(
             table ->
                 partition.findOverlap(table) instanceof LocationLock.Overlap overlap
-                    ? (overlap.isInner() && overlap.isInPartition()) || isSharedWrite(partition)
+                    ? overlap.isInner() && overlap.isInPartition()
                     : partition.isWrite());
   }
 
-  private boolean isSharedWrite(LocationLock partition) {
-    return partition.isWrite()
-        && partitionFinders.get(partition.name()) instanceof PartitionFinder finder
-        && partitionLocks.isShared(finder, partition.location(), this::resolveLocation);
+  /**
+   * Returns locks on the rows of the other partitions whose files a write of {@code rows} changes.
+   * Those of {@code relocated} that have an alias need none.
+   */
+  private List<LocationLock> createSharingLocks(String table, RowScope rows, List<LocationLock> relocated) {
+    if (rows.equals(RowScope.ALL)) {
+      return List.of();
+    }
+    return Stream.concat(
+            relocated.stream().filter(lock -> !needsAlias(lock)).map(LocationLock::location),
+            addedPartitions.getOrDefault(table, List.of()).stream()
+                .filter(partition -> partition.rows().mayOverlap(rows))
+                .map(partition -> resolveLocation(partition.location())))
+        .distinct()
+        .map(location -> findOverlappingPartitions(table, location))
+        .filter(partitions -> partitions.size() > 1)
+        .flatMap(List::stream)
+        .filter(partition -> !rows.covers(partition.rows()))
+        .map(partition -> PartitionLocks.createRowAlias(resolveLocation(partition.location()), partition.rows()))
+        .toList();
+  }
+
+  private List<RelocatedPartition> findOverlappingPartitions(String table, String location) {
+    return Stream.concat(
+            Stream.ofNullable(partitionFinders.get(table))
+                .flatMap(finder -> partitionLocks.findOverlappingPartitions(finder, location, this::resolveLocation).stream()),
+            addedPartitions.getOrDefault(table, List.of()).stream()
+                .filter(partition -> LocationLock.mayOverlap(resolveLocation(partition.location()), location)))
+        .toList();
   }
 
   private List<String> listTargetLocations(JobSpec job, TargetFiles files) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -61,6 +62,18 @@ final class PartitionLocks {
     return new LocationLock(ALIAS_PREFIX + lock.location(), lock.location(), lock.isWrite());
   }
 
+  /**
+   * Returns a write lock that conflicts, among the jobs of the table, only with those that use
+   * {@code rows}. Its location need not exist: it appends their directory names to {@code location}.
+   */
+  static LocationLock createRowAlias(String location, RowScope rows) {
+    String suffix =
+        rows.ranges().entrySet().stream()
+            .map(range -> "/" + range.getKey() + "=" + range.getValue().min())
+            .collect(Collectors.joining());
+    return createAlias(new LocationLock("", location + suffix, /* isWrite= */ true));
+  }
+
   static boolean isAlias(LocationLock lock) {
     return lock.name().startsWith(ALIAS_PREFIX);
   }
@@ -101,14 +114,12 @@ final class PartitionLocks {
             .toList());
   }
 
-  /** Returns whether several partitions of a table have files at the resolved {@code location}. */
-  boolean isShared(
+  /** Returns the relocated partitions of a table that have files at the resolved {@code location}. */
+  List<RelocatedPartition> findOverlappingPartitions(
       PartitionFinder finder, String location, UnaryOperator<String> locationResolver) {
     return partitionIndexes
-            .computeIfAbsent(finder, _ -> indexPartitions(finder, locationResolver))
-            .findOverlapping(new LocationLock("", location, /* isWrite= */ false), _ -> true)
-            .size()
-        > 1;
+        .computeIfAbsent(finder, _ -> indexPartitions(finder, locationResolver))
+        .findOverlapping(new LocationLock("", location, /* isWrite= */ false), _ -> true);
   }
 
   private static LocationIndex<RelocatedPartition> indexPartitions(

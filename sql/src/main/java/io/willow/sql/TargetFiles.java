@@ -13,7 +13,11 @@ import java.util.List;
  * @param addedPartitions the partitions that get one of {@code locations}
  */
 public record TargetFiles(
-    List<String> locations, boolean keepsLocations, boolean isWrite, ManagedEffect managedEffect, List<RelocatedPartition> addedPartitions) {
+    List<String> locations,
+    boolean keepsLocations,
+    boolean isWrite,
+    ManagedEffect managedEffect,
+    List<RelocatedPartition> addedPartitions) {
   /** What the statement does with a directory that an external catalog chooses and manages. */
   public enum ManagedEffect {
     NONE,
@@ -26,7 +30,11 @@ public record TargetFiles(
     LOCATE_DATABASE
   }
 
-  public TargetFiles(List<String> locations, boolean keepsLocations, boolean isWrite, ManagedEffect managedEffect) {
+  public TargetFiles(
+      List<String> locations,
+      boolean keepsLocations,
+      boolean isWrite,
+      ManagedEffect managedEffect) {
     this(locations, keepsLocations, isWrite, managedEffect, List.of());
   }
 

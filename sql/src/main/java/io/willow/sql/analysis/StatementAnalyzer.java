@@ -179,10 +179,17 @@ public final class StatementAnalyzer {
     List<RelocatedPartition> partitions =
         add.locations().entrySet().stream()
             .filter(entry -> !entry.getValue().isEmpty())
-            .map(entry -> new RelocatedPartition(RowScopes.createPartitionScope(entry.getKey()), entry.getValue()))
+            .map(
+                entry ->
+                    new RelocatedPartition(
+                        RowScopes.createPartitionScope(entry.getKey()), entry.getValue()))
             .toList();
     return new TargetFiles(
-        partitions.stream().map(RelocatedPartition::location).toList(), true, false, ManagedEffect.NONE, partitions);
+        partitions.stream().map(RelocatedPartition::location).toList(),
+        true,
+        false,
+        ManagedEffect.NONE,
+        partitions);
   }
 
   private static TargetFiles declareFiles(TableSpec spec, IfExists ifExists) {

@@ -383,7 +383,8 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
   }
 
   @Test
-  @ExpectedToFail("The locks of a queued job have the locations of its partitions, but not their values")
+  @ExpectedToFail(
+      "The locks of a queued job have the locations of its partitions, but not their values")
   void ordersAPartitionThatAQueuedJobAddsToAPlainSubdirectory() {
     String location = " LOCATION '" + directory + "/warehouse/queued/2024/02'";
     execute(

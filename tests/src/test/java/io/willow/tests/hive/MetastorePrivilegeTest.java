@@ -67,7 +67,8 @@ class MetastorePrivilegeTest extends MetastoreFixture {
       assertThat(released).as("end of the default catalog's pause").isDone();
     } finally {
       released.complete(null);
-      execute("DROP TABLE IF EXISTS hms.direct.t", "DROP DATABASE hms.direct", "DROP TABLE changed");
+      execute(
+          "DROP TABLE IF EXISTS hms.direct.t", "DROP DATABASE hms.direct", "DROP TABLE changed");
     }
   }
 

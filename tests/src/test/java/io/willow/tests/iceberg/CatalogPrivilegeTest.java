@@ -355,7 +355,9 @@ class CatalogPrivilegeTest extends IcebergFixture {
   void emptyDefaultLocationWaitsForATableThatAJobHasChanged() {
     TestUser user = createUser("CREATE ON DATABASE lake.db");
     String location = cluster.getFilesDirectory() + "/warehouse/db/claimed";
-    execute("CREATE TABLE lake.db.claiming (n INT) TBLPROPERTIES ('write.data.path'='%s')".formatted(location));
+    execute(
+        "CREATE TABLE lake.db.claiming (n INT) TBLPROPERTIES ('write.data.path'='%s')"
+            .formatted(location));
     AtomicInteger failureCount = new AtomicInteger(16);
     server.interceptReads(
         "db.claiming",

@@ -415,7 +415,10 @@ final class CatalogLocations {
           isDatabase(key)
               ? Securable.ofDatabase(TableScope.getDatabase(key))
               : Securable.ofTable(key);
-      loadFailures.put(key, new Failure(object, error, !index.listEntries(key).isEmpty(), changedNames.contains(key)));
+      loadFailures.put(
+          key,
+          new Failure(
+              object, error, !index.listEntries(key).isEmpty(), changedNames.contains(key)));
     } else {
       changedNames.remove(key);
     }

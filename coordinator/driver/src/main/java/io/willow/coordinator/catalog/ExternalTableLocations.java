@@ -15,7 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Finds the tables and databases of external catalogs whose files a path reaches. Each catalog has
- * its own {@link CatalogLocations}. A lookup waits for all, since any may own the path. Thread-safe.
+ * its own {@link CatalogLocations}. A lookup waits for all, since any may own the path.
+ * Thread-safe.
  */
 public final class ExternalTableLocations {
   /**
@@ -32,7 +33,8 @@ public final class ExternalTableLocations {
    * @param isIndexed whether an earlier one has succeeded
    * @param isChanged whether a job has created or changed the object since it was last loaded
    */
-  public record Failure(Securable object, UncheckedIOException error, boolean isIndexed, boolean isChanged) {}
+  public record Failure(
+      Securable object, UncheckedIOException error, boolean isIndexed, boolean isChanged) {}
 
   private final CatalogManager catalogs;
   private final Map<String, CatalogLocations> indexesByCatalog = new ConcurrentHashMap<>();

@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends the wait for a catalog that a statement does not use, once no lookup in it has ended for
- * the duration of the timeout. Thread-safe.
+ * Ends the wait for a catalog that a statement does not use, once no lookup in it has ended for the
+ * duration of the timeout. Thread-safe.
  */
 final class LookupTimeout {
   private final Duration timeout;

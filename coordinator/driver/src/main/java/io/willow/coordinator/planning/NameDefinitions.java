@@ -51,7 +51,6 @@ public final class NameDefinitions {
   /** The partitions that earlier jobs of the run give locations of their own, by table. */
   private final Map<String, List<RelocatedPartition>> addedPartitions = new HashMap<>();
 
-
   /** The {@link DatabaseTargets#findCreateTarget targets} of the databases that do not exist. */
   private final Set<String> missingDatabases = new HashSet<>();
 
@@ -216,7 +215,10 @@ public final class NameDefinitions {
     job.listTargets().forEach(target -> locations.put(target, targetLocations));
     List<RelocatedPartition> partitions =
         files.keepsLocations()
-            ? Stream.concat(addedPartitions.getOrDefault(job.target(), List.of()).stream(), files.addedPartitions().stream()).toList()
+            ? Stream.concat(
+                    addedPartitions.getOrDefault(job.target(), List.of()).stream(),
+                    files.addedPartitions().stream())
+                .toList()
             : List.of();
     job.listTargets().forEach(target -> addedPartitions.put(target, partitions));
     if (!(job.target() instanceof String target)) {
@@ -344,7 +346,8 @@ public final class NameDefinitions {
    * Returns locks on the rows of the other partitions whose files a write of {@code rows} changes.
    * Those of {@code relocated} that have an alias need none.
    */
-  private List<LocationLock> createSharingLocks(String table, RowScope rows, List<LocationLock> relocated) {
+  private List<LocationLock> createSharingLocks(
+      String table, RowScope rows, List<LocationLock> relocated) {
     if (rows.equals(RowScope.ALL)) {
       return List.of();
     }
@@ -358,16 +361,25 @@ public final class NameDefinitions {
         .filter(partitions -> partitions.size() > 1)
         .flatMap(List::stream)
         .filter(partition -> !rows.covers(partition.rows()))
-        .map(partition -> PartitionLocks.createRowAlias(resolveLocation(partition.location()), partition.rows()))
+        .map(
+            partition ->
+                PartitionLocks.createRowAlias(
+                    resolveLocation(partition.location()), partition.rows()))
         .toList();
   }
 
   private List<RelocatedPartition> findOverlappingPartitions(String table, String location) {
     return Stream.concat(
             Stream.ofNullable(partitionFinders.get(table))
-                .flatMap(finder -> partitionLocks.findOverlappingPartitions(finder, location, this::resolveLocation).stream()),
+                .flatMap(
+                    finder ->
+                        partitionLocks
+                            .findOverlappingPartitions(finder, location, this::resolveLocation)
+                            .stream()),
             addedPartitions.getOrDefault(table, List.of()).stream()
-                .filter(partition -> LocationLock.mayOverlap(resolveLocation(partition.location()), location)))
+                .filter(
+                    partition ->
+                        LocationLock.mayOverlap(resolveLocation(partition.location()), location)))
         .toList();
   }
 

@@ -64,7 +64,8 @@ final class PartitionLocks {
 
   /**
    * Returns a write lock that conflicts, among the jobs of the table, only with those that use
-   * {@code rows}. Its location need not exist: it appends their directory names to {@code location}.
+   * {@code rows}. Its location need not exist: it appends their directory names to {@code
+   * location}.
    */
   static LocationLock createRowAlias(String location, RowScope rows) {
     String suffix =
@@ -114,7 +115,9 @@ final class PartitionLocks {
             .toList());
   }
 
-  /** Returns the relocated partitions of a table that have files at the resolved {@code location}. */
+  /**
+   * Returns the relocated partitions of a table that have files at the resolved {@code location}.
+   */
   List<RelocatedPartition> findOverlappingPartitions(
       PartitionFinder finder, String location, UnaryOperator<String> locationResolver) {
     return partitionIndexes

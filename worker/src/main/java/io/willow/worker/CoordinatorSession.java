@@ -1,4 +1,5 @@
 package io.willow.worker;
+import io.willow.rpc.codec.Tags;
 
 import io.willow.rpc.CoordinatorAddress;
 import io.willow.rpc.control.WorkerCommand;
@@ -28,6 +29,13 @@ final class CoordinatorSession implements AutoCloseable {
     @Override
     public void send(WorkerEvent event) {
       channel.send(event);
+    }
+
+    /** Omits a kind of event that the coordinator's release lacks. */
+    void sendIfSupported(WorkerEvent event) {
+      if (channel.getFeatureLevel() >= Tags.getLevel(event.getClass())) {
+        send(event);
+      }
     }
 
     @Override
@@ -80,7 +88,7 @@ final class CoordinatorSession implements AutoCloseable {
         delayMillis = MIN_RECONNECT_MILLIS;
         ChannelSink sink = new ChannelSink(channel);
         synchronized (this) {
-          initialEvents.get().forEach(sink::send);
+          initialEvents.get().forEach(sink::sendIfSupported);
           current = sink;
         }
         channel.receiveUntilClosed(command -> commandHandler.accept(command, sink));
@@ -112,15 +120,7 @@ final class CoordinatorSession implements AutoCloseable {
   void sendIfConnected(WorkerEvent event) {
     ChannelSink sink = current;
     if (sink != null) {
-      sink.send(event);
-    }
-  }
-
-  /** Sends nothing to a coordinator of a release below {@code minFeatureLevel}. */
-  void sendIfSupported(WorkerEvent event, int minFeatureLevel) {
-    ChannelSink sink = current;
-    if (sink != null && sink.channel.getFeatureLevel() >= minFeatureLevel) {
-      sink.send(event);
+      sink.sendIfSupported(event);
     }
   }
 

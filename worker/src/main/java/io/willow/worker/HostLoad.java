@@ -22,6 +22,10 @@ final class HostLoad {
             .count();
   }
 
+  int getProcessorCount() {
+    return (int) processorCount;
+  }
+
   /** Uses the current run queue length, because the load averages lag by a minute. */
   boolean isOverloaded() {
     try {

@@ -180,7 +180,7 @@ public final class Worker implements AutoCloseable {
     Supplier<List<WorkerEvent>> initialEvents =
         () ->
             Stream.concat(
-                    Stream.of(createRegistration(), createHeartbeat()),
+                    Stream.of(createRegistration(), createHeartbeat(), new WorkerEvent.HostProcessors(hostLoad.getProcessorCount())),
                     crashes.getPreviousCrashes().stream())
                 .toList();
     for (CoordinatorMember member : known.members()) {
@@ -288,8 +288,7 @@ public final class Worker implements AutoCloseable {
 
   private void reportStalls(Map<String, Long> bytesPerSecondByHost) {
     if (!bytesPerSecondByHost.isEmpty()) {
-      WorkerEvent event = new WorkerEvent.TransfersStalled(bytesPerSecondByHost);
-      sessions.values().forEach(session -> session.sendIfSupported(event, 9));
+      broadcastEvent(new WorkerEvent.TransfersStalled(bytesPerSecondByHost));
     }
   }
 

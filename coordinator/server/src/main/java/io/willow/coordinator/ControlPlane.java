@@ -509,6 +509,7 @@ public final class ControlPlane {
       }
       case WorkerEvent.TaskList tasks -> environment.observer().onTaskList(worker, tasks);
       case WorkerEvent.TransfersStalled stalled -> workers.recordStalls(worker, stalled);
+      case WorkerEvent.HostProcessors(int count) -> workers.recordHostProcessors(worker, count);
       case WorkerEvent.Register _ -> workers.closeSession(worker);
     }
   }

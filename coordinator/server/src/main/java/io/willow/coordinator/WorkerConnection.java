@@ -17,7 +17,7 @@ public final class WorkerConnection implements WorkerChannel {
   private @Nullable WorkerSession session;
   private boolean isRegistered;
 
-  /** What the session needs of the events before it: crash reports and the last heartbeat. */
+  /** What the session needs of the events before it: crashes, processors and the last heartbeat. */
   private final List<WorkerEvent> deferredEvents = new ArrayList<>();
 
   public WorkerConnection(
@@ -43,7 +43,7 @@ public final class WorkerConnection implements WorkerChannel {
       deferredEvents.addFirst(event);
     } else if (event instanceof WorkerEvent.OrphanedJobs) {
       controlPlane.getAdmission().onHeartbeat(this);
-    } else if (event instanceof WorkerEvent.TaskCrashed) {
+    } else if (event instanceof WorkerEvent.TaskCrashed || event instanceof WorkerEvent.HostProcessors) {
       deferredEvents.add(event);
     }
   }

@@ -68,6 +68,10 @@ public sealed interface WorkerEvent {
   @Since(9)
   record TransfersStalled(Map<String, Long> bytesPerSecondByHost) implements WorkerEvent {}
 
+  /** The processors that the workers of the host share. Sent once, after the registration. */
+  @Since(9)
+  record HostProcessors(int count) implements WorkerEvent {}
+
   /** The outcome of an attempt, sent as soon as it is known. */
   sealed interface TaskEnded extends WorkerEvent {
     TaskAttemptId attemptId();

@@ -450,7 +450,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
     if (workers.hasDrainingWorkerWithTaskState()) {
       drivers.values().forEach(JobDriver::evacuateDrainingWorkers);
     }
-    int idleCoreCount = workers.getPlacement().countIdleCores();
+    int idleCoreCount = workers.countIdleProcessors();
     memoryAdmission.onTick(isWaitingForMemory ? idleCoreCount : 0);
     if (!shares.hasRunnableJob() || isWaitingForMemory) {
       for (JobDriver driver : drivers.values()) {

@@ -219,6 +219,16 @@ public final class WorkerRegistry {
     return getTopology().getCapacity();
   }
 
+  public void recordHostProcessors(WorkerSession worker, int count) {
+    worker.hostProcessorCount = count;
+    topology = null;
+  }
+
+  /** Leaves out the cores that the workers of a host have beyond its processors. */
+  public int countIdleProcessors() {
+    return Math.max(0, getPlacement().countIdleCores() - getCapacity().coreCount() + getTopology().getProcessorCount());
+  }
+
   public WorkerTopology getTopology() {
     if (topology == null) {
       topology =

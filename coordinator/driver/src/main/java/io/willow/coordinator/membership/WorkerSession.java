@@ -41,6 +41,9 @@ public final class WorkerSession {
   /** Volatile for the threads that choose a replica to read. */
   volatile boolean isSlow;
 
+  /** Unlimited until the worker reports it, which one of feature level 8 never does. */
+  int hostProcessorCount = Integer.MAX_VALUE;
+
   long lastEventMillis;
   long diskFaultMillis = Long.MIN_VALUE;
   int backoffCount;

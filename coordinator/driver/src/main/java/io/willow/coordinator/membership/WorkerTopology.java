@@ -46,6 +46,7 @@ public final class WorkerTopology {
   private final Map<String, List<WorkerSession>> workersByRackKey;
   private final ClusterCapacity capacity;
   private final ClusterCapacity memberCapacity;
+  private final int processorCount;
 
   WorkerTopology(Collection<WorkerInfo> members, List<WorkerSession> activeWorkers) {
     ring = activeWorkers.stream().sorted(RING_ORDER).toList();
@@ -66,8 +67,20 @@ public final class WorkerTopology {
             members.size(),
             members.stream().mapToInt(WorkerInfo::cores).sum(),
             members.stream().mapToLong(WorkerInfo::poolBytes).sum());
+    processorCount = workersByHost.values().stream().mapToInt(WorkerTopology::countProcessors).sum();
     assignGroups(members);
     ring.forEach(worker -> getGroup(worker.getId()).add(worker));
+  }
+
+  private static int countProcessors(List<WorkerSession> hostWorkers) {
+    return Math.min(
+        hostWorkers.stream().mapToInt(worker -> worker.getInfo().cores()).sum(),
+        hostWorkers.stream().mapToInt(worker -> worker.hostProcessorCount).min().orElseThrow());
+  }
+
+  /** Returns the active workers' cores, but for each host at most its processors. */
+  public int getProcessorCount() {
+    return processorCount;
   }
 
   /** Includes the workers that are down or suspected, most of which return within seconds. */

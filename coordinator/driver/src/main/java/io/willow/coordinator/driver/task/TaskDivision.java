@@ -116,12 +116,12 @@ public final class TaskDivision {
 
   private List<Long> chooseCutPositions(InputCoverage coverage) {
     List<Long> offered = coverage.cutPositions();
-    int idleCoreCount = Math.ceilDiv(workers.getPlacement().countIdleCores(), lastRequestCount);
+    int idleCoreCount = Math.ceilDiv(workers.countIdleProcessors(), lastRequestCount);
     long usefulCount =
         Math.max(
             (long) PARTS_PER_IDLE_CORE * idleCoreCount,
             Math.min(
-                coverage.remainingNanos() / MAX_PART_NANOS + 1, workers.getCapacity().coreCount()));
+                coverage.remainingNanos() / MAX_PART_NANOS + 1, workers.getTopology().getProcessorCount()));
     int partCount = (int) Math.min(offered.size() + 1, Math.max(2, usefulCount));
     // Parts start in order, so ever smaller ones let all cores finish at about the same time.
     int exponent = partCount >= 2 * Math.max(2, idleCoreCount) ? 2 : 1;
@@ -167,7 +167,7 @@ public final class TaskDivision {
   /** Spares a phase that has just started as one part the wait for {@link #divideStragglers}. */
   void divideIfCoresAreIdle(StageExecution stage, Task part) {
     if (part.range.equals(InputRange.ofPhase(part.range.getPhaseNumber()))
-        && workers.getPlacement().countIdleCores() > stage.getPendingTaskCount()) {
+        && workers.countIdleProcessors() > stage.getPendingTaskCount()) {
       lastRequestCount = 1;
       links.endAttemptEarly(
           part.attempts.getLast(), Math.max(MIN_REMAINING_MILLIS, getMinAttemptMillis(stage)));

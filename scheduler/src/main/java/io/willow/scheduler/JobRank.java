@@ -18,6 +18,9 @@ public record JobRank(long runMillis, long millis, boolean isInteractive) {
   /** Keeps the adjustment for size below the five minutes at which a worker preempts a task. */
   private static final long MILLIS_PER_DOUBLING = 5_000;
 
+  /** The size by which a large run's jobs rank, so that they overtake no job of an earlier run. */
+  private static final double LARGE_RUN_CPU_MILLIS = 1e9;
+
   /** Keeps jobs that start within seconds of each other from preempting each other. */
   private static final double WAIT_UNIT_MILLIS = 10_000;
 
@@ -60,7 +63,7 @@ public record JobRank(long runMillis, long millis, boolean isInteractive) {
       int runJobCount,
       ClusterCapacity capacity) {
     return AdmissionQueue.isLargeRun(runJobCount, capacity)
-        ? create(submittedAtMillis, priority, Math.max(0, waitMillis) / WAIT_UNIT_MILLIS)
+        ? create(submittedAtMillis, priority, LARGE_RUN_CPU_MILLIS * (1 + Math.max(0, waitMillis) / WAIT_UNIT_MILLIS))
         : of(submittedAtMillis, priority, work);
   }
 
@@ -68,9 +71,9 @@ public record JobRank(long runMillis, long millis, boolean isInteractive) {
     return create(submittedAtMillis, priority, work.cpuNanos() / 1e6);
   }
 
-  private static JobRank create(long submittedAtMillis, int priority, double size) {
+  private static JobRank create(long submittedAtMillis, int priority, double cpuMillis) {
     long runMillis = submittedAtMillis - priority * MILLIS_PER_PRIORITY;
-    double doublings = Math.log1p(size) / Math.log(2);
+    double doublings = Math.log1p(cpuMillis) / Math.log(2);
     return new JobRank(
         runMillis,
         runMillis + (long) (doublings * MILLIS_PER_DOUBLING),

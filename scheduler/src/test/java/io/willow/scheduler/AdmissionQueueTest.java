@@ -77,6 +77,13 @@ class AdmissionQueueTest {
             JobRank.ofStartedJob(0, 0, WorkEstimate.ZERO, 2_000, 128, CAPACITY).millis());
   }
 
+  @Test
+  void jobOfALargeRunRanksAfterAnEarlierJob() {
+    WorkEstimate work = new WorkEstimate(3_600_000_000_000L, 0);
+    assertThat(JobRank.ofStartedJob(1, 0, work, 0, 129, CAPACITY).millis())
+        .isGreaterThan(JobRank.ofStartedJob(0, 0, work, 0, 1, CAPACITY).millis());
+  }
+
   private List<Long> admitJobs() {
     return Stream.generate(() -> queue.admitNext(CAPACITY))
         .takeWhile(Objects::nonNull)

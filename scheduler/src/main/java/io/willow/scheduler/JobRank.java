@@ -63,7 +63,10 @@ public record JobRank(long runMillis, long millis, boolean isInteractive) {
       int runJobCount,
       ClusterCapacity capacity) {
     return AdmissionQueue.isLargeRun(runJobCount, capacity)
-        ? create(submittedAtMillis, priority, LARGE_RUN_CPU_MILLIS * (1 + Math.max(0, waitMillis) / WAIT_UNIT_MILLIS))
+        ? create(
+            submittedAtMillis,
+            priority,
+            LARGE_RUN_CPU_MILLIS * (1 + Math.max(0, waitMillis) / WAIT_UNIT_MILLIS))
         : of(submittedAtMillis, priority, work);
   }
 

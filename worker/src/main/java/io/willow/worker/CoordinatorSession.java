@@ -1,7 +1,7 @@
 package io.willow.worker;
-import io.willow.rpc.codec.Tags;
 
 import io.willow.rpc.CoordinatorAddress;
+import io.willow.rpc.codec.Tags;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.transport.MessageChannel;

@@ -180,7 +180,10 @@ public final class Worker implements AutoCloseable {
     Supplier<List<WorkerEvent>> initialEvents =
         () ->
             Stream.concat(
-                    Stream.of(createRegistration(), createHeartbeat(), new WorkerEvent.HostProcessors(hostLoad.getProcessorCount())),
+                    Stream.of(
+                        createRegistration(),
+                        createHeartbeat(),
+                        new WorkerEvent.HostProcessors(hostLoad.getProcessorCount())),
                     crashes.getPreviousCrashes().stream())
                 .toList();
     for (CoordinatorMember member : known.members()) {

@@ -43,7 +43,8 @@ public final class WorkerConnection implements WorkerChannel {
       deferredEvents.addFirst(event);
     } else if (event instanceof WorkerEvent.OrphanedJobs) {
       controlPlane.getAdmission().onHeartbeat(this);
-    } else if (event instanceof WorkerEvent.TaskCrashed || event instanceof WorkerEvent.HostProcessors) {
+    } else if (event instanceof WorkerEvent.TaskCrashed
+        || event instanceof WorkerEvent.HostProcessors) {
       deferredEvents.add(event);
     }
   }

@@ -226,7 +226,11 @@ public final class WorkerRegistry {
 
   /** Leaves out the cores that the workers of a host have beyond its processors. */
   public int countIdleProcessors() {
-    return Math.max(0, getPlacement().countIdleCores() - getCapacity().coreCount() + getTopology().getProcessorCount());
+    return Math.max(
+        0,
+        getPlacement().countIdleCores()
+            - getCapacity().coreCount()
+            + getTopology().getProcessorCount());
   }
 
   public WorkerTopology getTopology() {

@@ -67,7 +67,8 @@ public final class WorkerTopology {
             members.size(),
             members.stream().mapToInt(WorkerInfo::cores).sum(),
             members.stream().mapToLong(WorkerInfo::poolBytes).sum());
-    processorCount = workersByHost.values().stream().mapToInt(WorkerTopology::countProcessors).sum();
+    processorCount =
+        workersByHost.values().stream().mapToInt(WorkerTopology::countProcessors).sum();
     assignGroups(members);
     ring.forEach(worker -> getGroup(worker.getId()).add(worker));
   }

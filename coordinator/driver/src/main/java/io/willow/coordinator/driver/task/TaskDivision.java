@@ -121,7 +121,8 @@ public final class TaskDivision {
         Math.max(
             (long) PARTS_PER_IDLE_CORE * idleCoreCount,
             Math.min(
-                coverage.remainingNanos() / MAX_PART_NANOS + 1, workers.getTopology().getProcessorCount()));
+                coverage.remainingNanos() / MAX_PART_NANOS + 1,
+                workers.getTopology().getProcessorCount()));
     int partCount = (int) Math.min(offered.size() + 1, Math.max(2, usefulCount));
     // Parts start in order, so ever smaller ones let all cores finish at about the same time.
     int exponent = partCount >= 2 * Math.max(2, idleCoreCount) ? 2 : 1;

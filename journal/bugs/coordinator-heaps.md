@@ -23,7 +23,7 @@ definitions to leave the heap, and one a bounded reply. The new ones measure the
   schema until the end, so the decoding would have needed the old 10.5 KB. That needs a new format, and was not built.
 - **Weak interners in the records' constructors:** they would also have hashed every version's schema on the event loop for each snapshot. A hook in the decoder costs nothing there.
 - **Pages of the table list:** an earlier client would have taken the first page for the whole list. A stream also lists one consistent state.
-- **Counting the versions that exist:** a full catalog would have had to refuse commits of rows. A table counts with all versions that it may keep instead.
+- **Counting the versions that exist:** a full catalog would have had to refuse commits of rows. A table first counted with all versions that it may keep instead, which [lost tables](catalog-limit-lost-a-dropped-table.md) and was undone.
 
 ## At the limits
 

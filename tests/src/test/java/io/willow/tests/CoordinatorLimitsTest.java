@@ -118,6 +118,31 @@ class CoordinatorLimitsTest {
   }
 
   @Test
+  void fullCatalogRefusesANewTableButNotADroppedOne() {
+    // A quarter of this heap holds 32 such tables.
+    String statement =
+        "CREATE TABLE %s (id INT) TBLPROPERTIES ('note' = '" + "x".repeat(1 << 20) + "')";
+    try (TestCluster full =
+        TestCluster.start("--workers=1", "--coordinators=1", "--coordinator-heap=128m")) {
+      int tableCount = 0;
+      var job = full.runJobs(statement.formatted("t_0")).jobs().getFirst();
+      while (job.state() == JobState.COMMITTED && ++tableCount < 36) {
+        job = full.runJobs(statement.formatted("t_" + tableCount)).jobs().getFirst();
+      }
+      assertThat(job.state()).as(job.error()).isEqualTo(JobState.REFUSED);
+      assertThat(job.error()).contains("a quarter of --coordinator-heap");
+      assertThat(tableCount).isBetween(27, 32);
+
+      // Another table takes the heap that the drop frees.
+      for (String sql :
+          List.of("DROP TABLE t_0", statement.formatted("other"), statement.formatted("t_0"))) {
+        job = full.runJobs(sql).jobs().getFirst();
+        assertThat(job.state()).as(job.error()).isEqualTo(JobState.COMMITTED);
+      }
+    }
+  }
+
+  @Test
   void concurrentSubmissionsOfShortScriptsWithLongJobsKeepTheLimit() throws Exception {
     // Each script has 55,000 characters, and its jobs 9 million.
     String script =

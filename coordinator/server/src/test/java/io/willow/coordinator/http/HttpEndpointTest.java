@@ -3,6 +3,7 @@ package io.willow.coordinator.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.CoordinatorApi;
+import io.willow.api.Json;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
@@ -13,10 +14,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Instant;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,6 +64,55 @@ class HttpEndpointTest {
         client.send(request, BodyHandlers.discarding());
         Thread.sleep(20);
       }
+    }
+  }
+
+  @Test
+  @Timeout(300)
+  void tableListIsSentBeforeItsLastTableIsDescribed() throws Exception {
+    CompletableFuture<Boolean> headersReceived = new CompletableFuture<>();
+    List<String> tables =
+        new AbstractList<>() {
+          @Override
+          public String get(int index) {
+            if (index == size() - 1) {
+              headersReceived.join();
+            }
+            return "x".repeat(1_000);
+          }
+
+          @Override
+          public int size() {
+            return 1_000;
+          }
+        };
+    CoordinatorApi api =
+        (CoordinatorApi)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {CoordinatorApi.class},
+                (_, _, _) -> tables);
+    InetSocketAddress address = findFreeAddress();
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("http://localhost:" + address.getPort() + "/api/v1/tables"))
+            .header("Authorization", "Bearer secret")
+            .build();
+    try (HttpEndpoint _ = HttpEndpoint.start(address, "secret", null, api);
+        HttpClient client = HttpClient.newHttpClient()) {
+      var _ = headersReceived.completeOnTimeout(false, 60, TimeUnit.SECONDS);
+      String body =
+          client
+              .send(
+                  request,
+                  response -> {
+                    headersReceived.complete(true);
+                    return BodyHandlers.ofString().apply(response);
+                  })
+              .body();
+
+      assertThat(headersReceived).isCompletedWithValue(true);
+      assertThat(Json.GSON.fromJson(body, String[].class)).hasSize(tables.size());
     }
   }
 

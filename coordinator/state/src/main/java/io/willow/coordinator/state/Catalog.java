@@ -15,10 +15,12 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -46,6 +48,8 @@ public final class Catalog {
       @Since(8) Map<String, Database> databases,
       @Since(8) PageCatalog.@Nullable Snapshot pages) {}
 
+  private static final int MAX_REMOVED_NAME_COUNT = 20_000;
+
   private final StateListener listener;
   private final BlockCatalog blocks;
   private final PageCatalog pages;
@@ -69,6 +73,13 @@ public final class Catalog {
    */
   private final Map<Long, String> deferredCancellations = new HashMap<>();
 
+  /**
+   * The latest names that were dropped or renamed, and not created again. Only drivers read them,
+   * and a snapshot omits them.
+   */
+  private final SequencedSet<String> removedNames = new LinkedHashSet<>();
+
+  private long restoredTableBytes;
   private TableLocations locations = new TableLocations();
   private DefinitionPool definitions = new DefinitionPool();
 
@@ -225,9 +236,19 @@ public final class Catalog {
     return history;
   }
 
-  /** Returns the estimated heap of the tables and views, with all versions that they may keep. */
+  /** Returns the estimated heap of the tables and views, with their retained versions. */
   public long estimateTableBytes() {
     return definitions.getSizeBytes();
+  }
+
+  /** Returns {@link #estimateTableBytes} as of the last restored snapshot, or 0 without one. */
+  public long getRestoredTableBytes() {
+    return restoredTableBytes;
+  }
+
+  /** May return false for a removal that precedes the last restored snapshot. */
+  public boolean isRecentlyRemoved(String name) {
+    return removedNames.contains(name);
   }
 
   /** Returns the growth of {@link #estimateTableBytes} if {@code name} gets {@code definition}. */
@@ -332,11 +353,17 @@ public final class Catalog {
       retainVersion(jobId);
       version.history().forEach(this::retainVersion);
       currentVersionIds.put(version.name(), jobId);
+      removedNames.remove(version.name());
       locations.setRecord(version.name(), version.definition().findRecord());
       blocks.listManifests(written).forEach(listener::onFilesCommitted);
     }
     if (!currentVersionIds.containsKey(name)) {
       locations.setRecord(name, null);
+      if (previous != null
+          && removedNames.add(name)
+          && removedNames.size() > MAX_REMOVED_NAME_COUNT) {
+        removedNames.removeFirst();
+      }
     }
     if (previous != null) {
       definitions.countTable(previous, -1);
@@ -437,6 +464,7 @@ public final class Catalog {
       locations.setRecord(table.name(), table.definition().findRecord());
       definitions.countTable(table, 1);
     }
+    restoredTableBytes = estimateTableBytes();
   }
 
   private List<Segment> restoreSegments(List<Segment.Snapshot> segments) {

@@ -10,9 +10,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets table versions share their equal schemas, and estimates the heap of the catalog's tables. A
- * table counts with all versions that it may keep, so a commit of rows adds nothing. No command's
- * effect depends on the estimate.
+ * Lets table versions share their equal schemas, and estimates the heap of the catalog's tables and
+ * their retained versions. No command's effect depends on the estimate.
  */
 final class DefinitionPool {
   /** A version with one page of files, and its entries in the catalog's maps. */
@@ -29,6 +28,7 @@ final class DefinitionPool {
 
   /** Returns an equal definition for a new version. */
   TableDefinition retainDefinition(TableDefinition definition) {
+    tableBytes += VERSION_BYTES;
     Schema schema = schemas.retainValue(definition.schema());
     return switch (definition) {
       case TableDefinition _ when isSameInstance(schema, definition.schema()) -> definition;
@@ -66,6 +66,7 @@ final class DefinitionPool {
   }
 
   void releaseDefinition(TableDefinition definition) {
+    tableBytes -= VERSION_BYTES;
     schemas.releaseValue(definition.schema());
   }
 
@@ -83,15 +84,14 @@ final class DefinitionPool {
       String name, @Nullable TableVersion previous, TableDefinition definition) {
     return schemas.estimateAddedBytes(definition.schema())
         + estimateTableBytes(name, definition)
-        - (previous == null ? 0 : estimateTableBytes(name, previous.definition()));
+        + (previous == null ? VERSION_BYTES : -estimateTableBytes(name, previous.definition()));
   }
 
   private static long estimateTableBytes(String name, TableDefinition definition) {
     long ownBytes =
         switch (definition) {
           case TableDefinition.Managed table ->
-              (long) VERSION_BYTES * table.getHistoryLength()
-                  + estimateTextBytes(table.partitionColumns())
+              estimateTextBytes(table.partitionColumns())
                   + estimateMappingBytes(table.fields())
                   + estimatePropertyBytes(table.properties());
           case TableDefinition.View view ->
@@ -103,7 +103,7 @@ final class DefinitionPool {
           case TableDefinition.Attached table ->
               LOCATION_BYTES + estimatePropertyBytes(table.options());
         };
-    return 704 + name.length() + VERSION_BYTES + ownBytes;
+    return 704 + name.length() + ownBytes;
   }
 
   private static long estimateFieldBytes(List<Field> fields) {

@@ -3,8 +3,10 @@ package io.willow.coordinator.driver.preparation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.StateBuilder;
+import io.willow.coordinator.state.StateListener;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.rpc.control.WrittenBlock;
 import java.util.List;
@@ -43,7 +45,7 @@ class CatalogLimitTest {
   }
 
   @Test
-  void historyCountsBeforeItsVersionsExist() {
+  void onlyExistingVersionsCount() {
     TableDefinition.Managed definition =
         new TableDefinition.Managed(
             StateBuilder.createWideTable(0).definition().schema(),
@@ -51,8 +53,47 @@ class CatalogLimitTest {
             List.of(),
             Map.of(TableDefinition.Managed.HISTORY_LENGTH, "100"));
     builder.commitChange("b", new CatalogChange.Drop(), 0);
+    builder.commitChange("a", new CatalogChange.Put(definition), 0);
+    assertThat(findRefusal("c", StateBuilder.CREATE)).isNull();
 
-    assertThat(findRefusal("a", new CatalogChange.Alter(definition))).contains("limit of 20,000");
+    for (int index = 0; index < 20; index++) {
+      builder.commitChange("a", new CatalogChange.Append(), 0);
+    }
+
+    assertThat(findRefusal("c", StateBuilder.CREATE)).contains("limit of 20,000");
+  }
+
+  @Test
+  void droppedOrRenamedTableIsCreatedAgainAboveTheLimit() {
+    builder.commitChange("report", StateBuilder.CREATE, 0);
+    builder.commitChange("report", new CatalogChange.Drop(), 0);
+    builder.commitChange("a", new CatalogChange.Rename("a_old"), 0);
+    builder.commitChange("missing", new CatalogChange.Drop(), 0);
+
+    assertThat(List.of("report", "a", "missing"))
+        .filteredOn(target -> findRefusal(target, StateBuilder.createWideTable(2)) != null)
+        .containsExactly("missing");
+
+    builder.commitChange("report", StateBuilder.CREATE, 0);
+    assertThat(findRefusal("report", StateBuilder.createWideTable(2))).isNotNull();
+  }
+
+  @Test
+  void droppedTableIsCreatedAgainAfterARestore() {
+    for (int index = 0; index < 10; index++) {
+      builder.commitChange("t_" + index, StateBuilder.createWideTable(index + 2), 0);
+    }
+    builder.commitChange("t_0", new CatalogChange.Drop(), 0);
+    ClusterState restored = new ClusterState(new StateListener() {});
+    restored.restoreSnapshot(builder.getState().createSnapshot());
+    CatalogLimit restoredLimit = new CatalogLimit(restored.getCatalog(), 100_000, _ -> false);
+
+    assertThat(restored.getCatalog().estimateTableBytes()).isGreaterThan(100_000);
+    assertThat(restoredLimit.findRefusal("t_0", PreparedJob.ofChange(StateBuilder.CREATE)))
+        .isNull();
+    assertThat(
+            restoredLimit.findRefusal("c", PreparedJob.ofChange(StateBuilder.createWideTable(99))))
+        .contains("limit of 100,000");
   }
 
   @Test

@@ -24,10 +24,9 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
 /**
- * A file of compiler directives that keep each kernel, a method with a counted loop, out of its
- * callers. Otherwise a caller can exhaust its inlining budget on several kernels, whose loops then
- * call even the memory accessors. Unlike compile commands, directives are not searched at each
- * decision to compile. See journal/jit-compilation.md.
+ * A file of JIT commands that keep each kernel, a method with a counted loop, out of its callers.
+ * Otherwise a caller can exhaust its inlining budget on several kernels, whose loops then call even
+ * the memory accessors. See journal/jit-compilation.md.
  */
 public final class KernelCompileCommands {
   /** Row functions are left out, because their loops run per row. */
@@ -39,13 +38,11 @@ public final class KernelCompileCommands {
   private KernelCompileCommands() {}
 
   private static Path getFile() {
-    return NodeProgram.getLibraryDirectory().resolve("kernels.compiler-directives");
+    return NodeProgram.getLibraryDirectory().resolve("kernels.compile-commands");
   }
 
   static List<String> listFlags() {
-    return Files.exists(getFile())
-        ? List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + getFile())
-        : List.of();
+    return Files.exists(getFile()) ? List.of("-XX:CompileCommandFile=" + getFile()) : List.of();
   }
 
   /** Writes the file for the installed worker. */
@@ -55,18 +52,14 @@ public final class KernelCompileCommands {
 
   /** Replaces {@code file} atomically, because the workers of another cluster may be reading it. */
   static void writeFile(Path jarDirectory, Path file) throws IOException {
-    // The directive replaces the compile commands about inlining.
     Set<String> commands = new TreeSet<>();
-    WorkerCompilerOptions.NEVER_INLINED_METHODS.forEach(method -> commands.add("-" + method));
     try (DirectoryStream<Path> jars = Files.newDirectoryStream(jarDirectory, "willow-*.jar")) {
       for (Path jar : jars) {
         addCommands(jar, commands);
       }
     }
     Path temporaryFile = Path.of(file + ".new");
-    Files.writeString(
-        temporaryFile,
-        "[{match: \"*.*\", inline: [\n\"" + String.join("\",\n\"", commands) + "\"]}]\n");
+    Files.writeString(temporaryFile, "quiet\n" + String.join("\n", commands) + "\n");
     ClusterDirectory.syncPath(temporaryFile);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
@@ -89,7 +82,7 @@ public final class KernelCompileCommands {
     return model.methods().stream()
         .filter(method -> !method.methodName().stringValue().startsWith("<"))
         .filter(method -> method.code().filter(KernelCompileCommands::hasCountedLoop).isPresent())
-        .map(method -> "-" + className + "::" + method.methodName().stringValue())
+        .map(method -> "dontinline," + className + "::" + method.methodName().stringValue())
         .toList();
   }
 

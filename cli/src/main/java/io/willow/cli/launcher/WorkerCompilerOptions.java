@@ -20,7 +20,7 @@ record WorkerCompilerOptions(long limitBytes, int cores) {
    * Methods that run per batch or per page and have large call trees. Inlining them gains nothing,
    * and makes the compilations of their callers exceed the memory limit.
    */
-  static final List<String> NEVER_INLINED_METHODS =
+  private static final List<String> NEVER_INLINED_METHODS =
       List.of(
           "io.willow.*::push",
           "io.willow.exec.expression.*::evaluate",

@@ -19,15 +19,15 @@ class KernelCompileCommandsTest {
       KernelCompileCommands.writeFile(directory, file);
       assertThat(reader).hasContent(oldContent);
     }
-    assertThat(file).content().contains("\"-io.willow.*::push\"");
+    assertThat(file).content().isEqualTo("quiet\n\n");
   }
 
   @Test
   void listsOnlyMethodsWithCountedLoops() throws IOException {
     try (InputStream classFile = Arrays.class.getResourceAsStream("Arrays.class")) {
       assertThat(KernelCompileCommands.listCommands(classFile.readAllBytes()))
-          .contains("-java.util.Arrays::fill")
-          .doesNotContain("-java.util.Arrays::asList");
+          .contains("dontinline,java.util.Arrays::fill")
+          .doesNotContain("dontinline,java.util.Arrays::asList");
     }
   }
 }

@@ -183,9 +183,7 @@ public final class AttemptLauncher {
     int coreCount = workers.getCapacity().coreCount();
     int maxPartCount =
         Math.min(
-            state.getJobs().getRunningJobCount() <= coreCount
-                ? workers.getTopology().getProcessorCount()
-                : Integer.MAX_VALUE,
+            state.getJobs().getRunningJobCount() <= coreCount ? coreCount : Integer.MAX_VALUE,
             stage.maxRunningPartCount);
     return (stage.getNextPendingTask().isPart() && stage.getRunningTasks().size() >= maxPartCount)
         // Tasks whose function hangs must leave slots and memory to other jobs.

@@ -283,21 +283,21 @@ final class ClusterUpCommand implements Callable<Integer> {
   /** The drain of a removed host does not apply to a new one that has its name. */
   private static void undrainWorkers(WillowClient client, List<String> ids) {
     for (NodeStatus node : client.getClusterStatus().nodes()) {
-      if (ids.contains(node.id()) && node.load() != null && node.load().draining()) {
+      if (ids.contains(node.id()) && mayBeDraining(node)) {
         client.setDraining(node.id(), false);
       }
     }
   }
 
-  /** As {@link #undrainWorkers}, but a worker that is down has no drain in its status. */
+  /** The drain is part of the load, which even a worker that is up lacks until its heartbeat. */
+  static boolean mayBeDraining(NodeStatus node) {
+    return node.role() == NodeStatus.Role.WORKER && (node.load() == null || node.load().draining());
+  }
+
   private void tryUndrainUnstartedWorkers(List<String> ids) throws IOException {
     WillowClient client = cluster.createClient(Duration.ZERO);
     try {
-      for (NodeStatus node : client.getClusterStatus().nodes()) {
-        if (ids.contains(node.id()) && node.role() == NodeStatus.Role.WORKER) {
-          client.setDraining(node.id(), false);
-        }
-      }
+      undrainWorkers(client, ids);
     } catch (ApiException coordinatorsMayStartLater) {
       // Without waiting, that is the normal first start of a new cluster.
     }

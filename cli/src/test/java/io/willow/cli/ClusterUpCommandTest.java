@@ -3,6 +3,7 @@ package io.willow.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.api.NodeStatus;
 import io.willow.cli.launcher.ClusterDirectory;
 import io.willow.cli.launcher.NodeProperties;
 import java.io.ByteArrayOutputStream;
@@ -25,6 +26,17 @@ class ClusterUpCommandTest {
     assertThat(captureWarnings()).isEmpty();
     assertThat(captureWarnings("--allow-path=s3://b", "--allow-path=s3://c"))
         .contains("also had [s3://a]");
+  }
+
+  @Test
+  void workerWithoutAHeartbeatMayBeDraining() {
+    for (NodeStatus.Role role : NodeStatus.Role.values()) {
+      for (NodeStatus.State state : NodeStatus.State.values()) {
+        NodeStatus node = new NodeStatus("node", role, state, false, "", 1, "", "", null, null);
+
+        assertThat(ClusterUpCommand.mayBeDraining(node)).isEqualTo(role == NodeStatus.Role.WORKER);
+      }
+    }
   }
 
   @Test

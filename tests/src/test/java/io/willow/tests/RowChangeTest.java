@@ -112,17 +112,26 @@ class RowChangeTest {
 
   @Test
   void mergeOfASmallSourceWritesEachInsertedRowOnceAndKeepsOneFilePerPartition() {
-    queryText(
+    String script =
         """
         CREATE TABLE wide_rows PARTITIONED BY (day) AS SELECT id, 1 AS amount, id % 4 AS day FROM range(100000);
         MERGE INTO wide_rows t USING (SELECT id * 1001 AS id, 2 AS amount, 4 + id % 2 AS day FROM range(200)) s
-        ON t.id = s.id WHEN MATCHED THEN UPDATE SET amount = s.amount WHEN NOT MATCHED THEN INSERT *
-        """);
+        ON t.id = s.id WHEN MATCHED THEN UPDATE SET amount = s.amount WHEN NOT MATCHED THEN INSERT *;
+        SELECT count(*), sum(amount), count(DISTINCT input_file_name()) FROM wide_rows
+        """;
+    assertThat(cluster.queryRows(script).getFirst()).startsWith("100100", "100300");
 
-    assertThat(
-            queryText(
-                "SELECT count(*), sum(amount), count(DISTINCT input_file_name()) FROM wide_rows"))
-        .isEqualTo("[[100100, 100300, 6]]");
+    // Each part of a divided task writes its own files, and division depends on the host's load.
+    try (TestCluster wholeTaskCluster =
+        TestCluster.start(
+            "--coordinators=1",
+            "--workers=3",
+            "--worker-memory=256m",
+            "--worker-cores=2",
+            "--set=worker.checkpoint.interval-seconds=0")) {
+      assertThat(wholeTaskCluster.queryRows(script))
+          .containsExactly(List.of("100100", "100300", "6"));
+    }
   }
 
   @Test

@@ -86,8 +86,8 @@ final class JobReporter {
 
   /**
    * A committed job no longer changes, so any replica that knows of the commit can answer without a
-   * log entry. A run's report with stages asks for each of thousands of jobs. A coordinator
-   * without a leader must refuse, because its users and grants may be arbitrarily old.
+   * log entry. A run's report with stages asks for each of thousands of jobs. A coordinator without
+   * a leader must refuse, because its users and grants may be arbitrarily old.
    */
   private @Nullable JobView findCommittedView(String id) {
     return id.matches(JOB_ID_PATTERN) && access.callOnLoop(access::findLeaderId) != null

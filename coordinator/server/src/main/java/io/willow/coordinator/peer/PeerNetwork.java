@@ -27,9 +27,7 @@ public final class PeerNetwork implements PeerTransport {
   private static final RecordCodec<PeerReply> REPLY_CODEC = RecordCodec.of(PeerReply.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final long BROADCAST_TIMEOUT_MILLIS = 500;
-
-  /** A client asks for 16 jobs' details at once, and each new connection is a TLS handshake. */
-  private static final int MAX_IDLE_CONNECTIONS = 24;
+  private static final int MAX_IDLE_CONNECTIONS = 4;
 
   /** Well below the time after which the server closes an idle connection. */
   private static final long MAX_IDLE_NANOS = Transport.DEFAULT_TIMEOUT.toNanos() / 2;

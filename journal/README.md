@@ -113,6 +113,12 @@ One entry per decision: the problem, each option with its numbers, and what fail
 - [Placement on hundreds of hosts](placement.md)
 - [The coordinators' CPU per job](coordinator-cpu.md)
 - [What the coordinators pay once per job](job-cost.md)
+- [The coordinators' CPU time per task](task-cost.md)
+- [A night of many small jobs on 25 hosts](many-small-jobs.md)
+- [The workers' CPU time in a night of small jobs](worker-cpu.md)
+- [Shuffles that stay on a host](shuffle-locality.md)
+- [Hosts that are slow but alive](slow-links.md)
+- [Large jobs on overloaded hosts](overloaded-hosts.md)
 
 ## Tables and files
 

@@ -23,3 +23,5 @@ have a random id and record the next job id. So a restore and its confirmation e
 The leader now also activates the level when a coordinator registers, instead of on its next tick, so that a new cluster accepts a level-9 backup at once.
 
 `ReleaseCompatibilityTest` has an archive of 353a5cc7 with users, grants, a dropped database, a function, a cached view, queued jobs and pending commits.
+
+Two events from workers are also of level 9: [`TransfersStalled`](slow-links.md) and [`HostProcessors`](overloaded-hosts.md). A worker omits them on a connection of level 8, and neither changes replicated state.

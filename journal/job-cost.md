@@ -73,7 +73,7 @@ The cost is the share of the profile that the change addresses, in ms per job, a
 | 0.5: a virtual thread for each cached footer, above 64 files | 25 hosts | Stored files are split on the planner's thread |
 | 0.5: five commits of the history a second | 25 hosts | One while many jobs end. A kill can lose a second of this coordinator's copy of the jobs' stages |
 | One log entry for each job in `--report-stages` | 25 hosts | A committed job no longer changes, so it is read without a barrier |
-| 0.5: TLS handshakes between coordinators | 25 hosts | 24 idle connections instead of 4. Not measured again |
+| 0.5: TLS handshakes between coordinators | 25 hosts | 24 idle connections instead of 4. Undone unmeasured: after a peer's restart, each stale one fails a Raft request |
 | 1.2: a report of all jobs every 1.5 s | 25 hosts | Every 5 s. Not measured again |
 
 `EXPLAIN` gives the same text before and after for the 60 nightly jobs, over partitioned and unpartitioned tables.

@@ -38,9 +38,26 @@ should grow with the workers. The discarded attempts now have 2.6% of the four j
 | The coordinator ignores idle cores on overloaded hosts | Not built. That flag lasts 30 s, through the tail in which division pays |
 | A low ratio also reports the host as overloaded | Not kept. A paused worker has a low ratio too, and would get the longest timeout. Without it, no attempt was duplicated above |
 
+## A billion rows on 1,000 workers
+
+25 hosts of 4 processors, with 40 workers of 256 MB and one core each. Both builds had the [compiler directive](bugs/compiler-directive.md), which was found to be harmful later. One run each, from cold JVMs, and both were cancelled.
+With one worker of 10 GB on each host, `user_totals` took 34.6 and 21.9 s.
+
+| Build | The scan stage of `user_totals` | Workers that replaced their JVM |
+|---|---|---|
+| Real CPU time | Unfinished after 353 s, as 38,094 tasks and parts. Its last minute added 0.03% of the output | About 50, nearly all on two hosts; one more was killed |
+| Also, only a host's processors count as idle cores, and at most that many parts run | 211 s, as 5,670 | None |
+
+Once 90% of the stage had finished, 900 workers were "idle" on 100 processors, and each round of division made three parts for each. They all read from the few workers with the last files.
+A worker now reports its host's processors (`HostProcessors`, level 9). `WorkerRegistryTest` covers the count.
+
+**The next stage still collapsed.** 1,310 of its 1,706 tasks were discarded as `LONG_TASK`, with 38 CPU seconds counted for the stage after 118 s. So tasks that wait for their fetches still seem to be predicted long.
+Their parts then waited for the network on hosts that were 30 to 65% idle, so the limit on running parts was undone. That build has not run there.
+
 ## What stands in the way
 
-The target is four times the time of large workers. Warm, the small ones take 4 times the CPU time with the partitions of this size, and 4 to 6 times with 4,096. The billion rows were not run again.
+The target is four times the time of large workers. Warm, the small ones take 4 times the CPU time with the partitions of this size, and 4 to 6 times with 4,096.
 
 1. **Each JVM compiles the same code:** 3 to 4 CPU seconds per worker and job in the first run, and still 16 to 20% of the samples in the second.
 2. **A pushed shuffle has two to three times the bytes,** because its chunks carry their dictionary entries and have no symbol tables, and it is stored twice. So it spills, and the spill threads took 20% of the samples.
+3. **Waiting for fetches seems to count as a task's length,** as above. The next step is to predict from CPU time alone in a stage that reads pushed shuffles.

@@ -36,7 +36,6 @@ take 61% of the tasks' CPU time, nearly all of it in tasks of 32 MB or more.
 | Strings that a young dictionary refused are offered again. A dictionary may have a sixth of the offered bytes, and a narrow stage expects fewer reading hosts | Local: shuffles fell by 3.5%, and their writer from 11.9 to 10.7% |
 | A block's footer takes one read, a read takes whole chunks, and a task hands it to the disk's thread directly | Local, with the next row: waking threads fell from 5.7 to 4.6%, and reading blocks from 2.0 to 1.5% |
 | A wait for a disk has no timer. A fault that lasts 200 ms ends all waits | Local: the JDK's delay scheduler fell from 0.8 to 0.05% |
-| Kernels are listed in a compiler directive. With TLS, the JVM searched all 550 compile commands at each decision to compile | Local: 0.9% became 0.4% |
 | The serial collector's young generation has 24 MB for each core, up to a quarter of the heap | Local: 0.5% became 0.3%. On real hosts the pauses had taken about 2.4% of the night |
 | On a busy cluster, 16 adjacent tasks of a write prefer the same workers for their replicas, and a scan runs where most of its bytes are | Simulated: remote shuffles fell from 120 to 103 GB, and to 109 with 8 tasks. Only new tables gain |
 | On a saturated cluster, a scan task spans files that two workers both hold | Simulated: 5 to 8% fewer tasks, and 3 to 7% fewer remote bytes of shuffles; remote scans rose from 1 to 2%. The better partial aggregation is not modelled |
@@ -44,7 +43,7 @@ take 61% of the tasks' CPU time, nearly all of it in tasks of 32 MB or more.
 **The first four changes together gained nothing measurable on real hosts**: 5,370 CPU seconds before, and 5,240 and 5,360 after. The shares of aggregation and sorting rose by 4.5 points,
 which is about what the others lost. Larger tasks may miss the cache more often: in one report, sorts of 32 MB took 3.9 ns for a byte and those of 64 MB 4.5. But those are also different tenants.
 
-With the next five changes, waking threads had 2.8% of the samples on real hosts, against 3.5%, and collections 0.4% against 0.7%. The night took 5,780 CPU seconds, but twice as much
+With the next four changes and the compiler directive below, waking threads had 2.8% of the samples on real hosts, against 3.5%, and collections 0.4% against 0.7%. The night took 5,780 CPU seconds, but twice as much
 was stolen from those hosts as before, so the totals cannot be compared. The last two changes have not run there.
 
 The first form of the untimed wait ended at any fault. A directory that was erased is out of use for a moment, and its writers would then have found no disk. `BlockStoreTest` showed it.
@@ -54,6 +53,7 @@ The first form of the untimed wait ended at any fault. A directory that was eras
 | Option | Result |
 |---|---|
 | Encoding symbols without branches, four parts of a chunk in turns | 48 ns for a URL became 31, before the copies that gather the strings and join the parts, which I estimate at 15 |
+| Kernels in a compiler directive, since with TLS the JVM searches all 550 compile commands at each decision to compile | Local: 0.9% became 0.4%. But it [stalled large workers and overfilled small ones](bugs/compiler-directive.md) |
 | No symbol tables at all | Local: the same CPU time, and 75% more bytes |
 | Parquet dictionaries of 4 MB instead of 1 | Local: files 2% smaller. Relative to sorting, writing took 15% longer, and reading and aggregating no less |
 | Scan tasks of 256 MB and readers of 128 MB | Local: no gain |

@@ -58,6 +58,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A busy table was never compacted, or its compaction made unrelated jobs wait](busy-table-never-compacted.md)
 - [A cached CHAR column no longer matched a shorter string](cache-loses-char-length.md)
 - [CACHE TABLE changed the results of first, last and collect_list](cache-loses-row-order.md)
+- [A cache missed a refresh, or a write through a dropped table](cache-misses-refresh-or-write.md)
 - [A cached view missed some writes, and was renewed by others](cache-misses-writes.md)
 - [CACHE TABLE did not keep current_timestamp()](cached-clock.md)
 - [A cached view sees writes to the table of its subquery](cached-subquery-rows.md)
@@ -70,6 +71,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A cancelled CREATE TABLE AS committed without its files](cancelled-create-commits.md)
 - [A job that was cancelled during a failover left its files](cancelled-job-leaks-files.md)
 - [One error of a catalog, or an upper-case name, left a table's files unprotected](catalog-error-unprotects-table.md)
+- [The catalog's limit lost a table that a script dropped and created again](catalog-limit-lost-a-dropped-table.md)
 - [A catalog's 405 or 406 hung DROP TABLE](catalog-refusal-status.md)
 - [`check` reports a `GRANT` on a missing table or to a missing user as ready](check-accepts-invalid-grant.md)
 - [A privilege check and its use saw different objects](check-and-use-see-different-tables.md)
@@ -85,6 +87,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A compaction left files in an earlier partition spec](compaction-keeps-earlier-spec.md)
 - [A compaction moved other files to the current partition spec than Spark](compaction-moves-other-files.md)
 - [array_sort ordered ties opposite to Spark](comparator-ties.md)
+- [A compiler directive stalled large workers, and overfilled small ones](compiler-directive.md)
 - [Compressed text lost everything after its first stream](compressed-remainder.md)
 - [Concurrent submissions of short scripts exhausted every coordinator](concurrent-submissions-exhaust-heap.md)
 - [A condition ran before the scalar subquery that guards it](condition-below-scalar-subquery.md)
@@ -95,6 +98,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A field of a constructed struct inherits no default](constructed-field-default.md)
 - [A coordinator's children could take 32 GB](coordinator-children-unbounded.md)
 - [A coordinator's heap grew for hours](coordinator-heap-growth.md)
+- [Plain use exhausted the heaps of all coordinators](coordinator-heaps.md)
 - [A coordinator that missed a restore could undo later commits](coordinator-misses-restore.md)
 - [Both copies of a file could be on one disk](copies-on-one-disk.md)
 - [A recovered coordinator kept its corrupt snapshots](corrupt-snapshots-retained.md)
@@ -121,6 +125,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Workers exited if a link named a data directory again](data-directory-named-twice.md)
 - [A DataFrame had other rows in each action](dataframe-actions-differ.md)
 - [A cached DataFrame failed, lost its rows, or committed twice during an upgrade](dataframe-caches.md)
+- [A DataFrame's cache, metrics or listing disagreed with its other actions](dataframe-listings-and-seeds.md)
 - [Smaller silent differences of DataFrames](dataframe-small-differences.md)
 - [A comparison with an integer literal rounded a decimal](decimal-compared-with-literal.md)
 - [A RANGE frame was empty near a decimal type's maximum](decimal-range-boundary.md)
@@ -130,6 +135,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A leader that was paused or partitioned cancelled every coordinator's queries](deposed-leader-cancels-queries.md)
 - [A location that a catalog chose, or that a running job was filling, had no owner](derived-locations-not-authorized.md)
 - [A descending percentile took NaN as the least value](descending-percentile-nan.md)
+- [Concurrent commits to one directory were slower than serial ones](directory-commits-raced.md)
 - [A job that did not fit the disks kept resetting or blocking others](disk-pressure-victims.md)
 - [Copies stayed on one disk, and no drain ended](disk-separation-stalls.md)
 - [A struct field returned the values of a column with a dot in its name](dotted-column-name.md)
@@ -228,6 +234,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [JDBC lost session changes and cancellations](jdbc-session.md)
 - [JDBC shifted timestamps and changed numbers](jdbc-values.md)
 - [A job that crashed a coordinator did so after every restart](job-crashes-coordinator.md)
+- [A coordinator without a leader reported committed jobs as current](job-report-without-leader.md)
 - [Date keys of a map were misread from JSON](json-date-keys.md)
 - [An attached JSON column rounded its large integers](json-integer-rounded.md)
 - [Spark read a JSON row with invalid UTF-8 as NULL](json-invalid-utf8.md)
@@ -235,6 +242,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [An expression that repeats a key of grouping sets read that key](key-by-position-repeated.md)
 - [The lake checks accepted or omitted too much](lake-checks-too-lenient.md)
 - [Large plans were admitted, and then failed with an internal error](large-plan-internal-error.md)
+- [A large run overtook an earlier job](large-run-overtakes-earlier-job.md)
 - [A late deletion removed a later export's file](late-deletion-hits-export.md)
 - [A late request undid a reported outcome](late-requests.md)
 - [A lateral alias of a cast inherited a column's default](lateral-alias-inherits-default.md)
@@ -252,6 +260,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A reader did not wait for the writer behind a linked partition](linked-partition-unordered.md)
 - [`run` omitted a file that is a link to another of its files](linked-script-omitted.md)
 - [Conversions of local times differed from Spark in a session time zone](local-time-conversions.md)
+- [Each job scanned the lock queue of its table](lock-queues-were-scanned.md)
 - [An array of 60,000 strings in a text file exceeded the row size limit](long-array-scratch.md)
 - [A long path pattern was refused](long-pattern-refused.md)
 - [A lost page of a broadcast join's table failed the job](lost-broadcast-table.md)
@@ -277,9 +286,11 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A multi-insert read its own output beneath an inferred partition](multi-insert-partition-subdirectory.md)
 - [A multi-insert into subdirectories of its source path committed only in part](multi-insert-plain-subdirectory.md)
 - [The branches of a multi-insert numbered tied rows differently](multi-insert-ties.md)
+- [Patterns of names took exponential time](name-patterns-backtracked.md)
 - [A one-host cluster with `--host` kept one copy](named-host-one-copy.md)
 - [Names that differ only in case became one column](names-differing-in-case.md)
 - [NOT of a flag kept the rows whose IN subquery is unknown](negated-in-flag.md)
+- [A CHAR inside a struct, array or map was not padded, or was refused](nested-char-not-padded.md)
 - [Jobs on nested locations ran in another order than listed](nested-location-order.md)
 - [NOT NULL on a field of a struct was ignored](nested-not-null-ignored.md)
 - [A new leader cancelled its own query during a worker outage](new-leader-cancels-own-query.md)
@@ -297,6 +308,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Eight stalled jobs stopped the planning of all outside tables](outage-blocks-planning.md)
 - [Overlapping log segments made a coordinator delete its log](overlapping-segments.md)
 - [Overlapping starts lost a pid](overlapping-starts.md)
+- [Tasks on an overloaded host counted as long, and their CPU time was five times too high](overloaded-host-cpu-time.md)
 - [A coordinator that a restore overlooked undid it](overlooked-coordinator-undoes-restore.md)
 - [A dynamic overwrite duplicated the empty partition of version 0.1](overwrite-duplicates-empty-partition.md)
 - [An overwrite inside a backup location deleted its files](overwrite-inside-backups.md)
@@ -310,6 +322,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A partial copy of the log refuses the only possible leader (open)](partial-log-refuses-its-peer.md)
 - [PARTITION (column) on an ordinary column replaced the table](partition-clause-unchecked.md)
 - [A PARTITION constant selected the wrong partition](partition-constant-conversion.md)
+- [A run that writes thousands of partition directories took minutes to order](partition-directories-had-quadratic-edges.md)
 - [A filter dropped a partition whose value had another type](partition-of-another-type-pruned.md)
 - [Files were read twice or under another partition](partition-read-twice.md)
 - [A declared column was NULL although its directory named the value](partitions-after-creation.md)
@@ -364,6 +377,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A replaced coordinator that missed a restore could still undo later commits](replaced-coordinator-misses-restore.md)
 - [A new host inherited the drain of a removed one](replacement-host-stays-drained.md)
 - [Concurrent large requests ended the coordinator](request-bodies-exhaust-heap.md)
+- [Requests and periodic checks visited every job](requests-scanned-all-jobs.md)
 - [The test of the page reserve raced with the spill writer](reserve-test-race.md)
 - [A 256 MB worker exceeds its resident limit](resident-size-beside-wide-rows.md)
 - [A leader that resigns for lack of workers is elected again](resigned-leader-reelected.md)
@@ -458,6 +472,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A truncated S3 listing without a token started again](truncated-listing-without-token.md)
 - [Two spellings of one key in grouping sets lost their label](two-spellings-of-a-key.md)
 - [A commit that could not be applied blocked its table forever](unappliable-directory-commit.md)
+- [A new host inherited a drain if its worker had sent no heartbeat yet](undrain-before-heartbeat.md)
 - [DROP was unfenced if the catalog refused renames](unfenced-drop.md)
 - [Unfinished jobs took the cluster's new SQL defaults](unfinished-job-takes-new-defaults.md)
 - [A join after a UNION lost rows](union-distribution.md)

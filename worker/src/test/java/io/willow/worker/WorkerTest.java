@@ -63,6 +63,7 @@ class WorkerTest {
   private final class FakeCoordinator {
     final BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();
     final BlockingQueue<WorkerEvent.Heartbeat> heartbeats = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> processorCounts = new LinkedBlockingQueue<>();
     final RpcServer server;
     volatile MessageChannel<WorkerEvent, WorkerCommand> channel;
 
@@ -77,6 +78,7 @@ class WorkerTest {
                     event -> {
                       switch (event) {
                         case WorkerEvent.Heartbeat heartbeat -> heartbeats.add(heartbeat);
+                        case WorkerEvent.HostProcessors(int count) -> processorCounts.add(count);
                         case WorkerEvent.OrphanedJobs _ -> {}
                         default -> events.add(event);
                       }
@@ -237,6 +239,12 @@ class WorkerTest {
     second.channel.close();
     assertThat(second.takeEvent(WorkerEvent.Register.class).jobEpochs())
         .isEqualTo(Map.of(JOB_ID, 2L));
+  }
+
+  @Test
+  void reportsTheProcessorsOfItsHost() throws InterruptedException {
+    assertThat(second.processorCounts.poll(1, TimeUnit.MINUTES))
+        .isGreaterThanOrEqualTo(Runtime.getRuntime().availableProcessors());
   }
 
   @Test

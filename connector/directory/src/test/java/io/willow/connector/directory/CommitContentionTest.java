@@ -23,13 +23,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.Phaser;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,8 +55,8 @@ class CommitContentionTest {
         .commit(List.of(), creator);
 
     AtomicInteger attemptCount = new AtomicInteger();
-    Phaser rounds = new Phaser(jobCount);
-    List<Callable<Void>> commits = new ArrayList<>();
+    RoundBarrier rounds = new RoundBarrier();
+    List<FutureTask<Void>> commits = new ArrayList<>();
     for (int tenant = 0; tenant < jobCount; tenant++) {
       ExternalTransaction insert =
           (ExternalTransaction)
@@ -73,37 +68,56 @@ class CommitContentionTest {
       WrittenFile file =
           new WrittenFile(location, 1, 1, Map.of("tenant", Integer.toString(tenant)), List.of());
       CommitLog driver = new RoundDriver(creator.record, rounds, attemptCount);
-      commits.add(
-          () -> {
-            try {
-              insert.commit(List.of(file), driver);
-              return null;
-            } finally {
-              rounds.arriveAndDeregister();
-            }
-          });
+      FutureTask<Void> commit =
+          new FutureTask<>(
+              () -> {
+                insert.commit(List.of(file), driver);
+                return null;
+              });
+      commits.add(commit);
+      rounds.threads.add(Thread.ofPlatform().daemon().unstarted(commit));
     }
-    try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      for (Future<Void> commit : executor.invokeAll(commits)) {
-        commit.get();
-      }
+    rounds.threads.forEach(Thread::start);
+    for (FutureTask<Void> commit : commits) {
+      commit.get();
     }
     return attemptCount.get();
   }
 
-  private record RoundDriver(TableRecord table, Phaser rounds, AtomicInteger attemptCount)
+  /**
+   * A round ends once each thread has arrived, has terminated, or is parked, as in the queue for its
+   * commit. There is no timeout, so a slow thread misses no round.
+   */
+  private static final class RoundBarrier {
+    private final List<Thread> threads = new ArrayList<>();
+    private final Map<Thread, Integer> roundsByThread = new ConcurrentHashMap<>();
+    private final AtomicInteger currentRound = new AtomicInteger();
+
+    void awaitRoundEnd() {
+      int round = currentRound.get();
+      roundsByThread.put(Thread.currentThread(), round);
+      while (currentRound.get() == round
+          && threads.stream().anyMatch(thread -> isPending(thread, round))) {
+        // A parked thread would count as queued in the next round.
+        Thread.onSpinWait();
+      }
+      currentRound.compareAndSet(round, round + 1);
+    }
+
+    private boolean isPending(Thread thread, int round) {
+      return switch (thread.getState()) {
+        case WAITING, TIMED_WAITING, TERMINATED -> false;
+        case NEW, RUNNABLE, BLOCKED -> roundsByThread.getOrDefault(thread, -1) < round;
+      };
+    }
+  }
+
+  private record RoundDriver(TableRecord table, RoundBarrier rounds, AtomicInteger attemptCount)
       implements CommitLog {
     @Override
     public void beginAttempt(String connector, Map<String, String> intent) {
       attemptCount.incrementAndGet();
-      try {
-        rounds.awaitAdvanceInterruptibly(rounds.arrive(), 1, TimeUnit.SECONDS);
-      } catch (TimeoutException _) {
-        // Jobs that queue for their commit never attempt together.
-        rounds.forceTermination();
-      } catch (InterruptedException e) {
-        throw new IllegalStateException(e);
-      }
+      rounds.awaitRoundEnd();
     }
 
     @Override

@@ -4,6 +4,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 
 ## Open
 
+- [Seven open cases of caches, row order, locks and the catalog's limit](caches-and-locks-open-cases.md)
 - [A worker whose restored disk was full never joined](copied-full-disk-blocks-worker.md)
 - [CSV tables that were read correctly are refused as ambiguous](csv-dialect-refusals.md)
 - [A commit never ends once a directory's log is full](directory-log-never-pruned.md)

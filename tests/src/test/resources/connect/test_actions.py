@@ -228,6 +228,17 @@ class KnownIssueTest(ActionTest):
         written = self.write_rows(rows.observe(observation, F.max("key").alias("key")))
         self.assertEqual(observation.get["key"], written[0].key)
 
+    def check_refresh_of_outer_view(self) -> None:
+        self.spark.sql(f"CREATE TABLE {self.table} USING parquet LOCATION '{self.path}' AS SELECT 1 AS id")
+        rows = self.spark.table(self.table).select("id").cache()
+        rows.createOrReplaceTempView("inner_view")
+        self.spark.sql("CREATE TEMP VIEW outer_view AS SELECT id FROM inner_view")
+        rows.count()
+        directory = Path(self.path)
+        (directory / "extra.parquet").write_bytes(next(directory.glob("[!.]*.parquet")).read_bytes())
+        self.spark.sql("REFRESH TABLE outer_view")
+        self.assertEqual(self.spark.table("outer_view").count(), 2)
+
     def check_resumed_session(self) -> None:
         program = """
 import os, sys

@@ -466,7 +466,12 @@ class CachedViewTest {
       Files.delete(writer);
     }
     if (isRefused) {
-      assertThat(cluster.tryCommand(command).errors()).contains(UNKNOWN_LOCATION_ERROR);
+      cluster.queryRows("CREATE OR REPLACE TABLE cached_copy AS SELECT -1L AS n");
+      TestCluster.CommandResult retry = cluster.tryCommand(command);
+      assertThat(retry.exitCode()).isNotZero();
+      assertThat(retry.errors()).contains(UNKNOWN_LOCATION_ERROR);
+      assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("-1"));
+      assertThat(cluster.queryRows("TABLE " + name)).containsExactly(List.of("9"));
       return;
     }
     cluster.runCommand(command);
@@ -484,6 +489,64 @@ class CachedViewTest {
   void retryIgnoresTheDropOfAnUnrelatedManagedTable() throws IOException {
     assertThat(retryAfterUnrelatedDrop("cached_unrelated").exitCode()).isZero();
     assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("3"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A CREATE TABLE without effect counts as the definition of the dropped table",
+      withExceptions = AssertionError.class)
+  void retryKeepsTheRowsOfACacheAfterASkippedCreation() throws IOException {
+    TestCluster.CommandResult retry =
+        retryAfterWriter(
+            "cached_skipped",
+            """
+            CREATE TABLE IF NOT EXISTS cached_skipped_alias (id INT);
+            INSERT OVERWRITE cached_skipped_alias SELECT 9;
+            DROP TABLE cached_skipped_alias
+            """);
+    if (retry.exitCode() == 0) {
+      assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("3"));
+    } else {
+      assertThat(retry.errors()).contains(UNKNOWN_LOCATION_ERROR);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A CREATE TABLE without effect counts as a replacement of its table",
+      withExceptions = AssertionError.class)
+  void retryIgnoresASkippedCreationOfAnUnrelatedTable() throws IOException {
+    TestCluster.CommandResult retry =
+        retryAfterWriter(
+            "cached_audited",
+            """
+            INSERT INTO cached_times SELECT now();
+            CREATE TABLE IF NOT EXISTS cached_times (t TIMESTAMP);
+            INSERT INTO cached_times SELECT now()
+            """);
+    assertThat(retry.exitCode()).as(retry.errors()).isZero();
+    assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("3"));
+  }
+
+  /** Retries a failed reader of the cached table {@code name}, which {@code writer} followed. */
+  private TestCluster.CommandResult retryAfterWriter(String name, String writer)
+      throws IOException {
+    Path directory = Files.createDirectory(cluster.getFilesDirectory().resolve(name));
+    cluster.queryRows(
+        """
+        CREATE TABLE %1$s USING parquet LOCATION '%2$s_data' AS SELECT 1 AS id;
+        CREATE TABLE %1$s_alias USING parquet LOCATION '%2$s_data'
+        """
+            .formatted(name, directory));
+    String reader =
+        "INSERT INTO %1$s VALUES (2); CACHE TABLE c AS TABLE %1$s; CREATE OR REPLACE TABLE cached_copy AS SELECT sum(%2$s) AS n FROM c";
+    Files.writeString(directory.resolve("1.sql"), reader.formatted(name, "absent"));
+    Files.writeString(directory.resolve("2.sql"), writer);
+    Object[] command = {"run", directory, "--id", name, "--retry-failed"};
+    assertThat(cluster.tryCommand(command).exitCode()).isNotZero();
+
+    Files.writeString(directory.resolve("1.sql"), reader.formatted(name, "id"));
+    return cluster.tryCommand(command);
   }
 
   private TestCluster.CommandResult retryAfterUnrelatedDrop(String name) throws IOException {
@@ -520,6 +583,25 @@ class CachedViewTest {
         .containsExactly(List.of("2"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A script does not track a table's location through RENAME or LIKE",
+      withExceptions = AssertionError.class)
+  void cachedPathSeesAnInsertThroughARenamedTableThatIsDropped() {
+    String script =
+        """
+        INSERT OVERWRITE DIRECTORY '%1$s' USING parquet SELECT 1 AS id;
+        CACHE TABLE c AS TABLE parquet.`%1$s`;
+        CREATE TABLE cached_first_name (id INT) USING parquet LOCATION '%1$s';
+        ALTER TABLE cached_first_name RENAME TO cached_second_name;
+        INSERT INTO cached_second_name VALUES (2);
+        DROP TABLE cached_second_name;
+        SELECT count(*) FROM c
+        """
+            .formatted(cluster.getFilesDirectory().resolve("cached_first_name"));
+    assertThat(cluster.queryRows(script)).containsExactly(List.of("2"));
+  }
+
   private List<List<String>> countRowsAfterDroppedWriter(String table, boolean isCreatedInScript) {
     Path path = cluster.getFilesDirectory().resolve(table);
     String creation =
@@ -542,6 +624,19 @@ class CachedViewTest {
                 "SELECT y FROM (TABLE cached_source ORDER BY k DESC) %s LATERAL (SELECT id + 1 y) LIMIT 3"
                     .formatted(join)))
         .containsExactly(List.of("8"), List.of("5"), List.of("2"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A lateral generator discards the order of its input",
+      withExceptions = AssertionError.class)
+  void limitFollowsTheSortBelowALateralGenerator() {
+    cluster.queryRows(
+        "CREATE OR REPLACE TABLE cached_source AS SELECT id, id * 7 % 10 AS k FROM range(0, 10, 1, 1)");
+    assertThat(
+            cluster.queryRows(
+                "SELECT y FROM (TABLE cached_source ORDER BY k DESC) LATERAL VIEW explode(array(id, k)) e AS y LIMIT 3"))
+        .containsExactly(List.of("7"), List.of("9"), List.of("4"));
   }
 
   @Test

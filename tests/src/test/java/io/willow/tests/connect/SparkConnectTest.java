@@ -65,6 +65,14 @@ class SparkConnectTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "REFRESH TABLE ignores the caches below the named view",
+      withExceptions = AssertionError.class)
+  void refreshOfASqlViewRenewsTheCacheBelowIt() throws IOException {
+    runActionTest("KnownIssueTest.check_refresh_of_outer_view");
+  }
+
+  @Test
   void writeReadsTheFilesOfAnEarlierJob() throws IOException {
     Path directory = cluster.getFilesDirectory().resolve("ordered");
     cluster.runCommand(

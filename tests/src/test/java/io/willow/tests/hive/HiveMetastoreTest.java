@@ -416,6 +416,28 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The addition in the run removes the order between the two partitions",
+      withExceptions = AssertionError.class)
+  void ordersAPartitionThatItsRunAddsToADefaultDirectory() {
+    execute(
+        "CREATE TABLE latest (a BIGINT, p INT) USING parquet PARTITIONED BY (p)",
+        "INSERT INTO latest PARTITION (p=2) VALUES (2)");
+
+    String runId =
+        cluster.submitJobs(
+            List.of(
+                "ALTER TABLE latest ADD PARTITION (p=3) LOCATION '%s/warehouse/latest/p=2'"
+                    .formatted(directory),
+                "INSERT OVERWRITE latest PARTITION (p=2) SELECT id / 0 FROM range(1)",
+                "CREATE TABLE latest_output AS SELECT a FROM latest WHERE p = 3"));
+
+    assertThat(cluster.awaitRun(runId).jobs())
+        .extracting(job -> job.state())
+        .containsExactly(JobState.COMMITTED, JobState.FAILED, JobState.SKIPPED);
+  }
+
+  @Test
   void dropOfAManagedTableFollowsTheReadersOfItsPartitions() {
     execute(
         "CREATE TABLE owning (a INT, p INT) USING parquet PARTITIONED BY (p)",

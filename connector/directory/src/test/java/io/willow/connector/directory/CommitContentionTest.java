@@ -85,8 +85,8 @@ class CommitContentionTest {
   }
 
   /**
-   * A round ends once each thread has arrived, has terminated, or is parked, as in the queue for its
-   * commit. There is no timeout, so a slow thread misses no round.
+   * A round ends once each thread has arrived, has terminated, or is parked, as in the queue for
+   * its commit. There is no timeout, so a slow thread misses no round.
    */
   private static final class RoundBarrier {
     private final List<Thread> threads = new ArrayList<>();

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A catalog that is above its limit, as an earlier release or a larger heap may leave it. */
 class CatalogLimitTest {
@@ -76,6 +77,24 @@ class CatalogLimitTest {
 
     builder.commitChange("report", StateBuilder.CREATE, 0);
     assertThat(findRefusal("report", StateBuilder.createWideTable(2))).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rename exempts its source from the limit, but frees nothing",
+      withExceptions = AssertionError.class)
+  void repeatedRenamesDoNotBypassTheLimit() {
+    int tableCount = 0;
+    do {
+      builder.commitChange("a", new CatalogChange.Rename("day_" + tableCount), 0);
+      CatalogChange creation = StateBuilder.createWideTable(tableCount + 2);
+      if (findRefusal("a", creation) != null) {
+        break;
+      }
+      builder.commitChange("a", creation, 0);
+    } while (++tableCount < 100);
+
+    assertThat(tableCount).as("tables created above the limit").isLessThan(100);
   }
 
   @Test

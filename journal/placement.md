@@ -89,6 +89,8 @@ Not built: keeping a stage's maps on fewer workers. Its files are scattered, so 
 
 ## Large jobs among the small ones
 
+[A later design](many-small-jobs.md) replaced this rule.
+
 Small jobs are bound by the coordinators and large ones by the cores. Shortest first runs the two phases one after the other, so their times add up.
 While the workers have under two tasks per core, a run that exceeds the job limit now gets its largest job whenever its running jobs are smaller than its queued ones on average.
 That bound prevents an overshoot, although the signal lags by the whole planning queue.

@@ -47,3 +47,4 @@ Its core is not needed elsewhere, so losing it costs less than on real hosts. Th
 
 The first version avoided the host after 3 to 4 s and repeated 52 to 59 attempts; its last night's outputs match DuckDB's. On 25 real hosts it took 82.7 s against 75.9 s undisturbed.
 The stricter detection took 16 s here, since three of six peers with one core each rarely wait at the same time.
+On [25 real hosts](many-small-jobs.md#faults) it took 10 to 18 s, and the night 77.4 s against 73.1 s.

@@ -10,17 +10,13 @@ import io.willow.coordinator.dependency.LocationLock;
 import io.willow.sql.DatabaseTargets;
 import io.willow.sql.session.CacheOwner;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a retry's jobs that store cached views have committed. Which of these jobs a
@@ -29,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * statement of the file that writes one of its inputs, and a later job has read its rows or written
  * its source. Any other runs again, and so sees a source that was repaired for the retry.
  *
- * <p>A finished job has no location locks, so they come from the retry's job that matches it. If
- * the decision depends on a writer whose location is unknown, the retry is refused.
+ * <p>A committed job has recorded the locations that it wrote. If the decision depends on one that
+ * has not, the retry is refused.
  */
 final class CacheJobMatcher {
   private final List<FinishedJob> committedJobs;
@@ -39,9 +35,6 @@ final class CacheJobMatcher {
   private final List<JobSpec> jobs;
   private final Map<Integer, FinishedJob> statementsByIndex;
   private final Map<Long, Integer> indexesByJobId = new HashMap<>();
-
-  /** The indexes of the committed jobs that create, move, rename or drop each target. */
-  private final Map<String, NavigableSet<Integer>> definitionsByTarget = new HashMap<>();
 
   /**
    * {@code statementsByIndex} has the committed job of each of {@code jobs} that stores no cache.
@@ -52,15 +45,7 @@ final class CacheJobMatcher {
       Map<Integer, FinishedJob> statementsByIndex) {
     this.jobs = jobs;
     this.statementsByIndex = statementsByIndex;
-    statementsByIndex.forEach(
-        (index, job) -> {
-          indexesByJobId.put(job.id(), index);
-          if (jobs.get(index).locks().ordering() != null) {
-            for (String target : job.spec().listTargets()) {
-              definitionsByTarget.computeIfAbsent(target, _ -> new TreeSet<>()).add(index);
-            }
-          }
-        });
+    statementsByIndex.forEach((index, job) -> indexesByJobId.put(job.id(), index));
     committedJobs =
         finishedJobs.stream()
             .filter(job -> job.isCommitted() && job.spec().origin() != null)
@@ -131,7 +116,7 @@ final class CacheJobMatcher {
       if (!isAddedBefore(later, stored, cacheIndex) && hasUnknownLocation(later, cacheIndex)) {
         throw new ApiException(
             ApiException.Kind.CONFLICT,
-            "The retry cannot tell whether the run's write to %s has changed the files of a cached view of %s, because that statement is missing or its table has since been dropped, renamed or replaced. Restore a missing statement, or submit the remaining jobs under a new id, which reads the current files"
+            "The retry cannot tell whether the run's write to %s has changed the files of a cached view of %s, because its job has not recorded its locations: they were too many, or it ended before the upgrade was complete. Submit the remaining jobs under a new id, which reads the current files"
                 .formatted(later.spec().target(), getFileKey(stored.spec())));
       }
     }
@@ -201,52 +186,21 @@ final class CacheJobMatcher {
   }
 
   private boolean mayWriteSource(FinishedJob writer, FinishedJob stored, int cacheIndex) {
-    if (!(indexesByJobId.get(writer.id()) instanceof Integer index)) {
-      return mayWriteSource(writer.spec(), stored, cacheIndex);
-    }
-    List<LocationLock> reads = jobs.get(cacheIndex).locks().locations();
-    return mayWriteSource(jobs.get(index), stored, cacheIndex)
-        || (findFormerLocations(index) instanceof List<LocationLock> locations
+    return mayWriteSource(writer.spec(), stored, cacheIndex)
+        || (writer.writtenLocations() instanceof List<String> locations
             && locations.stream()
-                .anyMatch(lock -> reads.stream().anyMatch(read -> read.findOverlap(lock) != null)));
+                .anyMatch(location -> mayReadFiles(jobs.get(cacheIndex), new LocationLock("", location, true))));
   }
 
   /** Returns whether the cached view reads files, and it is unknown which {@code writer} wrote. */
   private boolean hasUnknownLocation(FinishedJob writer, int cacheIndex) {
-    return !jobs.get(cacheIndex).locks().locations().isEmpty()
-        && (indexesByJobId.get(writer.id()) instanceof Integer index
-            ? findFormerLocations(index) == null
-            : writer.spec().target() != null);
+    return writer.writtenLocations() == null
+        && writer.spec().target() != null
+        && !jobs.get(cacheIndex).locks().locations().isEmpty();
   }
 
   private boolean mayWriteSource(JobSpec writer, FinishedJob stored, int cacheIndex) {
     return mayWriteInput(writer, stored.spec()) || mayWriteInput(writer, jobs.get(cacheIndex));
-  }
-
-  /**
-   * A committed job's locks follow the current catalog. If the run has since dropped or redefined
-   * its target, only an earlier definition in the run tells which files it has written. Returns
-   * null if there is none, and an empty list if the job's own locks are still valid.
-   */
-  private @Nullable List<LocationLock> findFormerLocations(int writerIndex) {
-    JobSpec writer = jobs.get(writerIndex);
-    if (writer.locks().ordering() != null
-        || !(writer.target() instanceof String target)
-        || (findDefinitions(target).higher(writerIndex) == null
-            && findDefinitions(DatabaseTargets.findDropTarget(target)).higher(writerIndex)
-                == null)) {
-      return List.of();
-    }
-    return findDefinitions(target).lower(writerIndex) instanceof Integer definitionIndex
-            && jobs.get(definitionIndex).locks().secondTarget() == null
-        ? jobs.get(definitionIndex).locks().locations().stream()
-            .filter(lock -> lock.name().equals(target))
-            .toList()
-        : null;
-  }
-
-  private NavigableSet<Integer> findDefinitions(String target) {
-    return definitionsByTarget.getOrDefault(target, Collections.emptyNavigableSet());
   }
 
   private static boolean mayWriteInput(JobSpec writer, JobSpec reader) {
@@ -259,10 +213,11 @@ final class CacheJobMatcher {
                         || targets.stream().anyMatch(target -> mayPathsOverlap(target, input)))
         || writer.locks().locations().stream()
             .filter(LocationLock::isWrite)
-            .anyMatch(
-                write ->
-                    reader.locks().locations().stream()
-                        .anyMatch(read -> read.findOverlap(write) != null));
+            .anyMatch(write -> mayReadFiles(reader, write));
+  }
+
+  private static boolean mayReadFiles(JobSpec reader, LocationLock write) {
+    return reader.locks().locations().stream().anyMatch(read -> read.findOverlap(write) != null);
   }
 
   /** A job has no location locks until it is ordered, but the name of a path is its location. */

@@ -63,7 +63,7 @@ public final class ClusterState {
       StateListener listener, BlobReader blobReader, DiskStore.Options storeOptions) {
     this.listener = listener;
     catalog = new Catalog(listener, storeOptions, steps);
-    jobs = new JobTable(catalog, blobReader, steps, listener);
+    jobs = new JobTable(catalog, blobReader, steps, listener, members::getFeatureLevel);
     backups = new BackupTable(this, steps, listener);
   }
 

@@ -8,14 +8,16 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job of a finished run, as a retry sees it.
  *
  * @param textHash the only identity of a job without an {@link JobSpec.Origin}
+ * @param writtenLocations see {@link Job#writtenLocations}
  */
 public record FinishedJob(
-    long id, JobSpec spec, JobOutcome outcome, long textHash, long startedAtMillis) {
+    long id, JobSpec spec, JobOutcome outcome, long textHash, long startedAtMillis, @Nullable List<String> writtenLocations) {
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
   /** {@code jobs} are those of the finished {@code run}. Any thread may read the stream. */
@@ -33,7 +35,7 @@ public record FinishedJob(
                   job.spec(),
                   requireNonNull(job.outcome()),
                   textHash,
-                  job.startedAtMillis());
+                  job.startedAtMillis(), job.writtenLocations());
             });
   }
 

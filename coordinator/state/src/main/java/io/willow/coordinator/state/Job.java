@@ -1,6 +1,8 @@
 package io.willow.coordinator.state;
 
 import io.willow.api.JobState;
+import io.willow.columnar.Since;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param execution non-null exactly while the job is running
  * @param startedAtMillis the admission time, or 0; it is also the value of {@code now()}
+ * @param writtenLocations the locations outside the cluster that a committed job had locked for
+ *     writing; null for other jobs, if they were too many, or if it ended below feature level 9
  */
 public record Job(
     long id,
@@ -17,7 +21,12 @@ public record Job(
     @Nullable Execution execution,
     @Nullable JobOutcome outcome,
     long startedAtMillis,
-    long endedAtMillis) {
+    long endedAtMillis,
+    @Since(9) @Nullable List<String> writtenLocations) {
+  public Job(long id, String runId, JobSpec spec, @Nullable Execution execution, @Nullable JobOutcome outcome, long startedAtMillis, long endedAtMillis) {
+    this(id, runId, spec, execution, outcome, startedAtMillis, endedAtMillis, null);
+  }
+
   /**
    * The state of a running job that outlives its driver.
    *
@@ -49,7 +58,7 @@ public record Job(
   }
 
   public Job withSpec(JobSpec newSpec) {
-    return new Job(id, runId, newSpec, execution, outcome, startedAtMillis, endedAtMillis);
+    return new Job(id, runId, newSpec, execution, outcome, startedAtMillis, endedAtMillis, writtenLocations);
   }
 
   Job withExecution(Execution newExecution) {

@@ -3,6 +3,7 @@ package io.willow.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.RowScope;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -137,7 +138,7 @@ final class JobStore {
   }
 
   /** Replaces the record of the unfinished {@code job} by a smaller one, and returns that. */
-  Job putOutcome(Job job, JobSpec spec, JobOutcome outcome, long timeMillis) {
+  Job putOutcome(Job job, JobSpec spec, JobOutcome outcome, long timeMillis, int featureLevel) {
     Job ended =
         new Job(
             job.id(),
@@ -146,9 +147,18 @@ final class JobStore {
             null,
             outcome.shrinkError(),
             job.startedAtMillis(),
-            timeMillis);
+            timeMillis,
+            featureLevel >= 9 && outcome.state() == JobState.COMMITTED ? findWrittenLocations(spec) : null);
     putJob(ended);
     return ended;
+  }
+
+  /** Returns null if the locations exceed the size limit of a finished job's names. */
+  private static @Nullable List<String> findWrittenLocations(JobSpec spec) {
+    List<String> locations =
+        spec.locks().locations().stream().filter(LocationLock::isWrite).map(LocationLock::location).distinct().toList();
+    List<String> retained = shrinkInputs(locations);
+    return retained.size() == locations.size() ? retained : null;
   }
 
   /** {@code job} has ended. It takes about 1 KB as objects. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The life cycle of runs and jobs, with a bounded history of finished ones. */
@@ -38,6 +39,7 @@ public final class JobTable {
 
   private final Catalog catalog;
   private final StateListener listener;
+  private final IntSupplier featureLevel;
   private final JobStore jobs = new JobStore();
   private final RunStore runs;
   private final ApplySteps steps;
@@ -52,7 +54,8 @@ public final class JobTable {
   private LockPool lockPool = new LockPool();
   private int sealedJobCount;
 
-  JobTable(Catalog catalog, BlobReader blobReader, ApplySteps steps, StateListener listener) {
+  JobTable(Catalog catalog, BlobReader blobReader, ApplySteps steps, StateListener listener, IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
     this.catalog = catalog;
     this.listener = listener;
     this.steps = steps;
@@ -346,7 +349,7 @@ public final class JobTable {
   }
 
   private void recordOutcome(Job job, JobOutcome outcome, long timeMillis) {
-    Job ended = jobs.putOutcome(job, blobs.releaseStatement(job.spec()), outcome, timeMillis);
+    Job ended = jobs.putOutcome(job, blobs.releaseStatement(job.spec()), outcome, timeMillis, featureLevel.getAsInt());
     lockPool.releaseLocks(job.spec());
     sealedJobCount -= getRun(job).isSealed() ? 1 : 0;
     queues.countJobs(getRun(job), job.getState(), -1);
@@ -385,7 +388,8 @@ public final class JobTable {
               null,
               counted,
               job.startedAtMillis(),
-              job.endedAtMillis());
+              job.endedAtMillis(),
+ job.writtenLocations());
       Run run = getRun(job);
       if (run.isFinished() && !run.spec().isInteractive()) {
         jobs.putCompressedJob(updated, RunRetention.Category.RETRYABLE);

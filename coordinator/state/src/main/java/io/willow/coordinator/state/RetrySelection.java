@@ -167,7 +167,7 @@ public final class RetrySelection {
                 candidates.get(index),
                 job.outcome(),
                 job.textHash(),
-                job.startedAtMillis()));
+                job.startedAtMillis(), job.writtenLocations()));
       }
     }
   }

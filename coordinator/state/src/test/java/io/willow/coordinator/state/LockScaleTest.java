@@ -153,7 +153,7 @@ class LockScaleTest {
             if (tenant % 2 == 1) {
               JobOutcome outcome =
                   new JobOutcome(JobState.COMMITTED, null, null, JobOutcome.Counters.ZERO);
-              committed.add(new FinishedJob(tenant, job, outcome, tenant, 0));
+              committed.add(new FinishedJob(tenant, job, outcome, tenant, 0, List.of()));
             }
           }
 

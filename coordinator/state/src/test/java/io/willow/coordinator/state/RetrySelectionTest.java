@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.ApiException;
 import io.willow.api.JobState;
+import io.willow.coordinator.dependency.LocationLock;
+import io.willow.sql.session.CacheOwner;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RetrySelectionTest {
@@ -38,13 +42,39 @@ class RetrySelectionTest {
         .isInstanceOf(ApiException.class);
   }
 
+  @Test
+  void refusesToStoreACacheAgainAfterAWriterWithoutRecordedLocations() {
+    JobSpec cache =
+        new JobSpec("cache", new JobSpec.Sql("CACHE TABLE c"), CacheOwner.RUN.deriveTableName("c"), List.of("source"), 0)
+            .withLocationLocks(List.of(new LocationLock("source", "/data/source", false)))
+            .withOrigin(new JobSpec.Origin("reader.sql", 3, 0));
+    JobSpec reader = createJob(FAILED_STATEMENT).withOrigin(new JobSpec.Origin("reader.sql", 2, 1));
+    JobSpec writer =
+        new JobSpec("other", new JobSpec.Sql("TRUNCATE TABLE other"), "other", List.of(), 0)
+            .withOrigin(new JobSpec.Origin("writer.sql", 4, 0));
+    JobOutcome committed = new JobOutcome(JobState.COMMITTED, null, null, JobOutcome.Counters.ZERO);
+    Function<@Nullable List<String>, List<JobSpec>> retry =
+        writtenLocations ->
+            RetrySelection.selectJobs(
+                List.of(
+                    new FinishedJob(1, cache, committed, 0, 0, List.of()),
+                    new FinishedJob(2, reader, JobOutcome.ofError(JobState.FAILED, ""), 0, 0, null),
+                    new FinishedJob(3, writer, committed, 0, 0, writtenLocations)),
+                List.of(cache, reader, writer),
+                /* isSameRequest= */ true);
+
+    assertThat(retry.apply(List.of("/data/source"))).extracting(JobSpec::name).containsExactly("totals");
+    assertThat(retry.apply(List.of("/data/other"))).extracting(JobSpec::name).containsExactly("cache", "totals");
+    assertThatThrownBy(() -> retry.apply(null)).hasMessageContaining("has not recorded its locations");
+  }
+
   private static FinishedJob createFinishedJob(long id, String text, JobState state) {
     return new FinishedJob(
         id,
         createJob(text),
         new JobOutcome(state, null, null, JobOutcome.Counters.ZERO),
         FinishedJob.hashText(text),
-        0);
+        0, null);
   }
 
   private static JobSpec createJob(String text) {

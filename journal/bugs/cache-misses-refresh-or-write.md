@@ -8,6 +8,17 @@ Found by a model that did not write the code.
 | A cached path lacked the session's insert through a table that was then dropped | The change named the table, whose location was looked up only at the next read | A write also records its locations: in Spark Connect those of its locks, in a script that of its own `CREATE TABLE` |
 
 - **Cost:** While a Spark Connect session has a cache, each write looks up its locations once more.
-- **Open:** SQL that writes and drops a table which the same script has not created. Test: `CachedViewTest.cachedPathSeesAnInsertThroughAnExistingTableThatIsDropped`, expected to fail.
 - **Rejected, not built:** Looking the location up when the script is split, which precedes the check of privileges and would put it into the text of the user's jobs. Refreshing every cached directory after a write to a dropped table, which recomputes caches that Spark keeps. Storing the rows before the drop, which also fixes them earlier than Spark after unrelated drops.
 - **Test:** `test_refresh_of_a_cached_view_lists_its_path_again` and `test_cache_of_a_path_sees_an_insert_through_a_dropped_table` in `test_caches.py`; `CachedViewTest.cachedPathSeesAnInsertThroughATableThatTheScriptCreatesAndDrops`.
+
+## Locations from a script's text
+
+Found by a model that did not write the code.
+
+- **Symptom:** A cached path missed an insert through a table that was then dropped, unless the script's last `CREATE TABLE` had given that table its name and location. After `LIKE` or `RENAME` reused a name, an unrelated insert made it compute its rows again.
+- **Cause:** `CacheTracker.locationsByTable` followed only `CREATE TABLE`, and trusted one without an effect.
+- **Fix:** That map is deleted. Before a statement drops, renames, replaces or moves a table with a pending write, a job resolves the write in the catalog. If it concerns the cache, the job sets `willow.cache.isOutdated` on the hidden table, and the next reader's job stores the rows. Reports show it as `CACHE LAZY TABLE`.
+- **Format:** Two names in the session's list of changes, which match no input. A driver of the previous release takes the job for one that stores stale rows, and misses the mark as it missed the write.
+- **Cost:** One job without tasks for each such statement and each cache that reads a directory or a stored view. It locks the cache's inputs like any reader.
+- **Rejected, not built:** Comparing the files that the cache has read, which would also follow the writes of other sessions. The locations of finished jobs, which expire before a JDBC session does.
+- **Test:** `CachedViewTest.cachedPathFollowsTheLocationThatATableHadAtItsWrite`, `checkBeforeADropStoresNoRows` and the three `cachedPathSeesAnInsertThrough` tests.

@@ -35,8 +35,6 @@ class CachedViewTest {
   private static final String CACHE_BATCH =
       "CACHE TABLE batch AS SELECT int(id) FROM range(3) WHERE id > (SELECT max(id) FROM cached_source)";
 
-  private static final String UNKNOWN_LOCATION_ERROR = "cannot tell whether";
-
   private final TestCluster cluster = TestCluster.getShared();
 
   @BeforeEach
@@ -422,25 +420,21 @@ class CachedViewTest {
     assertThat(cluster.queryRows("TABLE cached_archive")).containsExactly(List.of("1"));
   }
 
-  /**
-   * The table and the path have the same files. The retry cannot know that if it lacks the file
-   * that wrote them, or the definition of their dropped table.
-   */
+  /** The table and the path have the same files. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '"',
       textBlock =
           """
-      {table} | INSERT OVERWRITE DIRECTORY '{path}' USING parquet @ | false | false
-      parquet.`{path}` | INSERT OVERWRITE {table} @ | false | false
-      parquet.`{path}` | INSERT OVERWRITE {table} @ | true | true
-      {table} | INSERT OVERWRITE {table}_alias @; DROP TABLE {table}_alias | false | true
-      {table} | CREATE TABLE {table}_new (id INT) USING parquet LOCATION '{path}'; INSERT OVERWRITE {table}_new @; DROP TABLE {table}_new | false | false
+      {table} | INSERT OVERWRITE DIRECTORY '{path}' USING parquet @ | false
+      parquet.`{path}` | INSERT OVERWRITE {table} @ | false
+      parquet.`{path}` | INSERT OVERWRITE {table} @ | true
+      {table} | INSERT OVERWRITE {table}_alias @; DROP TABLE {table}_alias | false
+      {table} | CREATE TABLE {table}_new (id INT) USING parquet LOCATION '{path}'; INSERT OVERWRITE {table}_new @; DROP TABLE {table}_new | false
       """)
   void retryKeepsTheRowsOfACacheWhoseSourceWasReplacedUnderAnotherName(
-      String source, String overwrite, boolean removesWriter, boolean isRefused)
-      throws IOException {
+      String source, String overwrite, boolean removesWriter) throws IOException {
     String name = "cached_alias_" + UUID.randomUUID().toString().substring(0, 8);
     Path directory = Files.createDirectory(cluster.getFilesDirectory().resolve(name));
     UnaryOperator<String> addNames =
@@ -465,36 +459,17 @@ class CachedViewTest {
     if (removesWriter) {
       Files.delete(writer);
     }
-    if (isRefused) {
-      cluster.queryRows("CREATE OR REPLACE TABLE cached_copy AS SELECT -1L AS n");
-      TestCluster.CommandResult retry = cluster.tryCommand(command);
-      assertThat(retry.exitCode()).isNotZero();
-      assertThat(retry.errors()).contains(UNKNOWN_LOCATION_ERROR);
-      assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("-1"));
-      assertThat(cluster.queryRows("TABLE " + name)).containsExactly(List.of("9"));
-      return;
-    }
     cluster.runCommand(command);
     assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("3"));
   }
 
   @Test
-  void retryReadsNoOutdatedCacheAfterTheDropOfAnUnrelatedTable() throws IOException {
-    assertThat(retryAfterUnrelatedDrop("cached_refused").errors())
-        .contains(UNKNOWN_LOCATION_ERROR, "cached_times");
-  }
-
-  @Test
-  @ExpectedToFail("A finished job does not record whether its table had a location")
   void retryIgnoresTheDropOfAnUnrelatedManagedTable() throws IOException {
     assertThat(retryAfterUnrelatedDrop("cached_unrelated").exitCode()).isZero();
     assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("3"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A CREATE TABLE without effect counts as the definition of the dropped table",
-      withExceptions = AssertionError.class)
   void retryKeepsTheRowsOfACacheAfterASkippedCreation() throws IOException {
     TestCluster.CommandResult retry =
         retryAfterWriter(
@@ -504,17 +479,11 @@ class CachedViewTest {
             INSERT OVERWRITE cached_skipped_alias SELECT 9;
             DROP TABLE cached_skipped_alias
             """);
-    if (retry.exitCode() == 0) {
-      assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("3"));
-    } else {
-      assertThat(retry.errors()).contains(UNKNOWN_LOCATION_ERROR);
-    }
+    assertThat(retry.exitCode()).as(retry.errors()).isZero();
+    assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("3"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A CREATE TABLE without effect counts as a replacement of its table",
-      withExceptions = AssertionError.class)
   void retryIgnoresASkippedCreationOfAnUnrelatedTable() throws IOException {
     TestCluster.CommandResult retry =
         retryAfterWriter(
@@ -577,16 +546,12 @@ class CachedViewTest {
   }
 
   @Test
-  @ExpectedToFail("A script records the name that it writes, whose location the drop removes")
   void cachedPathSeesAnInsertThroughAnExistingTableThatIsDropped() {
     assertThat(countRowsAfterDroppedWriter("cached_old_writer", /* isCreatedInScript= */ false))
         .containsExactly(List.of("2"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A script does not track a table's location through RENAME or LIKE",
-      withExceptions = AssertionError.class)
   void cachedPathSeesAnInsertThroughARenamedTableThatIsDropped() {
     String script =
         """
@@ -600,6 +565,60 @@ class CachedViewTest {
         """
             .formatted(cluster.getFilesDirectory().resolve("cached_first_name"));
     assertThat(cluster.queryRows(script)).containsExactly(List.of("2"));
+  }
+
+  /** {table} is at the cached directory, and {other} elsewhere. A refresh changes the time. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      INSERT INTO {table} VALUES (2); ALTER TABLE {table} RENAME TO {table}_new | 2
+      INSERT INTO {table} VALUES (2); ALTER TABLE {table} SET LOCATION '{path}_other' | 2
+      INSERT INTO {table} VALUES (2); CREATE OR REPLACE TABLE {table} (id INT) USING parquet LOCATION '{path}_other' | 2
+      INSERT INTO {table} VALUES (2); DROP DATABASE {database} CASCADE | 2
+      INSERT INTO {table} VALUES (2); DROP TABLE {table}; INSERT INTO {other} VALUES (2); DROP TABLE {other} | 2
+      INSERT INTO {other} VALUES (2); DROP TABLE {other} | 1
+      INSERT INTO {other} VALUES (2); DROP TABLE {other}; ALTER TABLE {table} RENAME TO {other} | 1
+      DROP TABLE {table}; ALTER TABLE {other} RENAME TO {table}; INSERT INTO {table} VALUES (2) | 1
+      """)
+  void cachedPathFollowsTheLocationThatATableHadAtItsWrite(
+      String changes, String expectedTimeCount) {
+    String database = "cached_moved_" + UUID.randomUUID().toString().substring(0, 8);
+    String script =
+        """
+        CREATE TABLE {table} USING parquet LOCATION '{path}' AS SELECT 1 AS id;
+        CREATE TABLE {other} USING parquet LOCATION '{path}_other' AS SELECT 1 AS id;
+        CACHE TABLE cached_clock AS SELECT now() AS t FROM parquet.`{path}`;
+        %1$s; %2$s; %1$s; %1$s
+        """
+            .formatted(READ, changes)
+            .replace("{table}", "{database}.first")
+            .replace("{other}", "{database}.second")
+            .replace("{database}", database)
+            .replace("{path}", cluster.getFilesDirectory().resolve(database).toString());
+    cluster.runJobs(script);
+    assertTimeCount(expectedTimeCount);
+  }
+
+  @Test
+  void checkBeforeADropStoresNoRows() throws SQLException {
+    Path path = cluster.getFilesDirectory().resolve("cached_checked");
+    cluster.queryRows(
+        "CREATE TABLE cached_checked USING parquet LOCATION '%s' AS SELECT 1 AS id"
+            .formatted(path));
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CACHE TABLE c AS SELECT id * (SELECT max(id) FROM cached_source) AS n FROM parquet.`%s`"
+              .formatted(path));
+      statement.execute("INSERT INTO cached_checked VALUES (2)");
+      assertThatThrownBy(() -> statement.execute("DROP TABLE cached_checked; SELECT absent"))
+          .hasMessageContaining("absent");
+      statement.execute("INSERT INTO cached_source VALUES (10)");
+      assertThat(queryValue(statement, "SELECT sum(n) FROM c")).isEqualTo("30");
+    }
   }
 
   private List<List<String>> countRowsAfterDroppedWriter(String table, boolean isCreatedInScript) {

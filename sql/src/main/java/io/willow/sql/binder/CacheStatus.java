@@ -28,6 +28,9 @@ public enum CacheStatus {
   /** The name is no longer cached, or is a table, whose rows need no copy. */
   UNCACHED;
 
+  /** The property by which a job marks a hidden table whose rows are {@link #STALE}. */
+  public static final String OUTDATED_PROPERTY = "willow.cache.isOutdated";
+
   /** {@code query} is the definition of the view of {@code cache}, or reads only that view. */
   public static CacheStatus findStatus(
       CachedViews.Entry cache, ParsedQuery query, PlanningContext context) {
@@ -39,7 +42,16 @@ public enum CacheStatus {
     if (changes.stream().anyMatch(change -> change.kind().discardsRows())) {
       return UNCACHED;
     }
-    return cache.isStored() && changes.isEmpty() ? CURRENT : STALE;
+    return cache.isStored() && changes.isEmpty() && !isMarkedOutdated(cache, context)
+        ? CURRENT
+        : STALE;
+  }
+
+  private static boolean isMarkedOutdated(CachedViews.Entry cache, PlanningContext context) {
+    return !cache.listPendingChanges().isEmpty()
+        && findTable(cache.table(), context)
+            .filter(table -> table.properties().containsKey(OUTDATED_PROPERTY))
+            .isPresent();
   }
 
   private static List<CachedViews.Change> listRelevantChanges(

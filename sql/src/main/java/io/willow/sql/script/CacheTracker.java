@@ -10,6 +10,7 @@ import io.willow.sql.parser.StatementSplitter;
 import io.willow.sql.parser.StatementTokens;
 import io.willow.sql.script.CacheScope.NameKind;
 import io.willow.sql.session.CachedViews;
+import io.willow.sql.session.CachedViews.Change;
 import io.willow.sql.session.CachedViews.ChangeKind;
 import io.willow.sql.session.CachedViews.Entry;
 import io.willow.sql.session.ParsedQuery;
@@ -31,8 +32,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +48,6 @@ public final class CacheTracker {
   private final Map<String, NameKind> definedViews = new HashMap<>();
 
   private final Set<String> createdTables = new HashSet<>();
-
-  /** The LOCATION of each table that the script has created with one. */
-  private final Map<String, String> locationsByTable = new HashMap<>();
 
   private final Set<String> tables = new LinkedHashSet<>();
 
@@ -173,7 +171,47 @@ public final class CacheTracker {
     }
     Set<String> inputs = listInputs(entry);
     return entry.listPendingChanges().stream().anyMatch(change -> inputs.contains(change.name()))
-        || inputs.stream().anyMatch(name -> !findKind(name).equals(NameKind.TABLE));
+        || mayReachOtherNames(inputs);
+  }
+
+  private boolean mayReachOtherNames(Set<String> inputs) {
+    return inputs.stream().anyMatch(name -> !findKind(name).equals(NameKind.TABLE));
+  }
+
+  /**
+   * A pending write is known by its table's name, which only a job can resolve to a location. So
+   * before {@code statement} removes that location, a job checks whether the write has outdated the
+   * stored rows. Returns the cached views for each such job, and takes these jobs as done.
+   */
+  List<CachedViews> beginChecks(Statement statement) {
+    Predicate<Change> isAffected =
+        change -> change.kind() == ChangeKind.WRITE && removesLocation(statement, change.name());
+    List<CachedViews> jobViews = new ArrayList<>();
+    for (Entry entry : session.getCachedViews().entries()) {
+      if (entry.isStored()
+          && entry.changes().stream().anyMatch(isAffected)
+          && mayReachOtherNames(listInputs(entry))) {
+        CachedViews views = session.getCachedViews();
+        jobViews.add(views.replaceEntry(entry.markCheckTarget()));
+        session.setCachedViews(views.replaceEntry(entry.markChecked(isAffected)));
+      }
+    }
+    return jobViews;
+  }
+
+  private static boolean removesLocation(Statement statement, String table) {
+    if (!CachedViews.isCatalogName(table) || table.contains("/")) {
+      return false;
+    }
+    return switch (statement) {
+      case Statement.DropDatabase drop -> TableScope.getDatabase(table).equals(drop.name());
+      case Statement.ChangeTable(String target, TableChange change) ->
+          table.equals(target)
+              && (change instanceof TableChange.Rename
+                  || change instanceof TableChange.SetLocation);
+      default ->
+          table.equals(statement.target()) && findChangeKind(statement) == ChangeKind.UNCACHE;
+    };
   }
 
   /** Includes the view itself. */
@@ -203,13 +241,10 @@ public final class CacheTracker {
 
   /** Records what Spark's cache would do after {@code statement}. */
   public void followJob(Statement statement) {
-    followJob(statement, Stream.ofNullable(locationsByTable.get(statement.target())).toList());
+    followJob(statement, List.of());
   }
 
-  /**
-   * A write also records the {@code writtenLocations} of its target, because the table may be
-   * dropped or renamed before a reader of the cache looks up its location.
-   */
+  /** A caller that knows the {@code writtenLocations} of a write needs no {@link #beginChecks}. */
   public void followJob(Statement statement, List<String> writtenLocations) {
     if (!(statement.target() instanceof String target)) {
       return;
@@ -242,9 +277,6 @@ public final class CacheTracker {
         writtenLocations.forEach(
             location -> session.addCacheChange(kind, TableScope.formatPathName(location)));
       }
-    }
-    if (statement instanceof Statement.CreateTable create) {
-      locationsByTable.compute(target, (_, _) -> create.spec().location());
     }
     if (statement instanceof Statement.CreateTable create
         && create.query() != null

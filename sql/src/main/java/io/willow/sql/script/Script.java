@@ -300,6 +300,9 @@ public record Script(
     private void addJobs(SplitStatement split) {
       List<Statement> statements = mayCache ? caches.parseJobs(split.listParts()) : List.of();
       addCacheJobs(caches.listStaleViews(statements), split.whole);
+      for (Statement statement : statements) {
+        caches.beginChecks(statement).forEach(views -> addCacheJob(views, split.whole));
+      }
       for (Supplier<Part> part : split.listParts()) {
         if (isTooLong()) {
           return;
@@ -311,13 +314,17 @@ public record Script(
     }
 
     private void addCacheJobs(List<String> views, Part cause) {
-      for (String view : views) {
-        CachedViews cachedViews = caches.beginStorage(view);
-        String name = requireNonNull(cachedViews.findTarget()).listNameParts().getLast();
-        Part part =
-            new Part("CACHE TABLE " + TableScope.quoteName(name), cause.line(), cause.column());
-        addJob(() -> part, 1, cachedViews);
-      }
+      views.forEach(view -> addCacheJob(caches.beginStorage(view), cause));
+    }
+
+    /** A check has another text than a job that stores rows, so that a retry tells them apart. */
+    private void addCacheJob(CachedViews cachedViews, Part cause) {
+      CachedViews.Entry target = requireNonNull(cachedViews.findTarget());
+      String text =
+          (target.isCheckOnly() ? "CACHE LAZY TABLE " : "CACHE TABLE ")
+              + TableScope.quoteName(target.listNameParts().getLast());
+      Part part = new Part(text, cause.line(), cause.column());
+      addJob(() -> part, 1, cachedViews);
     }
 
     private void addJob(Supplier<Part> part, int branchCount, CachedViews cachedViews) {

@@ -7,6 +7,7 @@ import io.willow.sql.DatabaseTargets;
 import io.willow.sql.logical.Lists;
 import java.net.URLDecoder;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -34,6 +35,15 @@ public record CachedViews(List<Entry> entries) {
   private static final Pattern STATEMENT =
       Pattern.compile(Pattern.quote(STATEMENT_PREFIX) + "([^;\\s]*+);");
   private static final String TEMPORARY_PREFIX = "$temporary.";
+
+  /** Marks the target of a job that only records whether the stored rows are outdated. */
+  private static final Change CHECK_REQUEST =
+      new Change(ChangeKind.WRITE, TEMPORARY_PREFIX + "$check");
+
+  /** Stands for the writes that such a job has resolved, so the next reader looks up its result. */
+  private static final Change CHECKED_WRITES =
+      new Change(ChangeKind.WRITE, TEMPORARY_PREFIX + "$checked");
+
   private static final String HISTORY_SUFFIX = ".$history";
   private static final String NAME = "((?:[\\w.*+]|%\\p{XDigit}{2})++)";
   private static final Pattern ENTRY =
@@ -102,6 +112,25 @@ public record CachedViews(List<Entry> entries) {
 
     public Entry markTarget() {
       return new Entry(view, table, isStored, true, changes);
+    }
+
+    /** Makes this the target of a job that stores no rows; see {@link #isCheckOnly}. */
+    public Entry markCheckTarget() {
+      return markTarget().withChanges(Stream.concat(changes.stream(), Stream.of(CHECK_REQUEST)));
+    }
+
+    /**
+     * Returns whether the current job only records in {@code table} whether its rows are outdated.
+     * A driver of feature level 8 ignores this, and stores outdated rows again at once.
+     */
+    public boolean isCheckOnly() {
+      return changes.contains(CHECK_REQUEST);
+    }
+
+    /** Returns this entry after a job has checked the changes that match {@code isChecked}. */
+    public Entry markChecked(Predicate<Change> isChecked) {
+      return withChanges(
+          changes.stream().map(change -> isChecked.test(change) ? CHECKED_WRITES : change));
     }
 
     private Entry withChanges(Stream<Change> newChanges) {

@@ -14,6 +14,7 @@ import io.willow.plan.file.TableOptions;
 import io.willow.plan.function.TypeCoercion;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableCapability;
+import io.willow.spi.TableChange;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
@@ -243,6 +244,14 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     CachedViews.Entry cache = requireNonNull(session.getSettings().cachedViews().findTarget());
     if (CacheStatus.findStatus(cache, view, context) != CacheStatus.STALE) {
       return new PlannedStatement.NoEffect();
+    }
+    if (cache.isCheckOnly()) {
+      // The next reader reports rows that have been freed, or stores them again.
+      return context.findEntry(cache.table()).isEmpty()
+          ? new PlannedStatement.NoEffect()
+          : new PlannedStatement.ChangeTable(
+              new TableChange.AlterProperties(
+                  Map.of(CacheStatus.OUTDATED_PROPERTY, "true"), Set.of()));
     }
     JobPlanner planner = new JobPlanner(context);
     BoundQuery query = planner.bindQuery(view);

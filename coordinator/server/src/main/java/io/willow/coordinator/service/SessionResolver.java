@@ -105,7 +105,9 @@ record SessionResolver(
         views =
             views.mapEntries(
                 entry ->
-                    entry.table().equals(stored.table()) ? followStorage(entry, stored) : entry);
+                    entry.table().equals(stored.table()) && !stored.isCheckOnly()
+                        ? followStorage(entry, stored)
+                        : entry);
         continue;
       }
       if (!(tryParseJob(job, request) instanceof ParsedStatement parsed)) {

@@ -189,7 +189,9 @@ final class CacheJobMatcher {
     return mayWriteSource(writer.spec(), stored, cacheIndex)
         || (writer.writtenLocations() instanceof List<String> locations
             && locations.stream()
-                .anyMatch(location -> mayReadFiles(jobs.get(cacheIndex), new LocationLock("", location, true))));
+                .anyMatch(
+                    location ->
+                        mayReadFiles(jobs.get(cacheIndex), new LocationLock("", location, true))));
   }
 
   /** Returns whether the cached view reads files, and it is unknown which {@code writer} wrote. */

@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param writtenLocations see {@link Job#writtenLocations}
  */
 public record FinishedJob(
-    long id, JobSpec spec, JobOutcome outcome, long textHash, long startedAtMillis, @Nullable List<String> writtenLocations) {
+    long id,
+    JobSpec spec,
+    JobOutcome outcome,
+    long textHash,
+    long startedAtMillis,
+    @Nullable List<String> writtenLocations) {
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
   /** {@code jobs} are those of the finished {@code run}. Any thread may read the stream. */
@@ -35,7 +40,8 @@ public record FinishedJob(
                   job.spec(),
                   requireNonNull(job.outcome()),
                   textHash,
-                  job.startedAtMillis(), job.writtenLocations());
+                  job.startedAtMillis(),
+                  job.writtenLocations());
             });
   }
 

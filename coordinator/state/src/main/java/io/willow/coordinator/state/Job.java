@@ -23,7 +23,14 @@ public record Job(
     long startedAtMillis,
     long endedAtMillis,
     @Since(9) @Nullable List<String> writtenLocations) {
-  public Job(long id, String runId, JobSpec spec, @Nullable Execution execution, @Nullable JobOutcome outcome, long startedAtMillis, long endedAtMillis) {
+  public Job(
+      long id,
+      String runId,
+      JobSpec spec,
+      @Nullable Execution execution,
+      @Nullable JobOutcome outcome,
+      long startedAtMillis,
+      long endedAtMillis) {
     this(id, runId, spec, execution, outcome, startedAtMillis, endedAtMillis, null);
   }
 
@@ -58,7 +65,8 @@ public record Job(
   }
 
   public Job withSpec(JobSpec newSpec) {
-    return new Job(id, runId, newSpec, execution, outcome, startedAtMillis, endedAtMillis, writtenLocations);
+    return new Job(
+        id, runId, newSpec, execution, outcome, startedAtMillis, endedAtMillis, writtenLocations);
   }
 
   Job withExecution(Execution newExecution) {

@@ -148,7 +148,9 @@ final class JobStore {
             outcome.shrinkError(),
             job.startedAtMillis(),
             timeMillis,
-            featureLevel >= 9 && outcome.state() == JobState.COMMITTED ? findWrittenLocations(spec) : null);
+            featureLevel >= 9 && outcome.state() == JobState.COMMITTED
+                ? findWrittenLocations(spec)
+                : null);
     putJob(ended);
     return ended;
   }
@@ -156,7 +158,11 @@ final class JobStore {
   /** Returns null if the locations exceed the size limit of a finished job's names. */
   private static @Nullable List<String> findWrittenLocations(JobSpec spec) {
     List<String> locations =
-        spec.locks().locations().stream().filter(LocationLock::isWrite).map(LocationLock::location).distinct().toList();
+        spec.locks().locations().stream()
+            .filter(LocationLock::isWrite)
+            .map(LocationLock::location)
+            .distinct()
+            .toList();
     List<String> retained = shrinkInputs(locations);
     return retained.size() == locations.size() ? retained : null;
   }

@@ -54,7 +54,12 @@ public final class JobTable {
   private LockPool lockPool = new LockPool();
   private int sealedJobCount;
 
-  JobTable(Catalog catalog, BlobReader blobReader, ApplySteps steps, StateListener listener, IntSupplier featureLevel) {
+  JobTable(
+      Catalog catalog,
+      BlobReader blobReader,
+      ApplySteps steps,
+      StateListener listener,
+      IntSupplier featureLevel) {
     this.featureLevel = featureLevel;
     this.catalog = catalog;
     this.listener = listener;
@@ -349,7 +354,9 @@ public final class JobTable {
   }
 
   private void recordOutcome(Job job, JobOutcome outcome, long timeMillis) {
-    Job ended = jobs.putOutcome(job, blobs.releaseStatement(job.spec()), outcome, timeMillis, featureLevel.getAsInt());
+    Job ended =
+        jobs.putOutcome(
+            job, blobs.releaseStatement(job.spec()), outcome, timeMillis, featureLevel.getAsInt());
     lockPool.releaseLocks(job.spec());
     sealedJobCount -= getRun(job).isSealed() ? 1 : 0;
     queues.countJobs(getRun(job), job.getState(), -1);
@@ -389,7 +396,7 @@ public final class JobTable {
               counted,
               job.startedAtMillis(),
               job.endedAtMillis(),
- job.writtenLocations());
+              job.writtenLocations());
       Run run = getRun(job);
       if (run.isFinished() && !run.spec().isInteractive()) {
         jobs.putCompressedJob(updated, RunRetention.Category.RETRYABLE);

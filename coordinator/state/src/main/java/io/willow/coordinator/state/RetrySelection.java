@@ -167,7 +167,8 @@ public final class RetrySelection {
                 candidates.get(index),
                 job.outcome(),
                 job.textHash(),
-                job.startedAtMillis(), job.writtenLocations()));
+                job.startedAtMillis(),
+                job.writtenLocations()));
       }
     }
   }

@@ -45,7 +45,12 @@ class RetrySelectionTest {
   @Test
   void refusesToStoreACacheAgainAfterAWriterWithoutRecordedLocations() {
     JobSpec cache =
-        new JobSpec("cache", new JobSpec.Sql("CACHE TABLE c"), CacheOwner.RUN.deriveTableName("c"), List.of("source"), 0)
+        new JobSpec(
+                "cache",
+                new JobSpec.Sql("CACHE TABLE c"),
+                CacheOwner.RUN.deriveTableName("c"),
+                List.of("source"),
+                0)
             .withLocationLocks(List.of(new LocationLock("source", "/data/source", false)))
             .withOrigin(new JobSpec.Origin("reader.sql", 3, 0));
     JobSpec reader = createJob(FAILED_STATEMENT).withOrigin(new JobSpec.Origin("reader.sql", 2, 1));
@@ -63,9 +68,14 @@ class RetrySelectionTest {
                 List.of(cache, reader, writer),
                 /* isSameRequest= */ true);
 
-    assertThat(retry.apply(List.of("/data/source"))).extracting(JobSpec::name).containsExactly("totals");
-    assertThat(retry.apply(List.of("/data/other"))).extracting(JobSpec::name).containsExactly("cache", "totals");
-    assertThatThrownBy(() -> retry.apply(null)).hasMessageContaining("has not recorded its locations");
+    assertThat(retry.apply(List.of("/data/source")))
+        .extracting(JobSpec::name)
+        .containsExactly("totals");
+    assertThat(retry.apply(List.of("/data/other")))
+        .extracting(JobSpec::name)
+        .containsExactly("cache", "totals");
+    assertThatThrownBy(() -> retry.apply(null))
+        .hasMessageContaining("has not recorded its locations");
   }
 
   private static FinishedJob createFinishedJob(long id, String text, JobState state) {
@@ -74,7 +84,8 @@ class RetrySelectionTest {
         createJob(text),
         new JobOutcome(state, null, null, JobOutcome.Counters.ZERO),
         FinishedJob.hashText(text),
-        0, null);
+        0,
+        null);
   }
 
   private static JobSpec createJob(String text) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DELETE, UPDATE and MERGE on a cluster. */
 class RowChangeTest {
@@ -182,7 +181,6 @@ class RowChangeTest {
   }
 
   @Test
-  @ExpectedToFail("Each assigned column has a copy of the condition, so the plan exceeds its limit")
   void updatesManyColumnsUnderALargeCondition() {
     queryText(
         "CREATE TABLE erased_users AS SELECT repeat('0', 1000) AS user_id, "
@@ -193,6 +191,26 @@ class RowChangeTest {
             .formatted(joinItems(40, "c%d = 1"), joinItems(250, "'%01000d'")));
 
     assertThat(queryText("SELECT c0, c39 FROM erased_users")).isEqualTo("[[1, 1]]");
+  }
+
+  @Test
+  void mergeAppliesTheFirstOfSeveralLargeConditions() {
+    createTable("compared_rows");
+    String keys = joinItems(300, "-1%d");
+
+    queryText(
+        """
+        MERGE INTO compared_rows t USING (SELECT int(id) AS id, 7 AS amount FROM range(1, 7)) s ON t.id = s.id
+        WHEN MATCHED AND s.id IN (1, %1$s) THEN UPDATE SET amount = s.amount, day = 'c'
+        WHEN MATCHED AND 6 DIV (s.id - 1) IN (6, %1$s) THEN DELETE
+        WHEN MATCHED AND t.amount IN (10, 30, %1$s) THEN UPDATE SET amount = t.amount + 1
+        WHEN NOT MATCHED AND s.id IN (4, %1$s) THEN INSERT (id, day) VALUES (s.id, 'd')
+        WHEN NOT MATCHED AND s.id < 6 THEN INSERT (id, amount, day) VALUES (id, amount, 'e')
+        """
+            .formatted(keys));
+
+    assertThat(listRows("compared_rows"))
+        .isEqualTo("[[null, 0, b], [1, 7, c], [3, 31, b], [4, null, d], [5, 7, e]]");
   }
 
   private static String joinItems(int count, String format) {

@@ -38,6 +38,7 @@ import io.willow.sql.syntax.Statement.SetItem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,11 @@ import org.jspecify.annotations.Nullable;
  */
 record RowClauses(
     ParsedQuery session, Statement.ChangeRows change, TableSnapshot.Metadata table, Span span) {
+  /** Larger conditions are computed once, since a copy for each column could exceed the plan limit. */
+  private static final int MAX_COPIED_CONDITION_NODES = 200;
+
+  private static final String CLAUSE_INDEX = "$clause";
+
   /** A window would see whichever other rows the affected files have. */
   void refuseWindows() {
     Stream.of(change.matched(), change.notMatchedBySource())
@@ -112,20 +118,21 @@ record RowClauses(
     Function<Field, ExpressionNode> oldValue =
         column -> new ColumnName(span, List.of(change.qualifier(), column.name()));
     List<RowClause> updates = Lists.filter(clauses, clause -> clause.action() != Action.DELETE);
-    Select select = selectColumns(input, updates, guard, oldValue);
-    return updates.size() == clauses.size()
-        ? select
-        : select.withWhere(
-            createCase(
+    ExpressionNode isKept =
+        updates.size() == clauses.size()
+            ? null
+            : createCase(
                 clauses,
                 guard,
                 Lists.map(clauses, clause -> createBoolean(clause.action() != Action.DELETE)),
-                createBoolean(true)));
+                createBoolean(true));
+    return selectColumns(input, isKept, updates, guard, oldValue);
   }
 
   QueryNode insertRows(RelationNode input, List<RowClause> clauses) {
     return selectColumns(
             input,
+            createAnyCondition(clauses),
             clauses,
             null,
             column ->
@@ -134,18 +141,34 @@ record RowClauses(
                     createAssignment(
                         column,
                         InsertPlanner.createDefault(column, table.properties()),
-                        findLength(column))))
-        .withWhere(createAnyCondition(clauses));
+                        findLength(column))));
   }
 
   /** {@code unassigned} gives the value of a column that the applying clause does not assign. */
   private Select selectColumns(
       RelationNode input,
+      @Nullable ExpressionNode filter,
       List<RowClause> clauses,
       @Nullable ExpressionNode guard,
       Function<Field, ExpressionNode> unassigned) {
     List<List<SetItem>> assignments = Lists.map(clauses, this::resolveAssignments);
+    List<ExpressionNode> conditions = Lists.map(clauses, clause -> createCondition(clause, guard));
+    boolean isLarge =
+        conditions.stream().flatMap(ExpressionNode::streamOwnNodes).count()
+            > MAX_COPIED_CONDITION_NODES;
+    List<ExpressionNode> indexes =
+        IntStream.range(0, clauses.size())
+            .<ExpressionNode>mapToObj(index -> new Constant(span, Expressions.createInteger(index)))
+            .toList();
+    ExpressionNode clauseIndex = new ColumnName(span, List.of(CLAUSE_INDEX));
     List<ExpressionNode> items = new ArrayList<>();
+    List<ExpressionNode> names = new ArrayList<>();
+    if (isLarge) {
+      // The binder gives a large alias a column, which the later items read.
+      ExpressionNode noClause = new Constant(span, Expressions.createInteger(-1));
+      items.add(
+          new Alias(span, new Case(span, null, conditions, indexes, noClause), List.of(CLAUSE_INDEX)));
+    }
     for (Field column : table.schema().fields()) {
       ExpressionNode original = unassigned.apply(column);
       List<ExpressionNode> values =
@@ -156,11 +179,15 @@ record RowClauses(
       ExpressionNode value =
           values.stream().allMatch(original::equals)
               ? original
-              : createCase(clauses, guard, values, original);
+              : isLarge ? new Case(span, clauseIndex, indexes, values, original) : new Case(span, null, conditions, values, original);
       // The column's own name, as an alias, would hide a missing column of the source.
-      items.add(new Alias(span, value, List.of("$column" + items.size())));
+      List<String> name = List.of("$column" + names.size());
+      items.add(new Alias(span, value, name));
+      names.add(new ColumnName(span, name));
     }
-    return Select.create(span, items, input);
+    Select select = Select.create(span, items, input);
+    Select filtered = filter == null ? select : select.withWhere(filter);
+    return isLarge ? Select.create(span, names, filtered) : filtered;
   }
 
   /** Stores an empty partition value as INSERT does. A row that keeps its value does not move. */

@@ -14,4 +14,5 @@ Neither of their matchers fits: the former has no `_`, and the latter reads nati
 **Tests.** `manyWildcardsDoNotBacktrack` in `LikePatternsTest` and `GlobsTest`. Each class also compares random patterns with the earlier matcher,
 since the order of logged jobs depends on globs.
 
-**What remains.** A column pattern in a select list is the user's own regular expression, and `java.util.regex` evaluates it.
+**Column patterns.** A pattern in a select list is the user's own regular expression, often with lookarounds, so `java.util.regex` evaluates it.
+`ColumnPattern` refuses it after 100 million reads of characters (`InvalidQueryTest.errorNamesItsCause`). Backtracking among empty alternatives reads none, and is not counted.

@@ -303,10 +303,11 @@ final class NameResolver {
   /** Reads {@code identifier} as an alias and struct fields. */
   private Optional<Expression> bindAlias(ColumnName identifier) {
     List<String> names = identifier.parts();
-    ExpressionNode definition = aliases.remove(names.getFirst());
-    if (definition == null) {
+    ExpressionNode definition = aliases.get(names.getFirst());
+    if (definition == null || containsNode(definition, identifier)) {
       return Optional.empty();
     }
+    aliases.remove(names.getFirst());
     if (++aliasExpansionCount > MAX_ALIAS_EXPANSIONS) {
       throw new WillowException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -335,6 +336,11 @@ final class NameResolver {
       value = NestedValues.createFieldAccess(value, field);
     }
     return Optional.of(value);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal name may be outside the item.
+  private static boolean containsNode(ExpressionNode item, ColumnName name) {
+    return item.streamOwnNodes().anyMatch(node -> node == name);
   }
 
   private Optional<Expression> findOuterColumn(ColumnName name) {

@@ -12,8 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 
 /** Resolves dotted names, in any letter case, among the columns of one FROM clause. */
 record Scope(List<NamedColumn> columns) {
@@ -66,7 +64,8 @@ record Scope(List<NamedColumn> columns) {
   List<NamedColumn> expandStar(Star star) {
     List<NamedColumn> expanded = new ArrayList<>(expandStar(star.qualifier()));
     if (star.pattern() != null) {
-      expanded.removeIf(matchPattern(star.pattern()).negate());
+      ColumnPattern pattern = new ColumnPattern(star.pattern());
+      expanded.removeIf(column -> !pattern.matchesName(column.name()));
     }
     for (List<String> excluded : star.excluded()) {
       if (!tryExclude(expanded, excluded)) {
@@ -74,16 +73,6 @@ record Scope(List<NamedColumn> columns) {
       }
     }
     return expanded;
-  }
-
-  private static Predicate<NamedColumn> matchPattern(String text) {
-    try {
-      Pattern pattern = Pattern.compile(text, Pattern.CASE_INSENSITIVE);
-      return column -> pattern.matcher(column.name()).matches();
-    } catch (PatternSyntaxException e) {
-      throw Errors.createInvalid(
-          "The column pattern " + text + " is invalid: " + e.getDescription());
-    }
   }
 
   /** {@code names} are a qualifier, a column and struct fields. */

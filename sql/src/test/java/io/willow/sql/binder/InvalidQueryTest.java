@@ -61,6 +61,8 @@ class InvalidQueryTest {
           """
           SELECT n,, s FROM t | column 10: Syntax error
           SELECT missing FROM t | column 8: Column missing does not exist
+          SELECT max(x) AS x FROM t | column 12: Column x does not exist
+          SET spark.sql.parser.quotedRegexColumnNames=true; SELECT `(.*a){20}b` FROM (SELECT 1 AS aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa) | backtracks over more than
           SELECT my_udf(n) FROM t | column 8: The function my_udf is not supported
           SELECT find_in_set('a') | find_in_set takes 2 arguments, got 1
           SELECT regr_r2(n) FROM t | regr_r2 takes 2 arguments, got 1

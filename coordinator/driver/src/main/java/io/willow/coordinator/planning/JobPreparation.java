@@ -2,6 +2,7 @@ package io.willow.coordinator.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.api.QueryRequest;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
@@ -89,10 +90,23 @@ final class JobPreparation {
         SqlPlanner.limitRecursion(
             () -> StatementParser.parseStatement(sql, context.getParameters()));
     checkCurrentCatalog(parsed);
+    checkQueueSetting(parsed);
     new BranchCheck(context, spec.locks().locations()).checkLaterBranches(sql);
     Map<String, Schema> formerSchemas = findFormerSchemas(parsed);
     return preparePlanned(SqlPlanner.planStatement(parsed.statement(), parsed.session(), context))
         .withFormerSchemas(formerSchemas);
+  }
+
+  /** The queue is chosen before a script is read, so its SET could only be ignored. */
+  private void checkQueueSetting(ParsedStatement parsed) {
+    String queue = request.run().scheduling().queue();
+    String requested = parsed.session().getSettings().findValue(QueryRequest.QUEUE).orElse(queue);
+    if (!requested.equals(queue)) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "SET %s cannot move a statement from queue %s to %s. Use --queue, or the JDBC property queue"
+              .formatted(QueryRequest.QUEUE, queue, requested));
+    }
   }
 
   private PreparedJob prepareDecoded(ParsedStatement parsed) {

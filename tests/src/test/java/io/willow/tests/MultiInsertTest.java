@@ -173,6 +173,18 @@ class MultiInsertTest {
     assertThat(Path.of(output.replace("#", location) + 1)).doesNotExist();
   }
 
+  @Test
+  @ExpectedToFail("Each branch infers the path's partitions again, after the earlier one's commit")
+  void branchesMayWritePlainSubdirectoriesOfAPartitionedPath() {
+    String script =
+        """
+        FROM parquet.`#` INSERT OVERWRITE DIRECTORY '#/r1' USING parquet SELECT id
+        INSERT OVERWRITE DIRECTORY '#/r2' USING parquet SELECT id;
+        SELECT id FROM parquet.`#/r2`
+        """;
+    assertThat(cluster.queryRows(script.replace("#", location))).containsExactly(List.of("1"));
+  }
+
   @ParameterizedTest
   @CsvSource({"multi_t, p=, true", "parquet.`#`, p=, p = 0", "parquet.`#/p=0`, p=0/r, true"})
   void branchesMayWriteSubdirectoriesThatTheirSourceSkips(

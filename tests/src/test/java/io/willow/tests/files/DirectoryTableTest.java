@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -686,6 +687,17 @@ class DirectoryTableTest {
         CREATE TABLE $table (id INT, s STRUCT<a: INT> DEFAULT named_struct('a', 5)) USING parquet LOCATION '$root'
         """);
     assertRefused("SELECT s.a FROM $table", "DEFAULT of column s");
+  }
+
+  @Test
+  @ExpectedToFail("A scan applies only a default that is a scalar literal")
+  void missingColumnHasItsNestedDefault() {
+    queryText(
+        """
+        INSERT OVERWRITE DIRECTORY '$root' USING parquet SELECT 1 AS id;
+        CREATE TABLE $table (id INT, tags ARRAY<INT> DEFAULT array(5)) USING parquet LOCATION '$root'
+        """);
+    assertThat(queryText("SELECT tags[0] FROM $table")).isEqualTo("[[5]]");
   }
 
   @ParameterizedTest

@@ -10,4 +10,10 @@ Found by a model that did not write the code.
 - **Cost:** A statement of several queries has those 128 copies if each level breaks ties. Its nested views break ties by all their columns, as the outermost ones did.
 - **Regression of the fix,** found the same way: A final `LIMIT` made six levels over a union of 31 branches exceed 10,000 operators. If the copies below ties exceed a limit, a statement of one query is now bound again without them. Never copying there would be faster (0.2 s instead of 1.2 s with 12 branches), but two statements that split one view could then draw different values. Test: `SharedDefinitionTest.tiesAboveAChainOfALargeSourceRun`.
 - **The same in a statement of several queries:** There only some queries might share, and rows would be lost. So the choice depends on the operator alone: it reads stored results if the copies below it exceed the limit by themselves, which no query could run. A query that also needs a copy of one of these inputs is refused. Counting the size into `isExponential` would have made large stacks of views share, which are right as copies. Test: `multiInsertWithTiesAboveAChainOfALargeSourceRuns`.
-- **Remains:** One query copies an exponential source, while another stores it, if only the first calls a nondeterministic function or uses the source's row order; the previous release has the same wrong rows. Two statements differ if only one exceeds the limit, and a multi-insert that exceeds it only as a whole is refused. All three need a copy for one reference beside a stored result for the others, whereas the choice is made for a definition. Each has a test that is expected to fail.
+- **Second fix:** Three cases remained. One query copied an exponential source while another stored it, if only the first used its row order or called a nondeterministic function. Two statements differed if only one exceeded the limit. A multi-insert that exceeded it only as a whole was refused. Instead of making all queries choose alike, the choice now has no effect, and the modes and size rules above are deleted:
+  - A scan's columns get their ids in the order of the definition's, so ties need no copy.
+  - A copy of an exponential definition has the columns of a scan, and a random value sees it as one.
+  - Any other definition below a seeded value is bound as a copy. `CopyMerger` then replaces the unchanged copies by scans with the same column ids.
+- **Rejected for it,** without building them: Binding all definitions that are not exponential as copies, which a stack of a hundred views would take beyond 20,000 references. Hashing the outputs of every definition that can be shared, which would change the seeded samples of small queries and evaluate unread columns.
+- **Its tests:** `clausesSelectTheSameRowsOfALongChainIfOneUsesItsOrder`, `twoStatementsSplitAChainOfALargeSourceAlike`, `multiInsertWithTiesAndOtherReadersOfAChainRuns` and `sharingChangesNoTieOrRandomValue`.
+- **Its cost:** Seeded values above an exponential definition that was copied differ from those of the previous release. A seeded value above definitions that are not exponential, but expand to over 20,000 references, is refused.

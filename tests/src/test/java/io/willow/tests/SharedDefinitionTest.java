@@ -152,7 +152,6 @@ class SharedDefinitionTest {
   }
 
   @Test
-  @ExpectedToFail("Only the statement whose copies exceed the limit shares below a random value")
   void twoStatementsSplitAChainOfALargeSourceAlike() {
     String chain = formatLargeChain() + ", v AS (SELECT id, rand(1) AS r FROM c5) ";
     assertThat(
@@ -165,7 +164,6 @@ class SharedDefinitionTest {
   }
 
   @Test
-  @ExpectedToFail("A definition below ties is also copied for its other readers")
   void multiInsertWithTiesAndOtherReadersOfAChainRuns() {
     assertThat(
             CLUSTER.queryRows(
@@ -213,7 +211,6 @@ class SharedDefinitionTest {
   }
 
   @Test
-  @ExpectedToFail("The clause that uses the row order copies the source, and the other stores it")
   void clausesSelectTheSameRowsOfALongChainIfOneUsesItsOrder() {
     assertThat(
             CLUSTER.queryRows(
@@ -229,6 +226,38 @@ class SharedDefinitionTest {
                     SELECT count(*), count(DISTINCT id) FROM shared_c
                     """))
         .containsExactly(List.of("3000", "3000"));
+  }
+
+  /** The outputs are listed in another order than their sources, and lack some of them. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(hash(n, rand(1))) FROM v",
+        "SELECT sum(hash(n, r)) FROM (SELECT n, rand(1) AS r FROM v a JOIN v b USING (n))",
+        "SELECT sum(hash(n, s)) FROM (TABLE v ORDER BY s < 0 LIMIT 50)",
+        "SELECT sum(hash(n, s, r)) FROM (SELECT *, row_number() OVER (ORDER BY s DIV 50) AS r FROM v)",
+        "SELECT sum(hash(n, r)) FROM (SELECT n, monotonically_increasing_id() AS r FROM v)"
+      })
+  void sharingChangesNoTieOrRandomValue(String query) {
+    String script =
+        formatDefinitions("TABLE shared_scores", "-id AS n, score AS s", "EXISTS (TABLE step2)")
+            + "SELECT *, (SELECT count(*) FROM v) FROM (%s) WHERE ".formatted(query);
+    assertThat(CLUSTER.queryRows(script + LONG_CHAIN_CONDITION))
+        .isEqualTo(CLUSTER.queryRows(script + "true"));
+  }
+
+  @Test
+  @ExpectedToFail("A CTE that may read the columns of an enclosing query is never shared")
+  void longChainInASubqueryExpressionRuns() {
+    String chain =
+        IntStream.range(0, 16)
+            .mapToObj(
+                index ->
+                    "c%d AS (SELECT a.id FROM c%d a JOIN c%<d b ON a.id = b.id)"
+                        .formatted(index + 1, index))
+            .collect(joining(", ", "WITH c0 AS (SELECT 1 AS id), ", " "));
+    assertThat(CLUSTER.queryRows("SELECT (" + chain + "SELECT max(id) FROM c16)"))
+        .containsExactly(List.of("1"));
   }
 
   @Test

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs functions and queries on a cluster and compares their results with those recorded from
@@ -449,6 +450,59 @@ class SparkCompatibilityTest {
         .hasMessageContaining("overflow");
   }
 
+  /** In a query, @ is sorted by k, and starts with the rows (id, k) = (7, 9), (4, 8), (1, 7). */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT y FROM @ LATERAL VIEW explode(array(k, id)) e AS y | 9 7 8
+          SELECT y FROM @ LATERAL VIEW stack(2, k, id) e AS y | 9 7 8
+          SELECT y FROM @, LATERAL explode(array(k, id)) e(y) | 9 7 8
+          SELECT y FROM @, LATERAL (SELECT explode(array(k, id)) y) | 9 7 8
+          SELECT id FROM @, LATERAL (SELECT 1 y) | 7 4 1
+          SELECT explode(array(k, id, 0)) FROM @ | 9 7 0
+          SELECT v FROM @ UNPIVOT (v FOR n IN (k, id)) | 9 7 8
+          SELECT id FROM @ LEFT SEMI JOIN op_ties o ON o.id = s.id | 7 4 1
+          SELECT id FROM @ LEFT ANTI JOIN op_ties o ON o.id = s.id - 5 | 4 1 2
+          SELECT id FROM (SELECT * FROM @) TABLESAMPLE (100 PERCENT) | 7 4 1
+          SELECT id * 10 + row_number() OVER (ORDER BY id DESC) FROM @ | 91 82 73
+          SELECT id + lag(id, 1, 0) OVER (ORDER BY id DESC) FROM op_bands b, LATERAL (SELECT low id) | 995 1985 1975
+          """)
+  void limitFollowsTheOrderOfItsInput(String query, String expectedValues) {
+    String view =
+        query.replace(
+            "@", "(SELECT id, id * 7 % 10 AS k FROM op_ties WHERE id < 10 ORDER BY k DESC) s");
+    for (String script :
+        List.of("%s LIMIT 3", "CACHE TABLE tested_view AS %s; TABLE tested_view LIMIT 3")) {
+      assertThat(cluster.queryRows(script.formatted(view)).stream().map(List::getFirst))
+          .as(script)
+          .containsExactly(expectedValues.split(" "));
+    }
+  }
+
+  @Test
+  void resultHasTheElementsOfSortedRowsInTheirOrder() {
+    assertThat(
+            cluster.queryRows(
+                "SELECT explode(array(high, low)) FROM (TABLE op_bands ORDER BY low DESC LIMIT 2)"))
+        .hasToString("[[999], [995], [994], [990]]");
+  }
+
+  @Test
+  void aliasIsNotDefinedInsideItsOwnItem() {
+    assertThat(cluster.queryRows("DECLARE VARIABLE x INT DEFAULT 1; SELECT x + 1 AS x"))
+        .containsExactly(List.of("2"));
+  }
+
+  @Test
+  void scriptCannotSetAnotherQueue() {
+    assertThatThrownBy(() -> cluster.queryRows("SET willow.queue=nightly; SELECT 1"))
+        .hasMessageContaining("from queue default to nightly");
+    assertThat(cluster.queryRows("SET willow.queue=default; SELECT 1"))
+        .containsExactly(List.of("1"));
+  }
+
   @Test
   void backtrackingBeyondItsLimitsFailsWithTheCause() {
     assertThatThrownBy(() -> cluster.queryRows("SELECT repeat('ab', 50000) RLIKE '^(?=a)(a|b)*$'"))
@@ -473,6 +527,15 @@ class SparkCompatibilityTest {
             cluster.queryRows(
                 "SELECT length(regexp_extract(repeat('a', n), '(?:(?:^|,)([^,]*)){2}', 1)) FROM VALUES (10), (5000), (100000) t(n)"))
         .containsExactly(List.of("0"), List.of("0"), List.of("0"));
+  }
+
+  @Test
+  @ExpectedToFail("Only the backtracking matcher is exact for this group, and it has a size limit")
+  void countedGroupThatPrefersAnEmptyMatchSearchesAnyText() {
+    assertThat(
+            cluster.queryRows(
+                "SELECT length(regexp_extract(repeat('a', n), '((^|,)a*){3}', 0)) FROM VALUES (1100000) t(n)"))
+        .containsExactly(List.of("0"));
   }
 
   @Test

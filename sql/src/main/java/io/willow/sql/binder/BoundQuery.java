@@ -1,9 +1,14 @@
 package io.willow.sql.binder;
 
+import io.willow.plan.expression.Expression.ColumnReference;
+import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.syntax.RelationNode.BoundRelation;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A relation with the names of its visible columns, and the order that a top-level query has. */
@@ -11,6 +16,27 @@ public record BoundQuery(Relation relation, List<NamedColumn> columns, List<Sort
     implements BoundRelation.Binding {
   BoundQuery(Relation relation, List<NamedColumn> columns) {
     this(relation, columns, List.of());
+  }
+
+  /** Adds the order of the rows that a generator or a window derives from sorted rows. */
+  public BoundQuery refineSortOrder(ColumnAllocator allocator) {
+    return order.isEmpty() ? this : refineOrder(allocator);
+  }
+
+  /** Also follows a window that sorts all rows. */
+  BoundQuery refineOrder(ColumnAllocator allocator) {
+    return RowOrders.findRefinedOrder(relation, order, findOutputColumns(), allocator)
+            instanceof RowOrders.Ordered refined
+        ? withOrder(refined)
+        : this;
+  }
+
+  BoundQuery withOrder(RowOrders.Ordered ordered) {
+    return new BoundQuery(ordered.relation(), columns, ordered.keys());
+  }
+
+  Set<ColumnReference> findOutputColumns() {
+    return Expressions.findColumns(columns.stream().map(NamedColumn::value));
   }
 
   /** Applies a table alias and, unless {@code names} is empty, column aliases. */

@@ -43,7 +43,8 @@ public record CacheLayout(
 
   /** {@code allocator} has bound {@code view} to {@code query}. */
   public static CacheLayout create(
-      BoundQuery query, ParsedQuery view, PlanningContext context, ColumnAllocator allocator) {
+      BoundQuery bound, ParsedQuery view, PlanningContext context, ColumnAllocator allocator) {
+    BoundQuery query = bound.refineSortOrder(allocator);
     List<Expression> values = new ArrayList<>();
     Map<String, String> properties = new TreeMap<>();
     if (RowOrders.hasRequestedOrder(query.relation(), allocator.getSharedDefinitions())) {
@@ -79,6 +80,10 @@ public record CacheLayout(
         prefixes.add(CachedOrder.formatKeyPrefix(key));
         values.add(key.column());
       }
+    }
+    if (RowOrders.refinesOrder(rows, /* isSorted= */ false)) {
+      prefixes.add(CachedOrder.WINDOW_PREFIX);
+      values.add(Expressions.TRUE);
     }
     if (origin != RowOrigin.TABLES) {
       prefixes.add(CachedOrder.formatOriginPrefix(origin));

@@ -9,6 +9,7 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SharedDefinitions;
+import io.willow.sql.logical.StoredResult;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,9 @@ record DefinitionBinder(
     VIEW
   }
 
+  /** Each output of {@code query} is a literal or one of {@code columns}. */
+  private record StoredQuery(BoundQuery query, List<ColumnReference> columns) {}
+
   BoundQuery bindReference(int offset) {
     SharedDefinitions shared = environment.allocator().getSharedDefinitions();
     shared.countExpansion(definition, offset);
@@ -46,12 +50,34 @@ record DefinitionBinder(
 
   private BoundQuery bindCopy(SharedDefinitions shared) {
     ColumnAllocator allocator = environment.allocator();
+    int formerSeedCount = shared.getViewSeedCount();
     Supplier<BoundQuery> expansion =
         () -> allocator.expandDefinition(definition, this::bindDefinition);
     // All jobs, and all stored results, read the same columns of every definition.
-    return shared.isSharing() || shared.isMultiJob()
-        ? FromBinder.bindShared(expansion, allocator)
-        : expansion.get();
+    BoundQuery query =
+        shared.isSharing() || shared.isMultiJob()
+            ? FromBinder.bindShared(expansion, allocator)
+            : expansion.get();
+    shared.addCopy(getKey(), query.relation());
+    if (!shared.getSizes().isExponential(definition) || !isStorable(query, formerSeedCount)) {
+      return query;
+    }
+    StoredQuery stored = createStoredQuery(query);
+    StoredResult result =
+        new StoredResult(StoredResult.formatName(0), stored.query.relation(), stored.columns);
+    return renameOutputs(stored.query, result, shared.createExponentialCopy(result, allocator));
+  }
+
+  /** A view has the settings of its reader. */
+  private Object getKey() {
+    return kind == Kind.VIEW ? List.of(definition, environment.getSettings()) : definition;
+  }
+
+  /** {@code formerSeedCount} is the count of view seeds before {@code query} was bound. */
+  private boolean isStorable(BoundQuery query, int formerSeedCount) {
+    return kind != Kind.NESTED_COMMON_TABLE
+        && query.order().isEmpty()
+        && environment.allocator().getSharedDefinitions().getViewSeedCount() == formerSeedCount;
   }
 
   private BoundQuery bindDefinition() {
@@ -73,21 +99,28 @@ record DefinitionBinder(
    * all copies create the same number of columns.
    */
   private SharedDefinitions.@Nullable Entry findOrAddEntry(SharedDefinitions shared) {
-    // A view has the settings of its reader.
-    Object key = kind == Kind.VIEW ? List.of(definition, environment.getSettings()) : definition;
+    Object key = getKey();
     if (shared.findEntry(key) != null || shared.isCopied(key)) {
       return shared.findEntry(key);
     }
     ColumnAllocator allocator = environment.allocator();
     int formerSeedCount = shared.getViewSeedCount();
     BoundQuery query = FromBinder.bindShared(this::bindDefinition, allocator);
-    if (kind == Kind.NESTED_COMMON_TABLE
-        || !query.order().isEmpty()
-        || prefersCopies(query.relation(), shared.getSizes())
-        || shared.getViewSeedCount() > formerSeedCount) {
+    if (!isStorable(query, formerSeedCount) || prefersCopies(query.relation(), shared.getSizes())) {
       shared.markCopied(key);
       return null;
     }
+    StoredQuery stored = createStoredQuery(query);
+    return shared.addEntry(
+        key,
+        stored.query.relation(),
+        stored.columns,
+        stored.query,
+        shared.getSizes().isExponential(definition));
+  }
+
+  private StoredQuery createStoredQuery(BoundQuery query) {
+    ColumnAllocator allocator = environment.allocator();
     Map<ColumnReference, Expression> computed = new LinkedHashMap<>();
     // A reader may need no column, but a stored result has one.
     ColumnReference placeholder = allocator.assignColumn(Expressions.TRUE, computed);
@@ -105,26 +138,24 @@ record DefinitionBinder(
             Expressions.findColumns(
                 Stream.concat(Stream.of(placeholder), outputs.stream().map(NamedColumn::value))));
     Relation relation = Relation.Project.appendColumns(query.relation(), computed);
-    return shared.addEntry(
-        key,
-        relation,
-        columns,
-        new BoundQuery(relation, outputs),
-        shared.getSizes().isExponential(definition));
+    return new StoredQuery(new BoundQuery(relation, outputs), columns);
   }
 
   private BoundQuery scanEntry(SharedDefinitions.Entry entry) {
     ColumnAllocator allocator = environment.allocator();
     Relation.Scan scan = allocator.getSharedDefinitions().createScan(entry.result(), allocator);
+    return renameOutputs((BoundQuery) entry.outputs(), entry.result(), scan);
+  }
+
+  /** The columns of {@code rows} correspond to those that {@code result} has of {@code query}. */
+  private static BoundQuery renameOutputs(BoundQuery query, StoredResult result, Relation rows) {
+    List<ColumnReference> newColumns = rows.columns();
     Map<ColumnReference, ColumnReference> renames = new HashMap<>();
-    entry
-        .result()
-        .columns()
-        .forEach(column -> renames.put(column, scan.columns().get(renames.size())));
+    result.columns().forEach(column -> renames.put(column, newColumns.get(renames.size())));
     return new BoundQuery(
-        scan,
+        rows,
         Lists.map(
-            ((BoundQuery) entry.outputs()).columns(),
+            query.columns(),
             column -> replaceValue(column, Expressions.substitute(column.value(), renames))));
   }
 

@@ -57,8 +57,7 @@ final class FromBinder {
               case JoinedRelation join -> bindJoin(join, environment);
               case Sample sample ->
                   RandomFunctions.bindSample(
-                      sample,
-                      new ExpressionBinder(bindFrom(sample.input(), environment), environment));
+                      sample, bindFrom(sample.input(), environment), environment);
               case AliasedRelation alias ->
                   applyAlias(bindFrom(alias.input(), environment), alias, environment);
               case RelationNode.SharedRelation shared ->
@@ -136,7 +135,7 @@ final class FromBinder {
             applyAlias(
                 Generators.bindGenerator(function.call(), leftBinder), join.right(), environment);
         return new BoundQuery(
-            generated.relation(), Lists.concat(left.columns(), generated.columns()));
+            generated.relation(), Lists.concat(left.columns(), generated.columns()), left.order());
       }
       BoundQuery subquery = bindFrom(join.right(), environment.withOuter(leftBinder));
       Decorrelator.Result result =
@@ -154,9 +153,7 @@ final class FromBinder {
     BoundQuery joined =
         joinInputs(
             join, keepsSort ? left : removeSort(left), removeSort(right), conjuncts, environment);
-    return isProjection
-        ? new BoundQuery(joined.relation(), joined.columns(), left.order())
-        : joined;
+    return keepsSort ? new BoundQuery(joined.relation(), joined.columns(), left.order()) : joined;
   }
 
   private static BoundQuery removeSort(BoundQuery input) {

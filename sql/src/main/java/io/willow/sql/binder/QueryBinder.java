@@ -146,21 +146,27 @@ public final class QueryBinder {
           query.columns(),
           query.order());
     }
-    RowOrders.Ordered input =
-        query.order().isEmpty() && RowOrders.readsOnlyLiterals(query.relation())
-            ? new RowOrders(environment.allocator(), List.of())
-                .deriveOrder(
-                    query.relation(), findColumns(query.columns().stream().map(NamedColumn::value)))
-            : new RowOrders.Ordered(query.relation(), query.order(), false);
+    BoundQuery input =
+        clause.order().isEmpty() ? deriveOrder(query, environment.allocator()) : query;
     return new BoundQuery(
         Relation.Limit.create(
             input.relation(),
-            input.keys(),
+            input.order(),
             readCount(clause.limit(), Relation.Limit.UNLIMITED, environment),
             readCount(clause.offset(), 0, environment),
             environment.allocator()),
         query.columns(),
-        input.keys());
+        input.order());
+  }
+
+  /** Returns {@code query} with the order by which a LIMIT without an ORDER BY selects its rows. */
+  private static BoundQuery deriveOrder(BoundQuery query, ColumnAllocator allocator) {
+    return RowOrders.readsOnlyLiterals(
+            allocator.getSharedDefinitions().hideExponentialCopies(query.relation()))
+        ? query.withOrder(
+            new RowOrders(allocator, List.of())
+                .deriveOrder(query.relation(), query.findOutputColumns()))
+        : query.refineOrder(allocator);
   }
 
   private static long readCount(

@@ -17,6 +17,7 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.RandomSeeds;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
+import io.willow.sql.logical.SharedDefinitions;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.Node;
@@ -41,6 +42,11 @@ final class RandomFunctions {
     if (name.equals("monotonically_increasing_id")) {
       // Ordering by all columns gives each reader of a view the same ids, whichever columns it
       // reads.
+      binder
+          .environment
+          .allocator()
+          .getSharedDefinitions()
+          .requireSourceColumns(binder.getRelation());
       List<ColumnReference> columns = binder.getRelation().columns();
       List<SortKey> positions = ScanMetadata.bindPositions(binder);
       RowOrders.Ordered input =
@@ -80,26 +86,32 @@ final class RandomFunctions {
         : result;
   }
 
-  /** Binds TABLESAMPLE over the binder's relation. */
-  static BoundQuery bindSample(Sample sample, ExpressionBinder binder) {
-
+  static BoundQuery bindSample(Sample sample, BoundQuery input, Environment environment) {
+    ExpressionBinder binder = new ExpressionBinder(input, environment);
     Expression random = hashRows(ScalarFunction.SEEDED_RANDOM, sample.seed(), sample, binder);
     binder.addFilter(
         createCall(
             ScalarFunction.LESS_THAN, random, new Literal(sample.fraction(), DataType.DOUBLE)));
-    return new BoundQuery(binder.getRelation(), binder.scope.columns());
+    return new BoundQuery(binder.getRelation(), binder.scope.columns(), input.order());
   }
 
   private static Expression hashRows(
       ScalarFunction function, @Nullable Long givenSeed, Node call, ExpressionBinder binder) {
+    ColumnAllocator allocator = binder.environment.allocator();
+    SharedDefinitions shared = allocator.getSharedDefinitions();
+    if (givenSeed != null || shared.isMultiJob()) {
+      // Another job must draw the same values, whether or not it shares definitions.
+      shared.requireSourceColumns(binder.getRelation());
+    }
+    Relation input = shared.hideExponentialCopies(binder.getRelation());
     Expression seed =
         createLong(
             givenSeed != null
-                ? findUnusedSeed(givenSeed, binder.getRelation())
+                ? findUnusedSeed(givenSeed, input)
                 : deriveSeed(call, binder.environment));
     // A row's position is fixed for one job, but a given seed must survive a compaction.
     if (givenSeed == null
-        && ScanMetadata.findScan(binder.getRelation()) instanceof Relation.Scan scan
+        && ScanMetadata.findScan(input) instanceof Relation.Scan scan
         && scan.table().isColumnar()) {
       return createCall(
           function,
@@ -107,11 +119,9 @@ final class RandomFunctions {
           ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, binder),
           ScanMetadata.bindColumn(MetadataColumns.ROW_ID, binder));
     }
-    ColumnAllocator allocator = binder.environment.allocator();
-    List<ColumnReference> columns = RowContent.listHashedColumns(binder.getRelation(), allocator);
+    List<ColumnReference> columns = RowContent.listHashedColumns(input, allocator);
     List<ColumnReference> clockColumns =
-        Lists.filter(
-            RowContent.listColumns(binder.getRelation()), column -> !columns.contains(column));
+        Lists.filter(RowContent.listColumns(input), column -> !columns.contains(column));
     ColumnReference number = addRowNumber(columns, List.of(), binder);
     if (!clockColumns.isEmpty()) {
       // Rows may differ only in these columns, so they break ties even in a job that reads none.

@@ -18,6 +18,9 @@ public final class CachedOrder {
   /** Starts the names of the keys that order the rows of a directory's files. */
   public static final String POSITION_PREFIX = PREFIX + "position_";
 
+  /** Starts the name of a constant column whose view a window without partitions sorts. */
+  public static final String WINDOW_PREFIX = PREFIX + "window_";
+
   private static final String KEY_PREFIX = PREFIX + "key_";
   private static final String DESCENDING = "descending_";
   private static final String NULLS_FIRST = "nulls_first_";
@@ -53,6 +56,10 @@ public final class CachedOrder {
 
   public static List<ColumnReference> listPositions(Relation.Scan scan) {
     return selectIndexes(scan, POSITION_PREFIX).mapToObj(scan.columns()::get).toList();
+  }
+
+  static boolean isSortedByWindow(Relation.Scan scan) {
+    return selectIndexes(scan, WINDOW_PREFIX).findAny().isPresent();
   }
 
   static boolean hasOrigin(Relation.Scan scan, RowOrigin origin) {

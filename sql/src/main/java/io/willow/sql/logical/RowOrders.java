@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the order in which Spark passes a relation's rows to {@code collect_list}, {@code first}
@@ -46,8 +47,17 @@ public final class RowOrders {
   private final ColumnAllocator allocator;
   private final List<ColumnReference> groupKeys;
 
+  /** Whether the order of rows that tie in a sort is of no interest. */
+  private final boolean stopsAtSort;
+
   /** Only the order among rows with equal {@code groupKeys} matters. */
   public RowOrders(ColumnAllocator allocator, List<ColumnReference> groupKeys) {
+    this(allocator, groupKeys, /* stopsAtSort= */ false);
+  }
+
+  private RowOrders(
+      ColumnAllocator allocator, List<ColumnReference> groupKeys, boolean stopsAtSort) {
+    this.stopsAtSort = stopsAtSort;
     this.allocator = allocator;
     this.groupKeys = groupKeys;
   }
@@ -126,15 +136,17 @@ public final class RowOrders {
 
   /**
    * Recognizes the decorrelated form of {@code LATERAL (SELECT f(column))}. Spark turns its join
-   * into a projection, which keeps the sort of the other input.
+   * into a projection or a generator, which keeps the sort of the other input.
    */
   public static boolean isLateralProjection(Relation relation) {
-    return relation instanceof Project project
-        ? isLateralProjection(project.input())
-        : relation instanceof Join join
-            && isSingleRow(join.left())
-            && join.right() instanceof Aggregate domain
-            && domain.measures().isEmpty();
+    return switch (relation) {
+      case Project _, Relation.Explode _ -> isLateralProjection(relation.inputs().getFirst());
+      case Join join ->
+          isSingleRow(join.left())
+              && join.right() instanceof Aggregate domain
+              && domain.measures().isEmpty();
+      default -> relation.equals(Relation.Values.SINGLE_ROW);
+    };
   }
 
   static boolean isSortMarker(Relation relation) {
@@ -148,11 +160,13 @@ public final class RowOrders {
     if (isSortMarker(relation)) {
       return applyOrders(relation.inputs().getFirst(), allocator);
     }
-    Relation ordered =
-        relation instanceof Window window && followsInputOrder(window)
-            ? orderWindow(window, allocator)
-            : relation;
-    return ordered.mapInputs(input -> applyOrders(input, allocator));
+    return applyInputOrder(relation, allocator).mapInputs(input -> applyOrders(input, allocator));
+  }
+
+  static Relation applyInputOrder(Relation relation, ColumnAllocator allocator) {
+    return relation instanceof Window window && followsInputOrder(window)
+        ? orderWindow(window, allocator)
+        : relation;
   }
 
   static boolean followsInputOrder(Window window) {
@@ -216,6 +230,42 @@ public final class RowOrders {
         };
   }
 
+  /**
+   * Returns the order that Spark guarantees for a query without an ORDER BY of its own, if {@code
+   * sortKeys}, those of its sorted subquery, do not describe it. Otherwise returns null.
+   */
+  public static @Nullable Ordered findRefinedOrder(
+      Relation relation,
+      List<SortKey> sortKeys,
+      Set<ColumnReference> values,
+      ColumnAllocator allocator) {
+    Relation rows = UnusedOrders.removeOrders(relation, values);
+    return refinesOrder(rows, !sortKeys.isEmpty())
+        ? new RowOrders(allocator, List.of(), /* stopsAtSort= */ true).deriveOrder(rows, values)
+        : null;
+  }
+
+  /** Returns whether a window sorts all rows, or an operator repeats those of a sort. */
+  public static boolean refinesOrder(Relation relation, boolean isSorted) {
+    return switch (relation) {
+      case Window window when sortsAllRows(window) -> true;
+      case Relation.Scan scan -> CachedOrder.isSortedByWindow(scan);
+      case Relation.Explode _, Relation.Expand _ when isSorted -> true;
+      case Project _, Filter _, Window _, Relation.Explode _, Relation.Expand _ ->
+          refinesOrder(relation.inputs().getFirst(), isSorted);
+      case Join join when isSorted || join.columns().equals(join.left().columns()) ->
+          refinesOrder(join.left(), isSorted)
+              || (isLateralProjection(join.right()) && refinesOrder(join.right(), isSorted));
+      default -> false;
+    };
+  }
+
+  private static boolean sortsAllRows(Window window) {
+    return window.partitionKeys().isEmpty()
+        && !window.orderKeys().isEmpty()
+        && !followsInputOrder(window);
+  }
+
   /** Returns no keys if the order is unknown. Rows that agree in {@code values} may tie. */
   public Ordered deriveOrder(Relation relation, Set<ColumnReference> values) {
     Ordered ordered =
@@ -230,8 +280,10 @@ public final class RowOrders {
           case Relation.Union union when union.inputs().stream().allMatch(RowOrders::isSingleRow) ->
               numberBranches(union);
           case Relation.Union union when readsOnlyLiteralsAndRanges(union) -> orderBranches(union);
-          case Relation.Limit limit when !isSortMarker(limit) ->
+          case Relation.Limit limit when stopsAtSort || !isSortMarker(limit) ->
               new Ordered(limit, limit.keys(), false);
+          case Window window when stopsAtSort && sortsAllRows(window) ->
+              new Ordered(window, listWindowKeys(window), false);
           case Relation.Limit sort -> prependKeys(sort, sort.keys(), values);
           case Filter filter -> prependKeys(filter, List.of(), values);
           case Window window ->
@@ -397,6 +449,7 @@ public final class RowOrders {
     }
     Ordered partial = deriveOrder(expand.input(), findColumns(expand.streamExpressions()));
     // A computed column that no reader uses may fail.
+    allocator.getSharedDefinitions().requireSourceColumns(expand.input());
     List<ColumnReference> sources = SourceColumns.listColumns(expand.input());
     Ordered input =
         partial.isTotal

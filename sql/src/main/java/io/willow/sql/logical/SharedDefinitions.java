@@ -1,10 +1,10 @@
 package io.willow.sql.logical;
 
-import io.willow.columnar.ErrorCode;
-import io.willow.columnar.WillowException;
+import static java.util.Objects.requireNonNull;
+
 import io.willow.plan.expression.Expression.ColumnReference;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
  * again, and references scan one {@link StoredResult} of each definition whose copies repeat
  * references.
  *
- * <p>The queries of one MERGE or multi-insert choose their modes separately, but must break ties
- * and draw random values alike. So in each of them such an operator reads the stored result of an
- * {@linkplain ExpansionSizes#isExponential exponential} definition, and a copy of any other, unless
- * the copies below that operator alone would exceed {@link #MAX_NODE_COUNT}.
+ * <p>Each query chooses its mode separately, so no tie or random value may depend on that choice.
+ * The columns of a scan have ids in the order that a copy's have, which decides ties. A random
+ * value hashes the outputs of an {@linkplain ExpansionSizes#isExponential exponential} definition
+ * in every mode, and reads a copy of any other. {@link CopyMerger} shares such copies after the
+ * binding.
  */
 public final class SharedDefinitions {
   /** Ends a binding that expands exponentially. */
@@ -39,9 +40,6 @@ public final class SharedDefinitions {
   /** Nesting may multiply the references of the most often read definition by this factor. */
   static final int MAX_NESTING_FACTOR = 16;
 
-  /** The most operators that the optimizer accepts. */
-  public static final int MAX_NODE_COUNT = 10_000;
-
   /** A position in the text that refers to a definition. */
   private record Reference(Object definition, int offset) {}
 
@@ -55,8 +53,6 @@ public final class SharedDefinitions {
     DETECT,
     /** Only small ones, and those whose readers depend on more than their rows. */
     SHARE,
-    /** As {@link #SHARE}, but not those below ties. Only for a statement of one job. */
-    SHARE_BELOW_TIES,
     COPY
   }
 
@@ -70,7 +66,8 @@ public final class SharedDefinitions {
   private final Map<String, Entry> entriesByName = new HashMap<>();
   private final Set<Object> smallDefinitions = new HashSet<>();
   private final Set<String> orderedNames = new HashSet<>();
-  private final Map<String, Long> copiedNodeCounts = new HashMap<>();
+  private final Map<ColumnReference, Relation.Scan> scansByFirstColumn = new HashMap<>();
+  private final CopyMerger copyMerger = new CopyMerger();
   private final List<Relation> links = new ArrayList<>();
   private int maxReferenceCount;
   private int viewSeedCount;
@@ -93,7 +90,7 @@ public final class SharedDefinitions {
   }
 
   public boolean isSharing() {
-    return mode == Mode.SHARE || mode == Mode.SHARE_BELOW_TIES;
+    return mode == Mode.SHARE;
   }
 
   /** Counts the expansion of the reference at {@code offset}. */
@@ -171,12 +168,21 @@ public final class SharedDefinitions {
 
   /** Returns a scan of {@code result} with new columns. */
   public Relation.Scan createScan(StoredResult result, ColumnAllocator allocator) {
-    Relation.Scan scan =
-        result.createScan(Lists.map(result.columns(), allocator::createCopy), 0, 0);
+    Relation.Scan scan = result.createScan(createScanColumns(result, allocator), 0, 0);
     Relation link = result.renameColumns(scan.columns());
     links.add(link);
     TimestampParameters.recordFlow(flow -> flow.addRelation(link));
     return scan;
+  }
+
+  /** Ties are broken in the order of ids, so the new ids keep that order. */
+  private static List<ColumnReference> createScanColumns(
+      StoredResult result, ColumnAllocator allocator) {
+    Map<ColumnReference, ColumnReference> copies = new HashMap<>();
+    result.columns().stream()
+        .sorted(Comparator.comparingInt(ColumnReference::index))
+        .forEach(column -> copies.put(column, allocator.createCopy(column)));
+    return Lists.map(result.columns(), column -> requireNonNull(copies.get(column)));
   }
 
   /** Returns relations that define the columns of all scans by those of their stored results. */
@@ -203,84 +209,55 @@ public final class SharedDefinitions {
   }
 
   /**
-   * Ties and random values depend on the ids and the origin of their input's columns, which a
-   * stored result changes. So the next binding copies the definitions below such operators.
+   * A stored result hides the columns that its outputs derive from, so the next binding copies the
+   * definitions in {@code relation} unless they are exponential.
    */
-  public void copyInputsOfTies(Relation root) {
-    if (mode != Mode.SHARE) {
-      return;
-    }
-    Set<Object> keptDefinitions = new HashSet<>();
-    copyInputsOfTies(root, /* isBelowTies= */ false, new HashSet<>(), keptDefinitions);
-    // Ties above a mixture of copies and stored results would differ from those of another job.
-    if (!Collections.disjoint(keptDefinitions, copiedDefinitions)) {
-      throw new WillowException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "The copies below ties exceed " + MAX_NODE_COUNT + " operators");
-    }
-  }
-
-  /** Adds to {@code keptDefinitions} those below ties that are too large to be copied. */
-  private void copyInputsOfTies(
-      Relation relation,
-      boolean isBelowTies,
-      Set<String> visitedNames,
-      Set<Object> keptDefinitions) {
+  public void requireSourceColumns(Relation relation) {
     if (relation instanceof Relation.Scan scan
-        && entriesByName.get(scan.name()) instanceof Entry entry) {
-      if (isBelowTies && !entry.isExponential && copiedDefinitions.add(entry.definition)) {
-        isOutdated = true;
-        copyInputsOfTies(
-            entry.result.relation(), /* isBelowTies= */ true, visitedNames, keptDefinitions);
-      } else if ((isMultiJob || !entry.isExponential) && visitedNames.add(scan.name())) {
-        // Only other jobs need to agree on the ties inside an exponential definition.
-        copyInputsOfTies(
-            entry.result.relation(), /* isBelowTies= */ false, visitedNames, keptDefinitions);
-      }
+        && entriesByName.get(scan.name()) instanceof Entry entry
+        && !entry.isExponential
+        && copiedDefinitions.add(entry.definition)) {
+      isOutdated = true;
+      requireSourceColumns(entry.result.relation());
     }
-    boolean breaksTies =
-        relation instanceof Relation.Window window
-            ? window.call().dependsOnTies()
-            : relation instanceof Relation.Limit && !RowOrders.isSortMarker(relation);
-    // No job can run these copies, so all that have this operator read the stored results.
-    if (breaksTies && isMultiJob && countCopiedNodes(relation) > MAX_NODE_COUNT) {
-      addCopyableInputs(relation, keptDefinitions);
-      breaksTies = false;
-    }
-    for (Relation input : relation.inputs()) {
-      copyInputsOfTies(input, isBelowTies || breaksTies, visitedNames, keptDefinitions);
+    if (!entriesByName.isEmpty()) {
+      relation.inputs().forEach(this::requireSourceColumns);
     }
   }
 
-  private @Nullable Entry findCopyableEntry(Relation relation) {
-    return relation instanceof Relation.Scan scan
-            && entriesByName.get(scan.name()) instanceof Entry entry
-            && !entry.isExponential
-        ? entry
-        : null;
-  }
-
-  private void addCopyableInputs(Relation relation, Set<Object> definitions) {
-    if (findCopyableEntry(relation) instanceof Entry entry) {
-      definitions.add(entry.definition);
-    }
-    relation.inputs().forEach(input -> addCopyableInputs(input, definitions));
+  /** Returns the rows of {@code result}, an exponential definition, with the columns of a scan. */
+  public Relation createExponentialCopy(StoredResult result, ColumnAllocator allocator) {
+    Relation.Scan scan = result.createScan(createScanColumns(result, allocator), 0, 0);
+    scansByFirstColumn.put(scan.columns().getFirst(), scan);
+    return result.renameColumns(scan.columns());
   }
 
   /**
-   * Returns the size of {@code relation} with copies instead of the stored results that allow it.
+   * Returns {@code relation} as it would be if it scanned all its exponential definitions. The
+   * result only serves for analysis.
    */
-  private long countCopiedNodes(Relation relation) {
-    if (findCopyableEntry(relation) instanceof Entry entry) {
-      if (!(copiedNodeCounts.get(entry.result.name()) instanceof Long count)) {
-        // A copy lacks the projection of the stored columns.
-        long computed = countCopiedNodes(entry.result.relation()) - 1;
-        copiedNodeCounts.put(entry.result.name(), computed);
-        return computed;
-      }
-      return count;
+  public Relation hideExponentialCopies(Relation relation) {
+    if (scansByFirstColumn.isEmpty()) {
+      return relation;
     }
-    return 1 + relation.inputs().stream().mapToLong(this::countCopiedNodes).sum();
+    return relation instanceof Relation.Project project
+            && project.assignments().firstEntry() instanceof Map.Entry<ColumnReference, ?> first
+            && !first.getKey().equals(first.getValue())
+            && scansByFirstColumn.get(first.getKey()) instanceof Relation.Scan scan
+        ? scan
+        : relation.mapInputs(this::hideExponentialCopies);
+  }
+
+  /** Records {@code copy} for {@link #mergeCopies}, if its definition could have been stored. */
+  public void addCopy(Object definition, Relation copy) {
+    if (copiedDefinitions.contains(definition)) {
+      copyMerger.addCopy(definition, copy);
+    }
+  }
+
+  /** Returns the final plan of {@code root}, once nothing more is bound. */
+  public CopyMerger.Plan mergeCopies(Relation root, ColumnAllocator allocator) {
+    return copyMerger.mergeCopies(root, listResults(), allocator);
   }
 
   /** Returns whether the statement must be bound again, with {@link #createSuccessor}. */

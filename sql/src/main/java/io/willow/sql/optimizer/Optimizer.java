@@ -19,7 +19,6 @@ import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Preaggregate;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.RowOrders;
-import io.willow.sql.logical.SharedDefinitions;
 import io.willow.sql.logical.SortKey;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +32,7 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
   /** Inlining nested projections can grow a predicate exponentially. */
   private static final int MAX_PREDICATE_GROWTH = 200;
 
-  static final int MAX_NODE_COUNT = SharedDefinitions.MAX_NODE_COUNT;
+  static final int MAX_NODE_COUNT = 10_000;
 
   /**
    * {@code outputs} are the columns of {@code relation} that the statement returns in {@code

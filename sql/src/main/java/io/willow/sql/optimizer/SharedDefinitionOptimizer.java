@@ -7,6 +7,7 @@ import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.plan.expression.Infallibility;
 import io.willow.plan.function.ScalarFunction;
 import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.CopyMerger;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
@@ -49,8 +50,10 @@ public final class SharedDefinitionOptimizer {
 
   /** Takes the arguments of {@link Optimizer#optimize}. */
   public UserCallOptimizer.Result optimize(
-      Relation root, Set<ColumnReference> outputs, List<SortKey> order) {
-    List<StoredResult> definitions = findReadDefinitions(root);
+      Relation bound, Set<ColumnReference> outputs, List<SortKey> order) {
+    CopyMerger.Plan merged = allocator.getSharedDefinitions().mergeCopies(bound, allocator);
+    Relation root = merged.root();
+    List<StoredResult> definitions = findReadDefinitions(root, merged.storedResults());
     definitions.forEach(this::prepareDefinition);
     Relation optimized = optimizePart(rewriteScans(root), outputs, order);
     addDemands(optimized, Set.copyOf(Lists.concat(outputs, Lists.map(order, SortKey::column))));
@@ -63,18 +66,8 @@ public final class SharedDefinitionOptimizer {
     return new UserCallOptimizer.Result(optimized, results);
   }
 
-  /** Returns whether {@code root} and its definitions together exceed the limit of one part. */
-  public boolean exceedsNodeLimit(Relation root) {
-    int nodeCount = Optimizer.countNodes(root, 0);
-    for (StoredResult definition : findReadDefinitions(root)) {
-      nodeCount = Optimizer.countNodes(definition.relation(), nodeCount);
-    }
-    return nodeCount > Optimizer.MAX_NODE_COUNT;
-  }
-
   /** Also fills {@link #readerCounts}. */
-  private List<StoredResult> findReadDefinitions(Relation root) {
-    List<StoredResult> definitions = allocator.getSharedDefinitions().listResults();
+  private List<StoredResult> findReadDefinitions(Relation root, List<StoredResult> definitions) {
     countReaders(root);
     for (StoredResult definition : definitions.reversed()) {
       if (readerCounts.containsKey(definition.name())) {

@@ -111,19 +111,8 @@ final class JobPlanner {
   }
 
   private @Nullable BoundQuery tryBindShared(ParsedQuery query) {
-    BoundQuery bound = tryBindShared(query, SharedDefinitions.Mode.SHARE);
-    // The jobs of one statement must break ties alike, so only a single job may avoid the copies.
-    return query.isMultiJob()
-            || (bound != null
-                && !new SharedDefinitionOptimizer(allocator, new Estimator(context))
-                    .exceedsNodeLimit(bound.relation()))
-        ? bound
-        : tryBindShared(query, SharedDefinitions.Mode.SHARE_BELOW_TIES);
-  }
-
-  private @Nullable BoundQuery tryBindShared(ParsedQuery query, SharedDefinitions.Mode mode) {
     try {
-      BoundQuery bound = bindQuery(query, mode);
+      BoundQuery bound = bindQuery(query, SharedDefinitions.Mode.SHARE);
       // The copies of a nondeterministic call are found only within one tree.
       return allocator.hasNondeterministicCalls() ? null : bound;
     } catch (WillowException error) {
@@ -157,7 +146,6 @@ final class JobPlanner {
               Stream.of(bound.relation()),
               shared.listResults().stream().map(StoredResult::relation))
           .forEach(relation -> RowOrders.applyOrders(relation, allocator));
-      shared.copyInputsOfTies(bound.relation());
     }
     return shared.isOutdated()
         ? bindQuery(query, negatedSubqueries, shared.createSuccessor())
@@ -186,7 +174,8 @@ final class JobPlanner {
         List.of());
   }
 
-  JobPlan planResult(BoundQuery query) {
+  JobPlan planResult(BoundQuery bound) {
+    BoundQuery query = bound.refineSortOrder(allocator);
     TimestampParameters.recordFlow(flow -> flow.addInstantUses(listValues(query)));
     boolean printsUtc = EvaluationMode.UTC.equals(context.getParameters().get(RESULT_TIME_ZONE));
     boolean hasNumericTimes = context.getParameters().containsKey(SqlPlanner.NUMERIC_TIMES);

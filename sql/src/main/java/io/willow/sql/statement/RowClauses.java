@@ -47,7 +47,9 @@ import org.jspecify.annotations.Nullable;
  */
 record RowClauses(
     ParsedQuery session, Statement.ChangeRows change, TableSnapshot.Metadata table, Span span) {
-  /** Larger conditions are computed once, since a copy for each column could exceed the plan limit. */
+  /**
+   * Larger conditions are computed once, since a copy for each column could exceed the plan limit.
+   */
   private static final int MAX_COPIED_CONDITION_NODES = 200;
 
   private static final String CLAUSE_INDEX = "$clause";
@@ -131,17 +133,17 @@ record RowClauses(
 
   QueryNode insertRows(RelationNode input, List<RowClause> clauses) {
     return selectColumns(
-            input,
-            createAnyCondition(clauses),
-            clauses,
-            null,
-            column ->
-                replaceEmptyPartition(
+        input,
+        createAnyCondition(clauses),
+        clauses,
+        null,
+        column ->
+            replaceEmptyPartition(
+                column,
+                createAssignment(
                     column,
-                    createAssignment(
-                        column,
-                        InsertPlanner.createDefault(column, table.properties()),
-                        findLength(column))));
+                    InsertPlanner.createDefault(column, table.properties()),
+                    findLength(column))));
   }
 
   /** {@code unassigned} gives the value of a column that the applying clause does not assign. */
@@ -167,7 +169,8 @@ record RowClauses(
       // The binder gives a large alias a column, which the later items read.
       ExpressionNode noClause = new Constant(span, Expressions.createInteger(-1));
       items.add(
-          new Alias(span, new Case(span, null, conditions, indexes, noClause), List.of(CLAUSE_INDEX)));
+          new Alias(
+              span, new Case(span, null, conditions, indexes, noClause), List.of(CLAUSE_INDEX)));
     }
     for (Field column : table.schema().fields()) {
       ExpressionNode original = unassigned.apply(column);
@@ -179,7 +182,9 @@ record RowClauses(
       ExpressionNode value =
           values.stream().allMatch(original::equals)
               ? original
-              : isLarge ? new Case(span, clauseIndex, indexes, values, original) : new Case(span, null, conditions, values, original);
+              : isLarge
+                  ? new Case(span, clauseIndex, indexes, values, original)
+                  : new Case(span, null, conditions, values, original);
       // The column's own name, as an alias, would hide a missing column of the source.
       List<String> name = List.of("$column" + names.size());
       items.add(new Alias(span, value, name));

@@ -120,6 +120,9 @@ class MetastorePrivilegeTest extends MetastoreFixture {
 
     execute("CREATE TABLE later USING parquet LOCATION '" + directory + "/raw'");
     user.assertDenied(read.formatted("raw"), "overlaps the files of table later");
+    // The second catalog of this metastore now knows the table too, as it does after any listing.
+    execute("ALTER TABLE hms.default.later SET TBLPROPERTIES ('team' = 'sales')");
+    user.assertDenied(read.formatted("raw"), "overlaps the files of table later");
     execute("GRANT SELECT ON earlier TO " + user.name(), "DROP TABLE later");
     assertThat(user.queryRows(read.formatted("warehouse/earlier"))).hasSize(1);
     assertThat(user.queryRows(read.formatted("raw"))).hasSize(1);

@@ -21,6 +21,7 @@ import io.willow.sql.access.Privilege;
 import io.willow.sql.access.Securable;
 import io.willow.sql.session.TableScope;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -354,11 +355,18 @@ public final class LocationAuthorizer {
   }
 
   private WillowException createOverlapError(Use use, List<Securable> denied) {
+    // Two catalogs of one metastore index a table at different times. The name in the default
+    // catalog is the shorter one, so the message does not depend on that.
+    Securable owner =
+        Collections.min(
+            denied,
+            Comparator.comparingInt((Securable candidate) -> candidate.name().length())
+                .thenComparing(Comparator.naturalOrder()));
     return Privileges.createError(
         "%s overlaps the files of %s, on which user %s needs %s"
             .formatted(
                 use.location,
-                describeOwner(Collections.min(denied)),
+                describeOwner(owner),
                 privileges.user().userName(),
                 use.privilege));
   }

@@ -51,13 +51,33 @@ With one worker of 10 GB on each host, `user_totals` took 34.6 and 21.9 s.
 Once 90% of the stage had finished, 900 workers were "idle" on 100 processors, and each round of division made three parts for each. They all read from the few workers with the last files.
 A worker now reports its host's processors (`HostProcessors`, level 9). `WorkerRegistryTest` covers the count.
 
-**The next stage still collapsed.** 1,310 of its 1,706 tasks were discarded as `LONG_TASK`, with 38 CPU seconds counted for the stage after 118 s. So tasks that wait for their fetches still seem to be predicted long.
-Their parts then waited for the network on hosts that were 30 to 65% idle, so the limit on running parts was undone. That build has not run there.
+**The next stage still collapsed.** 1,310 of its 1,706 tasks were discarded as `LONG_TASK`, with 38 CPU seconds counted for the stage after 118 s. We guessed that tasks which wait for their fetches were predicted long, which was wrong.
+Their parts then waited for the network on hosts that were 30 to 65% idle, so the limit on running parts was undone.
+
+## The rule that discarded the reducers
+
+The question for 25 hosts was which rule discards them, and how long the jobs take once it is corrected. One machine cannot show it: 24 workers keep all their connections, and compile the code 24 times instead of 1,000.
+
+A patched build logged each decision. The predictions already used CPU time. But `MeteredInput` believed a rate above 50 µs per row after only 200 ms, because "no cold start explains it".
+A cold worker spent 245 ms of CPU time on its third step, which had nine rows, and so predicted four hours for a task of three CPU seconds.
+
+| Option | Result |
+|---|---|
+| Confirm the rate in a later window of 100 ms of CPU time | 750 tasks of `user_totals` were still discarded, and it was cancelled after 292 s. The next slow step filled the window |
+| The fastest of eight steps | Not built. A task with rare, expensive rows would never get a checkpoint |
+| **Delete the shortcut.** A task is measured for 2 s unless the driver has idle cores for it | 17 tasks in six jobs, with 27 of their 19,400 CPU seconds. A task with very slow rows on a busy cluster now loses 2 s instead of 0.2 s |
+
+The same hosts, with TLS. The runs are consecutive, from cold JVMs; they did not alternate. The small workers had no ahead-of-time cache, because a jar was replaced. Their last run's outputs were checked on a sample of users, and match.
+
+| Workers | `user_totals`, s | Its tasks' CPU s | `sessions`, s | Its tasks' CPU s |
+|---|---|---|---|---|
+| 25 of 10 GB | 22.9, 14.7 | 1,428, 863 | 9.8, 8.8 | 495, 458 |
+| 1,000 of 256 MB | 211, 106, 82 | 6,940, 3,803, 3,326 | 99, 50, 41 | 2,686, 1,369, 1,231 |
 
 ## What stands in the way
 
-The target is four times the time of large workers. Warm, the small ones take 4 times the CPU time with the partitions of this size, and 4 to 6 times with 4,096.
+The target is four times the time of large workers, and **is missed**: 9 and 10 times when cold, and 5.6 and 4.7 times in the third run.
 
-1. **Each JVM compiles the same code:** 3 to 4 CPU seconds per worker and job in the first run, and still 16 to 20% of the samples in the second.
-2. **A pushed shuffle has two to three times the bytes,** because its chunks carry their dictionary entries and have no symbol tables, and it is stored twice. So it spills, and the spill threads took 20% of the samples.
-3. **Waiting for fetches seems to count as a task's length,** as above. The next step is to predict from CPU time alone in a stage that reads pushed shuffles.
+1. **Each JVM compiles the same code:** 30% of the samples in the cold reducer stage, and 3 to 4 CPU seconds per worker and job.
+2. **A pushed shuffle has two to three times the bytes,** because its chunks carry their dictionary entries and have no symbol tables, and it is stored twice. `user_totals` shuffles 49 GB instead of 23, and spills 100 GB.
+3. **TLS handshakes** take 12% of the samples. And one worker serves a broadcast to all others: 900 tasks of `sessions` waited for I/O for about 12 s in such a stage.

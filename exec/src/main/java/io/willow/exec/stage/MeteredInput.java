@@ -27,7 +27,10 @@ import java.util.function.LongSupplier;
  * it throws {@link DivisionRequiredException}.
  */
 public final class MeteredInput implements StageInput {
-  /** A run is measured for this fraction of the checkpoint interval before it is discarded. */
+  /**
+   * A run is measured for this fraction of the checkpoint interval before it is discarded. No rate
+   * is slow enough to shorten that: a cold JVM can spend 250 ms on a step of nine rows.
+   */
   private static final int MEASURED_INTERVAL_DIVISOR = 15;
 
   /** A task that is predicted to take longer is divided whatever that costs. */
@@ -41,9 +44,6 @@ public final class MeteredInput implements StageInput {
 
   /** Phases store each row several times, so idle cores repay them only if rows cost more. */
   private static final long MIN_DIVIDED_NANOS_PER_ROW = 600;
-
-  /** A slower rate needs no long measurement, since no cold start explains it. */
-  private static final long MAX_UNCOMPILED_NANOS_PER_ROW = 50_000;
 
   /** A discarded run is expensive, so it needs a longer measurement than a cursor's. */
   private static final long MIN_MEASURED_NANOS = 200_000_000;
@@ -240,12 +240,8 @@ public final class MeteredInput implements StageInput {
       if (stepNanos < MIN_MEASURED_NANOS || nanosPerRow < MIN_DIVIDED_NANOS_PER_ROW) {
         return false;
       }
-      return (nanosPerRow > MAX_UNCOMPILED_NANOS_PER_ROW
-              && remainingNanos
-                  > Math.max(policy.checkpointNanos() / 2, MEASURED_INTERVAL_DIVISOR * runNanos))
-          || (monitor.appliesTo(timer)
-              && remainingNanos
-                  > monitor.getMinRemainingNanos() + 4.0 * runNanos - 2.0 * stepNanos);
+      return monitor.appliesTo(timer)
+          && remainingNanos > monitor.getMinRemainingNanos() + 4.0 * runNanos - 2.0 * stepNanos;
     }
 
     /** Phases can add half to the time of cheap rows, so such a task has to be longer. */

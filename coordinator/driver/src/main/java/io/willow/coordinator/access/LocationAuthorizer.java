@@ -365,10 +365,7 @@ public final class LocationAuthorizer {
     return Privileges.createError(
         "%s overlaps the files of %s, on which user %s needs %s"
             .formatted(
-                use.location,
-                describeOwner(owner),
-                privileges.user().userName(),
-                use.privilege));
+                use.location, describeOwner(owner), privileges.user().userName(), use.privilege));
   }
 
   private static String describeOwner(Securable owner) {

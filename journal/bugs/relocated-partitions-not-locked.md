@@ -23,4 +23,14 @@ Found by a model that did not write the code.
 - **Rejected:** Adding those partitions to the writer's row scope. A scope has one range for each column, so two words widen it to all rows.
 - **Tests:** `ordersJobsOfPartitionsThatShareAPlainSubdirectory`, `sharedPlainSubdirectoryOrdersNoOtherPartition` and `ordersAPartitionThatItsRunAddsToAPlainSubdirectory`.
 - **Cost:** A submission that writes such a partition, or one that it gives a location, lists the table's partitions once. A sharing partition whose values no row scope can express makes the write conflict with every job of the table.
-- **What remains:** A partition that a queued job of an earlier run adds, because the log has its location but not its values (`ordersAPartitionThatAQueuedJobAddsToAPlainSubdirectory`).
+
+## Partitions that unfinished jobs add
+
+Found by a model that did not write the code.
+
+- **Symptom:** A run added `p=3` at the directory `t/p=2`, overwrote `p=2` and read `p=3`. The reader committed the old rows. So it did if a queued job of an earlier run added the partition, or if `p=3` existed and the run added any other partition with a location.
+- **Cause:** The locks of a queued job have locations but no values. A default directory had no partition that shared it. And the first of a table's locations was taken for its directory, although each `ADD PARTITION` puts its own first.
+- **Fix:** The text of a queued job supplies its partitions, as it does its views. An added partition in the default directory of other rows counts as two that share it, so the existing rule orders them. An alias is chosen from all of the table's locations, in any order. A relative location is resolved beneath the table's.
+- **Rejected:** Locking the whole table once any directory is shared. It brings back the false cycle above, and a run that adds each day before it writes it would be serial.
+- **Tests:** `ordersAPartitionThatItsRunAddsToADefaultDirectory`, `ordersAPartitionThatAQueuedJobAddsToAPlainSubdirectory`, `ordersAPartitionThatAQueuedJobAddsToADefaultDirectory` and `additionOfAnotherPartitionKeepsTheOrderInASharedDirectory`. `backfillThatAddsItsPartitionsHasIndependentDays` guards the ordinary case.
+- **Cost:** If the writer of a shared directory fails, the later jobs of its whole table are skipped, since the log compares locations without rows. A submission parses the queued jobs of its tables that have the word `ADD`. A write of a relocated partition that an unfinished job also names lists the table's partitions once.

@@ -383,13 +383,22 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      "The locks of a queued job have the locations of its partitions, but not their values")
   void ordersAPartitionThatAQueuedJobAddsToAPlainSubdirectory() {
     String location = " LOCATION '" + directory + "/warehouse/queued/2024/02'";
     execute(
         "CREATE TABLE queued (a BIGINT, p INT) USING parquet PARTITIONED BY (p)",
         "ALTER TABLE queued ADD PARTITION (p=2)" + location);
+    assertQueuedAdditionIsOrdered("queued", location);
+  }
+
+  @Test
+  void ordersAPartitionThatAQueuedJobAddsToADefaultDirectory() {
+    execute("CREATE TABLE pointed USING parquet PARTITIONED BY (p) AS SELECT 1L AS a, 2 AS p");
+    assertQueuedAdditionIsOrdered("pointed", " LOCATION '" + directory + "/warehouse/pointed/p=2'");
+  }
+
+  /** {@code location} is the clause with the directory of partition 2. */
+  private void assertQueuedAdditionIsOrdered(String table, String location) {
     CompletableFuture<Void> released = new CompletableFuture<>();
     proxy.setInterceptor(
         request -> {
@@ -400,12 +409,9 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
         });
     String runId;
     try {
-      var _ = cluster.submitJobs(List.of("ALTER TABLE queued ADD PARTITION (p=3)" + location));
-      runId =
-          cluster.submitJobs(
-              List.of(
-                  "INSERT OVERWRITE queued PARTITION (p=2) SELECT id / 0 FROM range(1)",
-                  "CREATE TABLE queued_output AS SELECT a FROM queued WHERE p = 3"));
+      var _ =
+          cluster.submitJobs(List.of("ALTER TABLE " + table + " ADD PARTITION (p=3)" + location));
+      runId = cluster.submitJobs(listFailedWriterAndReader(table, 2, 3));
     } finally {
       released.complete(null);
     }
@@ -415,24 +421,71 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
         .containsExactly(JobState.FAILED, JobState.SKIPPED);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The addition in the run removes the order between the two partitions",
-      withExceptions = AssertionError.class)
-  void ordersAPartitionThatItsRunAddsToADefaultDirectory() {
+  private static List<String> listFailedWriterAndReader(String table, int written, int read) {
+    return List.of(
+        "INSERT OVERWRITE %s PARTITION (p=%d) SELECT id / 0 FROM range(1)".formatted(table, written),
+        "CREATE TABLE %1$s_output AS SELECT a FROM %1$s WHERE p = %2$d".formatted(table, read));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "latest, 2, 3, $warehouse/latest/p=2",
+    "latest_written, 3, 2, $warehouse/latest_written/p=2",
+    "latest_relative, 2, 3, p=2"
+  })
+  void ordersAPartitionThatItsRunAddsToADefaultDirectory(
+      String table, int written, int read, String location) {
     execute(
-        "CREATE TABLE latest (a BIGINT, p INT) USING parquet PARTITIONED BY (p)",
-        "INSERT INTO latest PARTITION (p=2) VALUES (2)");
+        "CREATE TABLE " + table + " USING parquet PARTITIONED BY (p) AS SELECT 1L AS a, 2 AS p");
+    assertAdditionIsOrdered(
+        table,
+        "(p=3) LOCATION '" + location.replace("$warehouse", directory + "/warehouse") + "'",
+        written,
+        read);
+  }
 
-    String runId =
-        cluster.submitJobs(
-            List.of(
-                "ALTER TABLE latest ADD PARTITION (p=3) LOCATION '%s/warehouse/latest/p=2'"
-                    .formatted(directory),
-                "INSERT OVERWRITE latest PARTITION (p=2) SELECT id / 0 FROM range(1)",
-                "CREATE TABLE latest_output AS SELECT a FROM latest WHERE p = 3"));
+  @Test
+  void additionOfAnotherPartitionKeepsTheOrderInASharedDirectory() {
+    execute(
+        "CREATE TABLE extended USING parquet PARTITIONED BY (p) AS SELECT 1L AS a, 2 AS p",
+        "ALTER TABLE extended ADD PARTITION (p=3) LOCATION '%s/warehouse/extended/p=2'"
+            .formatted(directory));
+    assertAdditionIsOrdered("extended", "(p=4) LOCATION '" + directory + "/extended_4'", 2, 3);
+  }
 
-    assertThat(cluster.awaitRun(runId).jobs())
+  /** The second run finds the partitions in the metastore too. */
+  @ParameterizedTest
+  @CsvSource({
+    "own_default, warehouse/own_default/day=",
+    "own_plain, warehouse/own_plain/",
+    "own_outside, own_outside/"
+  })
+  void backfillThatAddsItsPartitionsHasIndependentDays(String table, String prefix) {
+    execute("CREATE TABLE " + table + " (a BIGINT, day STRING) USING parquet PARTITIONED BY (day)");
+    String partition = " PARTITION (day='2026-01-0%1$d')";
+    String addition = partition + " LOCATION '" + directory + "/" + prefix + "2026-01-0%1$d'";
+    String insert = "INSERT OVERWRITE " + table + partition + " SELECT 1 / (id + %2$d) FROM range(1)";
+    List<String> jobs =
+        List.of(
+            "ALTER TABLE " + table + " ADD IF NOT EXISTS" + addition.formatted(1) + addition.formatted(2),
+            insert.formatted(1, 0),
+            insert.formatted(2, 1),
+            "INSERT OVERWRITE DIRECTORY '%s/%s_output' USING parquet SELECT a FROM %2$s WHERE day = '2026-01-02'"
+                .formatted(directory, table));
+
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      assertThat(cluster.awaitRun(cluster.submitJobs(jobs)).jobs())
+          .extracting(job -> job.state())
+          .containsExactly(
+              JobState.COMMITTED, JobState.FAILED, JobState.COMMITTED, JobState.COMMITTED);
+    }
+  }
+
+  private void assertAdditionIsOrdered(String table, String partition, int written, int read) {
+    List<String> jobs = new ArrayList<>(listFailedWriterAndReader(table, written, read));
+    jobs.addFirst("ALTER TABLE " + table + " ADD PARTITION " + partition);
+
+    assertThat(cluster.awaitRun(cluster.submitJobs(jobs)).jobs())
         .extracting(job -> job.state())
         .containsExactly(JobState.COMMITTED, JobState.FAILED, JobState.SKIPPED);
   }

@@ -1,4 +1,8 @@
 package io.willow.coordinator.planning;
+import java.util.ArrayList;
+import io.willow.filesystem.FileStores;
+import java.util.stream.Collectors;
+import io.willow.coordinator.dependency.LocationIndex;
 
 import io.willow.columnar.DataType;
 import io.willow.coordinator.dependency.LocationLock;
@@ -48,7 +52,10 @@ public final class NameDefinitions {
   private final Map<String, String> warehouseLocations = new HashMap<>();
   private final Map<String, PartitionFinder> partitionFinders = new HashMap<>();
 
-  /** The partitions that earlier jobs of the run give locations of their own, by table. */
+  /**
+   * The partitions that unfinished earlier jobs give locations, and those whose default directories
+   * these are, by table.
+   */
   private final Map<String, List<RelocatedPartition>> addedPartitions = new HashMap<>();
 
   /** The {@link DatabaseTargets#findCreateTarget targets} of the databases that do not exist. */
@@ -111,6 +118,64 @@ public final class NameDefinitions {
     if (entry.partitionFinder() instanceof PartitionFinder finder) {
       partitionFinders.put(name, finder);
     }
+  }
+
+  /** {@code partitions} are those that queued jobs add to the table {@code name}. */
+  public void defineAddedPartitions(String name, List<RelocatedPartition> partitions) {
+    addedPartitions.put(name, locatePartitions(name, partitions));
+  }
+
+  /**
+   * Returns {@code partitions} with absolute locations. One in the default directory of other rows
+   * is followed by a partition with those rows.
+   */
+  private List<RelocatedPartition> locatePartitions(
+      String table, List<RelocatedPartition> partitions) {
+    if (partitions.isEmpty()) {
+      return List.of();
+    }
+    Set<String> directories = resolveLocations(table);
+    List<RelocatedPartition> located = new ArrayList<>();
+    for (RelocatedPartition partition : partitions) {
+      for (String location : listAbsoluteLocations(partition.location(), directories)) {
+        located.add(new RelocatedPartition(partition.rows(), location));
+        findOuterOverlaps(new LocationLock(table, location, false), directories).stream()
+            .filter(LocationLock.Overlap::isInPartition)
+            .map(LocationLock.Overlap::otherRows)
+            .filter(rows -> !rows.mayOverlap(partition.rows()))
+            .forEach(rows -> located.add(new RelocatedPartition(rows, location)));
+      }
+    }
+    return located;
+  }
+
+  /** A relative {@code location} is beneath the table's, which is one of {@code directories}. */
+  private List<String> listAbsoluteLocations(String location, Set<String> directories) {
+    return FileStores.isLocation(location)
+        ? List.of(resolveLocation(location))
+        : directories.stream()
+            .map(directory -> resolveLocation(directory + "/" + location))
+            .toList();
+  }
+
+  private Set<String> resolveLocations(String table) {
+    return locations.getOrDefault(table, List.of()).stream()
+        .filter(FileStores::isLocation)
+        .map(this::resolveLocation)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** Returns how {@code partition} is nested in each of {@code directories} that is above it. */
+  private static List<LocationLock.Overlap> findOuterOverlaps(
+      LocationLock partition, Set<String> directories) {
+    return LocationIndex.listOuterPrefixes(partition).stream()
+        .map(prefix -> prefix.substring(0, prefix.length() - 1))
+        .filter(directories::contains)
+        .flatMap(
+            directory ->
+                Stream.ofNullable(
+                    partition.findOverlap(new LocationLock(partition.name(), directory, false))))
+        .toList();
   }
 
   /** See {@link ExternalEntry#lacksDatabase}. */
@@ -214,10 +279,10 @@ public final class NameDefinitions {
             : listTargetLocations(job, files);
     job.listTargets().forEach(target -> locations.put(target, targetLocations));
     List<RelocatedPartition> partitions =
-        files.keepsLocations()
+        files.keepsLocations() && job.target() != null
             ? Stream.concat(
                     addedPartitions.getOrDefault(job.target(), List.of()).stream(),
-                    files.addedPartitions().stream())
+                    locatePartitions(job.listTargets().getFirst(), files.addedPartitions()).stream())
                 .toList()
             : List.of();
     job.listTargets().forEach(target -> addedPartitions.put(target, partitions));
@@ -291,7 +356,7 @@ public final class NameDefinitions {
       // No table name has a slash.
       (input.contains("/") ? List.of(input) : locations.getOrDefault(input, List.of()))
           .forEach(location -> locks.addAll(createLocks(input, location, rows, false)));
-      locks.addAll(addAliasLocks(createPartitionLocks(input, rows, false).exactLocks()));
+      locks.addAll(addAliasLocks(input, createPartitionLocks(input, rows, false).exactLocks()));
     }
     RowScope writtenRows = job.locks().writeScope();
     boolean changesManagedFiles = changesManagedFiles(job, files);
@@ -301,9 +366,12 @@ public final class NameDefinitions {
         locks.addAll(
             createLocks(target, location, writtenRows, changesManagedFiles || files.isWrite()));
       }
-      if (mayWriteRelocatedPartition && files.equals(TargetFiles.OF_INSERT)) {
-        List<LocationLock> relocated = createPartitionLocks(target, writtenRows, true).exactLocks();
-        locks.addAll(addAliasLocks(relocated));
+      if (files.equals(TargetFiles.OF_INSERT)) {
+        List<LocationLock> relocated =
+            mayWriteRelocatedPartition
+                ? createPartitionLocks(target, writtenRows, true).exactLocks()
+                : List.of();
+        locks.addAll(addAliasLocks(target, relocated));
         locks.addAll(createSharingLocks(target, writtenRows, relocated));
       } else if ((changesManagedFiles && files.managedEffect() == ManagedEffect.DELETE)
           || purgesFiles(job, files)) {
@@ -319,27 +387,29 @@ public final class NameDefinitions {
    * Jobs on different rows of one table never conflict under its name. So a relocated partition
    * that may share its directory with another partition is also locked under a name of its own.
    */
-  private List<LocationLock> addAliasLocks(List<LocationLock> relocated) {
+  private List<LocationLock> addAliasLocks(String table, List<LocationLock> relocated) {
+    if (relocated.isEmpty()) {
+      return relocated;
+    }
+    Set<String> directories = resolveLocations(table);
     return Stream.concat(
             relocated.stream(),
-            relocated.stream().filter(this::needsAlias).map(PartitionLocks::createAlias))
+            relocated.stream()
+                .filter(lock -> needsAlias(lock, directories))
+                .map(PartitionLocks::createAlias))
         .toList();
   }
 
   /**
-   * No default partition is in a plain subdirectory, where an alias conflicts with every job of the
-   * table; see {@link #createSharingLocks}. Outside the table's directory, an alias of the written
-   * partition suffices.
+   * Every job of the table locks its {@code directories}. An alias of one of them, or of a plain
+   * subdirectory, would therefore conflict with all; see {@link #createSharingLocks}. Outside them,
+   * an alias of the written partition suffices.
    */
-  private boolean needsAlias(LocationLock partition) {
-    return locations.getOrDefault(partition.name(), List.of()).stream()
-        .limit(1)
-        .map(location -> new LocationLock(partition.name(), resolveLocation(location), false))
-        .anyMatch(
-            table ->
-                partition.findOverlap(table) instanceof LocationLock.Overlap overlap
-                    ? overlap.isInner() && overlap.isInPartition()
-                    : partition.isWrite());
+  private static boolean needsAlias(LocationLock partition, Set<String> directories) {
+    List<LocationLock.Overlap> overlaps = findOuterOverlaps(partition, directories);
+    return overlaps.isEmpty()
+        ? partition.isWrite() && !directories.contains(partition.location())
+        : overlaps.stream().anyMatch(LocationLock.Overlap::isInPartition);
   }
 
   /**
@@ -351,14 +421,15 @@ public final class NameDefinitions {
     if (rows.equals(RowScope.ALL)) {
       return List.of();
     }
+    Set<String> directories = resolveLocations(table);
     return Stream.concat(
-            relocated.stream().filter(lock -> !needsAlias(lock)).map(LocationLock::location),
+            relocated.stream().filter(lock -> !needsAlias(lock, directories)).map(LocationLock::location),
             addedPartitions.getOrDefault(table, List.of()).stream()
                 .filter(partition -> partition.rows().mayOverlap(rows))
-                .map(partition -> resolveLocation(partition.location())))
+                .map(RelocatedPartition::location))
         .distinct()
         .map(location -> findOverlappingPartitions(table, location))
-        .filter(partitions -> partitions.size() > 1)
+        .filter(partitions -> partitions.stream().map(RelocatedPartition::rows).distinct().count() > 1)
         .flatMap(List::stream)
         .filter(partition -> !rows.covers(partition.rows()))
         .map(
@@ -379,7 +450,7 @@ public final class NameDefinitions {
             addedPartitions.getOrDefault(table, List.of()).stream()
                 .filter(
                     partition ->
-                        LocationLock.mayOverlap(resolveLocation(partition.location()), location)))
+                        LocationLock.mayOverlap(partition.location(), location)))
         .toList();
   }
 

@@ -1,4 +1,6 @@
 package io.willow.coordinator.submission;
+import io.willow.sql.StatementSummary;
+import io.willow.spi.ExternalEntry.RelocatedPartition;
 
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -40,32 +42,40 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the tables and locations behind names, including those that queued jobs will define. */
 public final class DefinitionLoader {
-  /** Avoids parsing the statements that cannot create a stored view or function. */
-  private static final Pattern VIEW_KEYWORD =
-      Pattern.compile("(?i)\\b(?<!\\b(temp|temporary|lateral) )(view|function)\\b");
+  /** Avoids parsing the statements that cannot create a stored view, function or partition. */
+  private static final Pattern DEFINITION_KEYWORD =
+      Pattern.compile(
+          "(?i)\\b(?<!\\b(temp|temporary|lateral) )(view|function|add(?!\\s+jar))\\b");
 
   private record PendingWrite(Job job, Map<String, String> parameters, PendingWriters writers) {
-    boolean createsView(BlobReader reader) {
+    /** Adds what the job's statement defines to {@code viewInputs} or {@code partitions}. */
+    void collectDefinitions(
+        BlobReader reader, List<String> viewInputs, List<RelocatedPartition> partitions) {
       try {
-        boolean createsView = createsView(job.spec().statement(), reader);
-        if (!createsView) {
-          writers.excludeView(job.id());
+        StatementSummary summary = summarizeDefinition(job.spec().statement(), reader);
+        if (summary == null || !summary.createsView()) {
+          List<RelocatedPartition> added =
+              summary == null ? List.of() : summary.targetFiles().addedPartitions();
+          partitions.addAll(added);
+          writers.excludeView(job.id(), added);
+          return;
         }
-        return createsView;
       } catch (WillowException | IOException formerSyntaxOrExpiredBlob) {
-        return true;
+        // The job may create a view.
       }
+      viewInputs.addAll(job.spec().inputs());
     }
 
-    private boolean createsView(JobSpec.Statement statement, BlobReader reader) throws IOException {
+    private @Nullable StatementSummary summarizeDefinition(
+        JobSpec.Statement statement, BlobReader reader) throws IOException {
       return switch (statement) {
         case JobSpec.Sql(String sql) ->
-            VIEW_KEYWORD.matcher(sql).find()
-                && SqlPlanner.summarizeStatement(sql, parameters).createsView();
-        case JobSpec.Encoded encoded ->
-            EncodedStatements.summarizeStatement(encoded, parameters).createsView();
-        case JobSpec.StoredSql stored -> createsView(stored.readSql(reader), reader);
-        default -> false;
+            DEFINITION_KEYWORD.matcher(sql).find()
+                ? SqlPlanner.summarizeStatement(sql, parameters)
+                : null;
+        case JobSpec.Encoded encoded -> EncodedStatements.summarizeStatement(encoded, parameters);
+        case JobSpec.StoredSql stored -> summarizeDefinition(stored.readSql(reader), reader);
+        default -> null;
       };
     }
   }
@@ -75,6 +85,7 @@ public final class DefinitionLoader {
       @Nullable TableVersion table,
       List<String> storedInputs,
       List<PendingWrite> writes,
+      List<RelocatedPartition> addedPartitions,
       Set<String> locations) {}
 
   private static final int NAMES_PER_TURN = 64;
@@ -118,6 +129,7 @@ public final class DefinitionLoader {
     Map<String, List<String>> locations = new HashMap<>();
     Map<String, TableDefinition> storedTables = new HashMap<>();
     Map<String, ExternalEntry> externalEntries = new HashMap<>();
+    Map<String, List<RelocatedPartition>> addedPartitions = new HashMap<>();
     List<String> pending = new ArrayList<>(names);
     while (!pending.isEmpty()) {
       List<String> batch = pending.stream().distinct().toList();
@@ -126,9 +138,11 @@ public final class DefinitionLoader {
       externalEntries.putAll(describeExternalEntries(loaded));
       for (Definitions definitions : loaded) {
         List<String> inputs = new ArrayList<>(definitions.storedInputs());
-        definitions.writes().stream()
-            .filter(write -> write.createsView(state.getJobs().getBlobs().getReader()))
-            .forEach(write -> inputs.addAll(write.job().spec().inputs()));
+        for (PendingWrite write : definitions.writes()) {
+          write.collectDefinitions(
+              state.getJobs().getBlobs().getReader(), inputs, definitions.addedPartitions());
+        }
+        addedPartitions.put(definitions.name(), definitions.addedPartitions());
         if (externalEntries.get(definitions.name()) instanceof ExternalEntry entry) {
           Optional.ofNullable(entry.view())
               .map(ExternalViews::listInputs)
@@ -166,10 +180,11 @@ public final class DefinitionLoader {
                         : null,
                     entry.lacksDatabase(),
                     entry.ownership())));
+    addedPartitions.forEach(definitions::defineAddedPartitions);
     return definitions;
   }
 
-  private static List<ExternalEntry.RelocatedPartition> listRelocatedPartitions(
+  private static List<RelocatedPartition> listRelocatedPartitions(
       ExternalEntry.PartitionFinder finder, Set<RowScope> scopes) {
     try {
       return finder.listRelocatedPartitions(scopes);
@@ -223,6 +238,7 @@ public final class DefinitionLoader {
     locations.addAll(getWriters(name).listLocations());
     List<String> storedInputs = new ArrayList<>();
     List<PendingWrite> writes = new ArrayList<>();
+    List<RelocatedPartition> partitions = new ArrayList<>();
     for (String source :
         Catalog.expandViews(List.of(name), target -> getWriters(target).listRenameSources())) {
       storedInputs.addAll(state.getCatalog().getViewInputs(source));
@@ -230,9 +246,10 @@ public final class DefinitionLoader {
       for (Job job : writers.listViewCandidates()) {
         writes.add(new PendingWrite(job, state.getJobs().getRun(job).spec().parameters(), writers));
       }
+      partitions.addAll(writers.listAddedPartitions());
     }
     return new Definitions(
-        name, state.getCatalog().findTable(name), storedInputs, writes, locations);
+        name, state.getCatalog().findTable(name), storedInputs, writes, partitions, locations);
   }
 
   private PendingWriters getWriters(String name) {

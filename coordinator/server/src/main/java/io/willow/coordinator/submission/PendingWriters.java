@@ -1,4 +1,6 @@
 package io.willow.coordinator.submission;
+import java.util.concurrent.ConcurrentSkipListMap;
+import io.willow.spi.ExternalEntry.RelocatedPartition;
 
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.state.Job;
@@ -23,6 +25,7 @@ final class PendingWriters {
   private final Map<String, Deque<Long>> writerIdsByLocation = new HashMap<>();
   private final Set<Long> renameIds = new TreeSet<>();
   private final Set<Long> viewCandidateIds = new ConcurrentSkipListSet<>();
+  private final Map<Long, List<RelocatedPartition>> partitionsByJobId = new ConcurrentSkipListMap<>();
   private long lastJobId;
   private int visitedCount;
 
@@ -42,6 +45,7 @@ final class PendingWriters {
     writerIdsByLocation.values().removeIf(Deque::isEmpty);
     renameIds.removeIf(jobs::hasEnded);
     viewCandidateIds.removeIf(jobs::hasEnded);
+    partitionsByJobId.keySet().removeIf(jobs::hasEnded);
   }
 
   private void addWriter(Job job) {
@@ -83,8 +87,16 @@ final class PendingWriters {
     return viewCandidateIds.stream().map(jobs::getJob).toList();
   }
 
-  /** Records that the job's text creates neither. */
-  void excludeView(long jobId) {
+  /** Returns those of the writers that an earlier {@link #listViewCandidates} has omitted. */
+  List<RelocatedPartition> listAddedPartitions() {
+    return partitionsByJobId.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Records that the job's text creates neither, and that it adds {@code partitions}. */
+  void excludeView(long jobId, List<RelocatedPartition> partitions) {
+    if (!partitions.isEmpty()) {
+      partitionsByJobId.put(jobId, partitions);
+    }
     viewCandidateIds.remove(jobId);
   }
 }

@@ -18,7 +18,7 @@ Three ordinary restrictions passed the checks before that point, and then refuse
 | Option | Outcome |
 |---|---|
 | Reserve quota with more probe files | Rejected: concurrent jobs share a quota, so a reservation proves nothing later |
-| Delete the job's staging directory when a limit refuses the fence | Chosen. The protocol already rolls back a commit that loses a staged file. The job still waits if others keep the quota full |
+| Delete the job's staging directory when a limit refuses the fence | Chosen. The protocol already rolls back a commit that loses a staged file. If others keep the quota full, the job [fails or can be cancelled](directory-log-never-pruned.md) |
 | Compare owners in a sticky directory | Chosen, at one more request for each directory that loses files. Names alone would refuse a superuser, so a `setOwner` to the present owner lets the NameNode decide |
 | Fall back to a plain `DELETE` | Rejected: a delayed one can hit a later upload |
 | Delete a probe by version before the attempt | Chosen, at four more requests for a commit that replaces remote files |

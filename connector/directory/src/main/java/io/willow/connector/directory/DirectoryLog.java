@@ -104,17 +104,35 @@ final class DirectoryLog {
     return entry.getName().endsWith(".commit");
   }
 
-  /** Ensures that the commit {@code id} is applied, or that no earlier attempt can complete it. */
-  void fenceAttempts(String id) throws IOException {
+  /**
+   * Ensures that the commit {@code id} is applied, or that no earlier attempt can complete it.
+   *
+   * @param addsFiles whether each attempt needs a staged file
+   */
+  void fenceAttempts(String id, boolean addsFiles) throws IOException {
+    if (tryTakeNextVersion(id)) {
+      return;
+    }
+    // The staged files may be what has exhausted a quota. A commit that loses one is rolled back,
+    // so their deletion fences it even if the log takes no further entry.
+    store.deleteDirectory(getStagingDirectory(id));
+    if (!addsFiles) {
+      takeNextVersion(id);
+    } else if (!tryTakeNextVersion(id)) {
+      var _ = applyLatestCommit();
+    }
+  }
+
+  /** Returns false if a limit of the store refuses it. */
+  private boolean tryTakeNextVersion(String id) throws IOException {
     try {
       takeNextVersion(id);
+      return true;
     } catch (WillowException e) {
       if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
         throw e;
       }
-      // The staged files may be what has exhausted a quota. A commit that loses one is rolled back.
-      store.deleteDirectory(getStagingDirectory(id));
-      takeNextVersion(id);
+      return false;
     }
   }
 

@@ -56,6 +56,7 @@ final class DirectoryWrite implements ExternalTransaction {
   private static final String KIND = "kind";
   private static final String DEFINITION = "definition";
   private static final String RESTORED_PARTITIONS = "restored-partitions";
+  private static final String ADDS_FILES = "adds-files";
 
   /** Lists the files that a commit replaces, or throws if the commit is not allowed. */
   @FunctionalInterface
@@ -513,6 +514,10 @@ final class DirectoryWrite implements ExternalTransaction {
             .collect(Collectors.toSet());
     Map<String, String> intent =
         new TreeMap<>(Map.of(LOCATION, table.location(), KIND, kind.name()));
+    // A later attempt stages the only file of an empty table or export again.
+    if (!added.isEmpty() && kind == Kind.INSERT) {
+      intent.put(ADDS_FILES, "true");
+    }
     if (!restoredPaths.isEmpty()) {
       intent.put(RESTORED_PARTITIONS, restoredPaths);
     }
@@ -622,7 +627,19 @@ final class DirectoryWrite implements ExternalTransaction {
     String location = requireNonNull(intent.get(LOCATION));
     Kind kind = Kind.valueOf(requireNonNull(intent.get(KIND)));
     DirectoryLog log = new DirectoryLog(store, location);
-    log.fenceAttempts(job.id());
+    try {
+      log.fenceAttempts(job.id(), intent.containsKey(ADDS_FILES));
+    } catch (WillowException e) {
+      if (e.code() != ErrorCode.LIMIT_EXCEEDED || !commitLog.isCancelled()) {
+        throw e;
+      }
+      // The next job that uses the directory completes a pending record, or rolls it back.
+      throw new WillowException(
+          ErrorCode.COMMIT_OUTCOME_UNKNOWN,
+          "The job was cancelled while its commit to %s could be neither completed nor rolled back: %s. Raise that limit, and check the table before repeating the statement"
+              .formatted(location, e.getMessage()),
+          e);
+    }
     String definitionLocation = intent.get(DEFINITION);
     if ((kind == Kind.CREATE_TABLE && definitionLocation == null)
         || !log.isAppliedAfter(0, job.id())) {

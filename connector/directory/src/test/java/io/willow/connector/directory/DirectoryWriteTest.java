@@ -1,4 +1,5 @@
 package io.willow.connector.directory;
+import io.willow.columnar.ErrorCode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,6 +64,7 @@ class DirectoryWriteTest {
     Runnable runningReader = () -> {};
     volatile boolean isReplaced;
     boolean isKilledBeforeSwap;
+    boolean isCancelled;
     TableRecord record;
     volatile Map<String, String> intent;
 
@@ -76,6 +78,11 @@ class DirectoryWriteTest {
 
     @Override
     public void clearAttempt() {}
+
+    @Override
+    public boolean isCancelled() {
+      return isCancelled;
+    }
 
     @Override
     public TableRecord readRecord() {
@@ -514,6 +521,70 @@ class DirectoryWriteTest {
       runJob(store, root, "job" + index, false, SECOND, new Driver());
     }
     assertThat(store.listDirectory(root + "/.willow/log")).hasSizeLessThanOrEqualTo(30);
+  }
+
+  @Test
+  void insertEndsIfTheLogIsFull() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    runJob(store, root, "old", false, OLD, new Driver());
+    FileStore fullStore = refuseLogEntries(store, ".*");
+    Driver driver = new Driver();
+    assertThatThrownBy(() -> insertFiles(fullStore, "new", driver)).hasMessage("The log is full");
+
+    assertThat(DirectoryWrite.recoverCommit(fullStore, driver.intent, createJob("new"), driver))
+        .isFalse();
+    assertThat(readFiles(root)).isEqualTo(OLD);
+  }
+
+  @Test
+  void cancellationEndsACommitThatAFullLogInterrupts() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    runJob(store, root, "old", false, OLD, new Driver());
+    FileStore fullStore = refuseLogEntries(store, "(published|applied)-.*");
+    Driver driver = new Driver();
+    assertThatThrownBy(() -> insertFiles(fullStore, "new", driver)).hasMessage("The log is full");
+    Map<String, String> intent = driver.intent;
+    assertThatThrownBy(
+            () -> DirectoryWrite.recoverCommit(fullStore, intent, createJob("new"), driver))
+        .hasMessage("The log is full");
+
+    driver.isCancelled = true;
+
+    assertThatThrownBy(
+            () -> DirectoryWrite.recoverCommit(fullStore, intent, createJob("new"), driver))
+        .isInstanceOfSatisfying(
+            WillowException.class,
+            error -> assertThat(error.code()).isEqualTo(ErrorCode.COMMIT_OUTCOME_UNKNOWN));
+    new DirectoryLog(store, root.toString()).applyLatestCommit();
+    assertThat(readFiles(root)).containsExactlyInAnyOrder("o", "p", "q", "x", "y");
+  }
+
+  private void insertFiles(FileStore store, String id, Driver driver) throws IOException {
+    Schema schema = Schema.of(new Field("c", DataType.VARCHAR));
+    TableSpec spec = new TableSpec(schema, List.of(), "parquet", root.toString(), Map.of(), true);
+    FileCatalog catalog = new FileCatalog(store);
+    ExternalTransaction transaction =
+        new RegisteredFiles(store, catalog, createJob(id), new DirectoryConnector(store, catalog).restoreListings(""))
+            .beginInsert(spec, new WriteMode.Append());
+    transaction.commit(stageFiles(store, transaction, SECOND), driver);
+  }
+
+  private static FileStore refuseLogEntries(FileStore store, String suffixPattern) {
+    return (FileStore)
+        Proxy.newProxyInstance(
+            FileStore.class.getClassLoader(),
+            new Class<?>[] {FileStore.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("writeIfAbsent")
+                  && arguments[0].toString().matches(".*/log/\\d+\\." + suffixPattern)) {
+                throw new WillowException(ErrorCode.LIMIT_EXCEEDED, "The log is full");
+              }
+              try {
+                return method.invoke(store, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
   }
 
   private static JobContext createJob(String id) {

@@ -35,3 +35,4 @@ Found by a model that did not write the code.
 - **Tests:** `MetastorePrivilegeTest.creationWaitsForTheOwnersInAnotherCatalog` and `CatalogPrivilegeTest.emptyDefaultLocationWaitsForATableThatAJobHasChanged`.
 - **Cost:** Users' creations and renames wait for any catalog that hangs (`hangingListingDoesNotDelayCreation`). They are retried and then fail if a catalog goes down between a job's change there and the next lookup.
 - **What remains:** An empty default location may lie inside a table that the catalog refuses to describe, or that has failed to load ever since another engine created it or the coordinator started (`emptyDefaultLocationWaitsForATableOfAnotherEngine`).
+- **Why both stay open:** They ask for opposite answers about a catalog that shows nothing. Not waiting for a listing hides more tables of other engines, and denying after every failed load lets one broken table stop all creations.

@@ -401,6 +401,12 @@ class FaultTest(unittest.TestCase):
 class KnownIssueTest(unittest.TestCase):
     """PythonFunctionTest expects each of these to fail."""
 
+    def check_cache_in_a_task_of_one_row(self) -> None:
+        squares: dict[int, int] = {}
+        square_key = F.udf(lambda key: squares.setdefault(key, key * key), "long")
+
+        self.assertEqual(spark.range(3, 4).repartition("id").select(square_key("id")).first()[0], 9)
+
     def check_unmapped_file(self) -> None:
         def read_mapped_byte() -> int:
             with tempfile.TemporaryFile() as file:

@@ -1,4 +1,8 @@
 package io.willow.tests.access;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.willow.cli.launcher.ClusterDirectory;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -456,6 +460,45 @@ class PrivilegeTest {
         "the first job runs",
         () -> user.client().getRun(runId, 0).jobs().getFirst().state() == JobState.RUNNING);
     return user.client().getRun(runId, 0).jobs().getFirst();
+  }
+
+  @Test
+  @ExpectedToFail("A read is authorized only when its job is planned")
+  void deniedReaderDelaysNoWriter() {
+    String create = "CREATE TABLE " + bob.name();
+    String readerId =
+        bob.submitRun(
+            1, create + ".a AS " + TestCluster.ENDLESS_QUERY + ";" + create + ".b AS TABLE " + table);
+    try {
+      String writerId = ann.submitRun(0, "CREATE OR REPLACE TABLE " + table + " AS SELECT 2 AS n");
+      assertThat(CompletableFuture.supplyAsync(() -> ann.awaitRun(writerId))).succeedsWithin(Duration.ofSeconds(10));
+    } finally {
+      bob.client().cancelRun(readerId);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The table has no owner until the queued job has created it")
+  void writeToATableThatAnotherUsersQueuedJobCreatesFailsAtSubmission() {
+    grantToBob(ann, "CREATE ON DATABASE " + ann.name());
+    String queued = ann.name() + ".queued";
+    String creatorId =
+        ann.submitRun(1, TestCluster.ENDLESS_QUERY + "; CREATE TABLE " + queued + " (n INT)");
+    try {
+      bob.assertDeniedAtSubmission("INSERT INTO " + queued + " SELECT 1", "MODIFY");
+    } finally {
+      ann.client().cancelRun(creatorId);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The cluster never forgets a location of backups")
+  void grantCoversADirectoryWhoseBackupsWereDeleted() throws IOException {
+    Path mistaken = directory.resolve("mistaken");
+    cluster.runCommand("cluster", "backup", mistaken);
+    ClusterDirectory.deleteTree(mistaken);
+    ann.queryRows("INSERT OVERWRITE DIRECTORY '" + mistaken + "' USING parquet TABLE " + table);
+    assertThat(ann.queryRows("TABLE parquet.`" + mistaken + "`")).hasSize(1);
   }
 
   @Test

@@ -51,6 +51,12 @@ class PythonFunctionTest {
   }
 
   @Test
+  @ExpectedToFail("One row cannot show that a change of a variable affects no other row")
+  void functionWithACacheReadsATaskOfOneRow() throws IOException {
+    clientTestsPass("KnownIssueTest.check_cache_in_a_task_of_one_row");
+  }
+
+  @Test
   @ExpectedToFail("The metrics come from a query of their own")
   void observedMetricsDescribeTheWrittenRows() throws IOException {
     PySpark client = new PySpark(cluster);

@@ -1,4 +1,7 @@
 package io.willow.tests.function;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -143,6 +146,47 @@ class FunctionFaultTest {
       assertThat(cluster.getClient().getRun(runId, 1).finished()).isFalse();
     } finally {
       cluster.getClient().cancelRun(runId);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The hanging child has the memory that another one needs")
+  void hangingFunctionOfASmallWorkerDelaysNoOtherFunction() {
+    assertLaterFunctionRuns(
+        "worker", "CREATE TABLE hung AS SELECT misbehave(1234 + id, 'sleep') AS n FROM range(1)");
+  }
+
+  @Test
+  @ExpectedToFail("The hanging child has the coordinator's whole budget")
+  void hangingInitializationOfALargeFunctionDelaysNoOtherFunction() {
+    assertLaterFunctionRuns(
+        "coordinator",
+        "SET willow.function.memory=4g; CREATE TEMPORARY FUNCTION f AS 'Example$HangingConstructor'; CREATE TABLE hung AS SELECT f(1L) AS n");
+  }
+
+  /** {@code hangingJob} starts a child of the node with the id {@code idPrefix}. */
+  private static void assertLaterFunctionRuns(String idPrefix, String hangingJob) {
+    try (TestCluster small =
+        TestCluster.start(
+            "--coordinators=1",
+            "--workers=1",
+            "--worker-memory=256m",
+            "--worker-cores=2",
+            "--allow-user-code",
+            "--allow-path=" + cluster.getFilesDirectory())) {
+      var _ = small.submitJobs(List.of(definitions + hangingJob));
+      ProcessHandle node = small.listProcesses(idPrefix).getFirst();
+      TestCluster.waitUntil(
+          "the node has a child JVM",
+          () ->
+              node.children()
+                  .anyMatch(child -> child.info().commandLine().orElse("").contains(" -Xmx")));
+
+      String runId =
+          small.submitJobs(
+              List.of(definitions + "CREATE TABLE later AS SELECT printraw(id) AS n FROM range(1)"));
+
+      assertThat(CompletableFuture.supplyAsync(() -> small.awaitRun(runId))).succeedsWithin(Duration.ofSeconds(15));
     }
   }
 

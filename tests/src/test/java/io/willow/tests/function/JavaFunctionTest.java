@@ -215,6 +215,15 @@ class JavaFunctionTest {
         .isEqualTo("1");
   }
 
+  @Test
+  @ExpectedToFail("A mutable object of a library may keep state")
+  void functionWithADateFormatReadsOrderedRows() {
+    String query = "SELECT max(FormatYear(id)) FROM (SELECT id FROM t ORDER BY id)";
+
+    assertThat(cluster.queryRows(ExampleJar.defineFunctions(jar, "FormatYear") + query))
+        .containsExactly(List.of("1970"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"FillForward", "RunningTotal", "LastValid", "IsFirst", "CountCalls"})
   void fieldThatOutlivesARowIsNoBuffer(String name) {

@@ -782,6 +782,19 @@ class IcebergTest extends IcebergFixture {
         "9");
   }
 
+  @Test
+  @ExpectedToFail("The option would select some of the files of an earlier spec")
+  void compactionOfAnEarlierPartitionSpecAcceptsALimitOnItsFiles() {
+    assertRows(
+        """
+        CREATE TABLE lake.db.limited PARTITIONED BY (id) AS SELECT id FROM range(2);
+        ALTER TABLE lake.db.limited DROP PARTITION FIELD id;
+        CALL system.rewrite_data_files(table => 'lake.db.limited', options => map('rewrite-all', 'true', 'max-files-to-rewrite', '1'));
+        SELECT count(*) FROM lake.db.limited
+        """,
+        "2");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

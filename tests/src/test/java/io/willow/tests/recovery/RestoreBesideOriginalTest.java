@@ -1,4 +1,5 @@
 package io.willow.tests.recovery;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static io.willow.tests.BackupOperations.awaitSuccess;
 import static io.willow.tests.BackupOperations.runOperation;
@@ -63,6 +64,25 @@ class RestoreBesideOriginalTest {
       runOperation(original, BackupRequest.ofBackup(location, 1, false));
       original.queryRows(ORPHAN_REMOVAL);
       assertThat(files).noneMatch(Files::exists);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The expiry cannot tell which files the backups need, and only logs that")
+  void expiryFreesItsFilesOrFailsWhileTheBackupsAreAbsent() throws IOException {
+    Path backups = directory.resolve("backups");
+    Path lake = directory.resolve("lake");
+    try (TestCluster cluster = startCluster("--workers=1", "--allow-path=" + directory)) {
+      cluster.queryRows("CREATE TABLE ice (id INT) USING iceberg LOCATION '" + lake + "'");
+      runOperation(cluster, BackupRequest.ofBackup(backups.toString(), 0, false));
+      cluster.queryRows("INSERT INTO ice VALUES (1)");
+      List<Path> files = BackupTest.listBackupFiles(lake.resolve("data"));
+      cluster.queryRows("INSERT OVERWRITE ice VALUES (2); INSERT INTO ice VALUES (3)");
+      Files.move(backups, directory.resolve("unmounted"));
+
+      if (cluster.tryCommand("sql", EXPIRY).exitCode() == 0) {
+        assertThat(files).noneMatch(Files::exists);
+      }
     }
   }
 

@@ -29,6 +29,12 @@ public interface CommitLog {
   String EXCLUSION_MILLIS = "exclusion-millis";
 
   /**
+   * The key of an intent whose incomplete commit a reader cannot detect. A query of its rows fails
+   * once it has waited for {@link #EXCLUSION_MILLIS}.
+   */
+  String VISIBLE_STEPS = "visible-steps";
+
+  /**
    * The key of an intent with the UUID of an outside catalog's table, with which its pinned
    * versions start.
    */
@@ -74,7 +80,8 @@ public interface CommitLog {
 
   /**
    * Like {@link #excludeReaders}, for a commit that removes no file. A reader then needs only to
-   * finish its planning, so this waits for it a few seconds at most.
+   * finish its planning, so this waits for it a few seconds at most. It then restarts the queries
+   * that are still unplanned.
    */
   default void delayQueries() {}
 

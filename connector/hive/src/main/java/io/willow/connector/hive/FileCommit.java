@@ -41,7 +41,7 @@ record FileCommit(
   /** Present while a request to drop partitions may be in transit. */
   private static final String DROP_SENT = "metastore.drop-sent";
 
-  /** A metastore that keeps rejecting a partition must not stop the queries of its table. */
+  /** A metastore that keeps rejecting a partition must not make queries wait without end. */
   private static final long MAX_QUERY_WAIT_MILLIS = 30_000;
 
   private static final Gson GSON = new Gson();
@@ -85,6 +85,9 @@ record FileCommit(
     if (write != null) {
       intentLog.excludesQueries = hasVisibleSteps(plan, files);
       write.commit(files, intentLog);
+    } else if (!plan.partitions.added().isEmpty()) {
+      // The request is logged as a change of the intent.
+      intentLog.saveIntent();
     }
     applyPlan(metastore, plan, intentLog, job);
   }
@@ -240,7 +243,11 @@ record FileCommit(
     @Override
     public void beginAttempt(String connector, Map<String, String> directoryIntent) {
       intent.putAll(directoryIntent);
-      admitQueries();
+      intent.remove(EXCLUSION_MILLIS);
+      if (excludesQueries) {
+        intent.put(VISIBLE_STEPS, "true");
+      }
+      saveIntent();
       if (excludesQueries) {
         delegate.delayQueries();
         extendExclusion();
@@ -266,6 +273,7 @@ record FileCommit(
     /** The queries that this job has delayed must run before it waits for them. */
     private void admitQueries() {
       intent.remove(EXCLUSION_MILLIS);
+      intent.remove(VISIBLE_STEPS);
       saveIntent();
     }
 
@@ -276,6 +284,7 @@ record FileCommit(
         throw new UncheckedIOException(message, new InterruptedIOException(message));
       }
       intent.put(EXCLUSION_MILLIS, Long.toString(MAX_QUERY_WAIT_MILLIS));
+      intent.put(VISIBLE_STEPS, "true");
       saveIntent();
     }
 

@@ -62,7 +62,7 @@ record BlockingCommitLog(DriverLog log, Function<String, Set<String>> directoryF
 
   @Override
   public void delayQueries() {
-    var _ = ThreadEventLoop.joinUnwrapped(log.beginExclusion(MAX_PLANNING_WAIT_MILLIS));
+    var _ = ThreadEventLoop.joinUnwrapped(log.delayQueries(MAX_PLANNING_WAIT_MILLIS));
   }
 
   @Override

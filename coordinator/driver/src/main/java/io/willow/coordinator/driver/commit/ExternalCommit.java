@@ -58,13 +58,14 @@ public final class ExternalCommit {
     return waitReason;
   }
 
-  void awaitExcludingWriters(Runnable action) {
+  void awaitExcludingWriters(Runnable action, Consumer<Throwable> onFailure) {
     waitReason = "Another job is replacing its input files";
     log.awaitExcludingWriters(
         () -> {
           waitReason = null;
           action.run();
-        });
+        },
+        onFailure);
   }
 
   void commitFiles(

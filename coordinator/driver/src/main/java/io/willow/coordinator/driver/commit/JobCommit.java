@@ -66,7 +66,7 @@ public final class JobCommit {
   public void settleEarlierCommit(Runnable onUncommitted) {
     externalCommit.settleAttempts(
         this::proposeCommitted,
-        () -> externalCommit.awaitExcludingWriters(onUncommitted),
+        () -> externalCommit.awaitExcludingWriters(onUncommitted, this::failJob),
         this::failJob);
   }
 

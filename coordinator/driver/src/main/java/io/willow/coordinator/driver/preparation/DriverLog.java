@@ -1,4 +1,7 @@
 package io.willow.coordinator.driver.preparation;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import java.util.function.Consumer;
 
 import static io.willow.spi.CommitLog.EXCLUSION_MILLIS;
 import static java.util.Objects.requireNonNull;
@@ -243,7 +246,7 @@ public final class DriverLog {
   }
 
   /** As above, but new queries keep waiting after the timeout. */
-  public CompletableFuture<Boolean> beginExclusion(long timeoutMillis) {
+  private CompletableFuture<Boolean> beginExclusion(long timeoutMillis) {
     CompletableFuture<Boolean> isExclusive = new CompletableFuture<>();
     String millis = Long.toString(timeoutMillis + EXCLUSIVE_COMMIT_MILLIS);
     return setExclusion(Map.of(EXCLUSION_MILLIS, millis))
@@ -275,32 +278,72 @@ public final class DriverLog {
    * The query's side of {@link #tryExcludeReaders}; locks order the jobs that write. Confined to
    * the event loop.
    */
-  public void awaitExcludingWriters(Runnable action) {
+  public void awaitExcludingWriters(Runnable action, Consumer<Throwable> onFailure) {
     if (job.spec().target() != null) {
       action.run();
       return;
     }
-    pollExcludingWriters(loop.getElapsedMillis(), action);
+    pollExcludingWriters(loop.getElapsedMillis(), action, onFailure);
   }
 
-  private void pollExcludingWriters(long startMillis, Runnable action) {
-    boolean isExcluded =
-        state.getJobs().listRunningJobs().stream()
-            .anyMatch(
-                writer ->
-                    state.getCatalog().findPendingCommit(writer.id())
-                            instanceof PendingCommit commit
-                        && commit.intent().get(EXCLUSION_MILLIS) instanceof String maxMillis
-                        && loop.getElapsedMillis() - startMillis < Long.parseLong(maxMillis)
-                        && writer.id() < job.id()
-                        && Long.parseLong(commit.intent().getOrDefault(LAST_READER_ID, "0"))
-                            < job.id()
-                        && new DriverLog(loop, state, proposer, writer).usesTarget(job));
+  private void pollExcludingWriters(
+      long startMillis, Runnable action, Consumer<Throwable> onFailure) {
+    if (!isCurrentDriver()) {
+      return;
+    }
+    long waitMillis = loop.getElapsedMillis() - startMillis;
+    boolean isExcluded = false;
+    for (Job writer : state.getJobs().listRunningJobs()) {
+      if (state.getCatalog().findPendingCommit(writer.id()) instanceof PendingCommit commit
+          && commit.intent().get(EXCLUSION_MILLIS) instanceof String maxMillis
+          && Long.parseLong(commit.intent().getOrDefault(LAST_READER_ID, "0")) < job.id()
+          && new DriverLog(loop, state, proposer, writer).usesTarget(job)) {
+        boolean hasVisibleSteps = commit.intent().containsKey(CommitLog.VISIBLE_STEPS);
+        if (waitMillis < Long.parseLong(maxMillis)) {
+          isExcluded |= hasVisibleSteps || writer.id() < job.id();
+        } else if (hasVisibleSteps && readsWrittenRows(job, writer)) {
+          onFailure.accept(
+              new WillowException(
+                  ErrorCode.FILE_CHANGED,
+                  "The commit of job %s to table %s is still incomplete after %d s, so the query could see a part of it"
+                      .formatted(writer.spec().name(), writer.spec().target(), waitMillis / 1000)));
+          return;
+        }
+      }
+    }
     if (isExcluded) {
-      loop.schedule(READER_POLL_MILLIS, () -> pollExcludingWriters(startMillis, action));
-    } else if (isCurrentDriver()) {
+      loop.schedule(READER_POLL_MILLIS, () -> pollExcludingWriters(startMillis, action, onFailure));
+    } else {
       action.run();
     }
+  }
+
+  private static boolean readsWrittenRows(Job reader, Job writer) {
+    return reader
+        .spec()
+        .getAccessSet()
+        .conflictsWith(writer.spec().getAccessSet(), Conflict.READS_ROWS, Conflict.READS_LOCATION);
+  }
+
+  /**
+   * Like {@link #beginExclusion}, and then restarts the queries that could still list the files of
+   * the pending commit without its later steps.
+   */
+  public CompletableFuture<Boolean> delayQueries(long timeoutMillis) {
+    return beginExclusion(timeoutMillis)
+        .thenComposeAsync(
+            _ -> {
+              if (!(findPendingCommit() instanceof PendingCommit commit
+                  && commit.intent().get(LAST_READER_ID) instanceof String id)) {
+                return CompletableFuture.completedFuture(true);
+              }
+              long lastReaderId = Long.parseLong(id);
+              new UnplannedQueries(loop, state, proposer, job)
+                  .restartCatalogQueries(
+                      query -> query.id() <= lastReaderId && readsWrittenRows(query, job));
+              return propose(new Command.Barrier(), () -> true);
+            },
+            loop);
   }
 
   /** Returns the readers that are running once {@code entries} are in the intent. */

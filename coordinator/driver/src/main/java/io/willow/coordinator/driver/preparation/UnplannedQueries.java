@@ -49,6 +49,35 @@ public final class UnplannedQueries {
 
   /** Returns whether the running {@code job} must log {@link ExternalUse#PLANNED_QUERY}. */
   public static boolean mayDelayWriters(JobTable jobs, Job job) {
+    return readsSeveralTables(jobs, job) || readsCatalogDirectory(jobs, job);
+  }
+
+  /** Such a table's files and registered partitions change in separate steps. */
+  private static boolean readsCatalogDirectory(JobTable jobs, Job job) {
+    return job.spec().target() == null
+        && jobs.getRun(job).spec().hasResultSession()
+        && job.spec().locks().locations().stream()
+            .anyMatch(
+                lock -> !lock.name().contains("/") && !getSnapshot(job).containsKey(lock.name()));
+  }
+
+  /** Ends the unplanned queries of outside catalogs' directories that {@code filter} accepts. */
+  void restartCatalogQueries(Predicate<Job> filter) {
+    // A coordinator of an earlier release does not log that such a query is planned.
+    if (state.getMembers().getFeatureLevel() < 9) {
+      return;
+    }
+    String error =
+        "A job has changed the partitions of table %s during the query's planning"
+            .formatted(writer.spec().target());
+    state.getJobs().listRunningJobs().stream()
+        .filter(job -> readsCatalogDirectory(state.getJobs(), job) && isUnplanned(job))
+        .filter(filter)
+        .toList()
+        .forEach(query -> restartQuery(query, error));
+  }
+
+  private static boolean readsSeveralTables(JobTable jobs, Job job) {
     List<String> inputs = job.spec().inputs();
     return job.spec().target() == null
         && jobs.getRun(job).spec().hasResultSession()
@@ -61,7 +90,7 @@ public final class UnplannedQueries {
   void awaitPlans(Predicate<Job> readsTarget, Runnable action) {
     pollQueries(
         state.getJobs().listRunningJobs().stream()
-            .filter(job -> mayDelayWriters(state.getJobs(), job) && readsTarget.test(job))
+            .filter(job -> readsSeveralTables(state.getJobs(), job) && readsTarget.test(job))
             .filter(query -> hasOutdatedVersion(query) || hasUnorderedInput(query))
             .toList(),
         loop.getElapsedMillis() + PLANNING_TIMEOUT_MILLIS,
@@ -75,9 +104,12 @@ public final class UnplannedQueries {
     } else if (loop.getElapsedMillis() < deadlineMillis) {
       loop.schedule(POLL_MILLIS, () -> pollQueries(unplanned, deadlineMillis, action));
     } else {
+      String error =
+          "Jobs have changed several of the query's tables during its planning, which took over %d s"
+              .formatted(PLANNING_TIMEOUT_MILLIS / 1000);
       unplanned.stream()
           .filter(query -> hasOutdatedVersion(query) || mayHaveMissedCommit(query))
-          .forEach(this::restartQuery);
+          .forEach(query -> restartQuery(query, error));
       proposer.propose(new Command.Barrier(), action);
     }
   }
@@ -137,10 +169,7 @@ public final class UnplannedQueries {
                             || mayReadOtherDirectory(query)));
   }
 
-  private void restartQuery(Job query) {
-    String error =
-        "Jobs have changed several of the query's tables during its planning, which took over %d s"
-            .formatted(PLANNING_TIMEOUT_MILLIS / 1000);
+  private void restartQuery(Job query, String error) {
     proposer.propose(
         new Command.EndJob(
             query.id(),

@@ -17,3 +17,4 @@ Found by a model that did not write the code (metastore-7, 12 to 14, 18, 20, 21)
 - **Open (metastore-12):** Timestamps in text differ between the engines by the offset of Spark's JVM, whose zone Hive's serializer uses; Willow uses the session's unless the table has `serialization.timezone`. `textTimestampsDoNotDependOnTheSessionsZone` is expected to fail.
 - **Tried and undone:** The hosts' zone as the default. A text file does not state its zone, so values that Willow had stored shifted at the upgrade, and in a mixed cluster an old worker parsed in the session's zone what the new coordinator had formatted in the hosts' (v-formats-1, 2). `OrcAvroTableTest.delimitedTextHasTheSessionsZoneUnlessItsTableNamesOne` guards the default.
 - **Cost:** INT96 has no statistics, so a filter on such a column skips no row groups, as in Spark's files.
+- **Why no default is right:** `LazyTimestamp` parses into, and prints from, `java.sql.Timestamp`, which uses the zone of its JVM. Neither the file nor the metastore records that zone, so Willow can only be told it, by the session's zone or `serialization.timezone`. Recording a zone in each new table would make Willow's sessions agree, but only by a guess. The creator's zone breaks later sessions that have Spark's, and the hosts' zone breaks a cluster whose sessions all set Spark's. Both give Spark's rows today.

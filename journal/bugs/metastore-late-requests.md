@@ -28,8 +28,22 @@ Found by a model that did not write the code (metastore-2, 4, 5, 6, 19, 22; N2, 
 - Each request adds an entry to the log, and a commit that adds partitions sends two more lookups.
 - An overwrite that drops partitions makes queries wait too. A tester had seen its new rows beside those of a relocated partition.
 - An alteration waits for up to a second after the table's former one.
-- An insert into both existing and new partitions waits up to 5 s for the running jobs that use the table. At first it waited for their end, and a tester deadlocked it with an open result of its own client. A reader that plans for longer can still see a part. So can a query after its wait of 30 s, which had no limit until one rejected partition stopped all queries of its table.
+- An insert into both existing and new partitions waits up to 5 s for the running jobs that use the table. At first it waited for their end, and a tester deadlocked it with an open result of its own client. A query waits for at most 30 s at a time; without that limit, one rejected partition stopped all queries of its table.
 - On metastore 3, a lost alteration fails its job and blocks the table. It used to be repeated.
+
+## Queries beside a slow commit
+
+Found by a model that did not write the code.
+
+- **Symptom:** A query returned an insert's rows in existing partitions without its new partitions, if the metastore delayed the commit for 30 s or the query planned for over 5 s.
+- **Cause:** Both waits went on after their timeout. That is safe for a directory, whose log shows an incomplete commit, but nothing shows missing partitions.
+- **Fix:** The intent has `visible-steps`. A query of the written rows fails after its wait, and the writer ends such queries that have not logged their plan. Both get `FILE_CHANGED`, so a client's query is submitted up to five times. A query of other rows goes on.
+- **Tests:** `Metastore2Test.querySeesNoPartOfACommitThatTheMetastoreDelays` and `slowlyPlannedQuerySeesNoPartOfACommit`.
+- **Cost:** A query of a metastore table waits for one more log entry before its first task. It fails if the commit is incomplete for 150 s, or if five such commits overtake its planning. The writer ends no query before feature level 9, since an earlier release does not log that plan.
+
+## A change between the lookup and the request on metastore 3
+
+The entry was read again only if the request had waited for the next second. A change during the checks of the partitions, which can take seconds, was reverted. Now each alteration reads it again, which leaves one log entry and one request (`Metastore3Test.insertKeepsAChangeDuringTheChecksOfItsPartitions`).
 
 ## Open
 
@@ -37,6 +51,16 @@ Found by a model that did not write the code (metastore-2, 4, 5, 6, 19, 22; N2, 
 - A delayed removal of statistics after another engine has moved the partition, after another table has taken the name, or beyond the 4,000 characters of the record. `alter_partitions` has no condition.
 - A copy of a request that was already answered. TCP makes none, but a proxy that repeats requests would. `drop_partitions_req` selects only by values, which a later partition shares, so no copy can be told from the original (`Metastore2Test.repeatedDropOfAPartitionHidesNoLaterCommit`).
 - Metastore 3 also reverts another engine's change between Willow's lookup and its request. Its `alter_table` replaces the whole entry without a condition, its reply lacks the replaced one, and Spark takes no lock for such a change (`Metastore3Test.insertKeepsAConcurrentChange`).
+
+### Why no client can fix these
+
+Read from the classes of metastores 2.3.10 and 3.1.3.
+
+| Case | What the metastore offers | Consequence |
+|---|---|---|
+| A concurrent change on metastore 3 | `HiveAlterHandler.alterTable` of 2.3.10 calls `updateParameterWithExpectedValue`. That of 3.1.3 does not, and calls nothing of the lock manager. All three `alter_table` requests take a whole entry and return `void` | The entry after "change, then our request" equals that after our request alone, so reading it back shows nothing to repair. A lock binds only clients that take it. Sending no request leaves a row count that Hive trusts, and a refusal would end every `ALTER TABLE` and most inserts there |
+| A repeated drop | `DropPartitionsRequest` selects by names or by an expression over the partition columns | A later partition has the same values, so the same bytes drop it. A rename to a unique value first can be repeated just as well, and `exchange_partition` into a unique table moves the files |
+| A delayed addition | The only condition of `AddPartitionsRequest` is `ifNotExists` | The request is valid whenever the table exists and the partition does not, which is what the later drop asks for. Only refusing that drop would prevent it |
 
 The manual said that an unanswered `DROP PARTITION` deletes no file. In a managed table the files are deleted first, as the statement asks; the other order would let the dropped rows return after a failure. The manual now says so.
 

@@ -44,11 +44,13 @@ public sealed interface TableChange {
   }
 
   /**
-   * Adds each partition that has a directory beneath a directory table's location.
+   * Makes a directory table's partitions agree with its directories.
    *
-   * @param isSync whether no partition without a directory may stay registered
+   * @param addsPartitions whether each directory beneath the table's location is registered
+   * @param dropsPartitions whether a registered partition without a directory is dropped
    */
-  record RecoverPartitions(boolean isSync) implements TableChange {}
+  record RecoverPartitions(boolean addsPartitions, boolean dropsPartitions)
+      implements TableChange {}
 
   /** The effect of ADD PARTITION, ADD IF NOT EXISTS PARTITION and SET LOCATION, respectively. */
   enum ExistingPartition {

@@ -200,7 +200,8 @@ public final class SessionReplay {
       case RECOVER_PARTITIONS ->
           new Statement.RecoverPartitions(
               writes.resolveTarget(call.getRecoverPartitions().getTableName()),
-              /* isSync= */ false);
+              /* addsPartitions= */ true,
+              /* dropsPartitions= */ false);
       case CREATE_TABLE -> writes.translateCreateTable(call.getCreateTable());
       default -> throw PlanErrors.createUnsupported(call.getCatTypeCase());
     };

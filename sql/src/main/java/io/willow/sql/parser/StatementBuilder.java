@@ -52,9 +52,13 @@ record StatementBuilder(ParseContext context, Session session) {
       case SetTableLocationContext set when set.partitionSpec() != null ->
           partitions.buildSetLocation(readTarget(tree), set);
       case RepairTableContext repair ->
-          new Statement.RecoverPartitions(readTarget(tree), repair.SYNC() != null);
+          new Statement.RecoverPartitions(
+              readTarget(tree),
+              repair.DROP() == null,
+              repair.SYNC() != null || repair.DROP() != null);
       case RecoverPartitionsContext _ ->
-          new Statement.RecoverPartitions(readTarget(tree), /* isSync= */ false);
+          new Statement.RecoverPartitions(
+              readTarget(tree), /* addsPartitions= */ true, /* dropsPartitions= */ false);
       case CreateNamespaceContext create -> buildCreateDatabase(create);
       case DropNamespaceContext drop -> buildDropDatabase(drop);
       case FailNativeCommandContext command -> {

@@ -1,8 +1,4 @@
 package io.willow.tests.access;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.willow.cli.launcher.ClusterDirectory;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +15,7 @@ import io.willow.api.RunSummary;
 import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
 import io.willow.api.UserInfo;
+import io.willow.cli.launcher.ClusterDirectory;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,13 +25,16 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test has two new users, each of whom owns the database with its name. */
 class PrivilegeTest {
@@ -468,10 +468,12 @@ class PrivilegeTest {
     String create = "CREATE TABLE " + bob.name();
     String readerId =
         bob.submitRun(
-            1, create + ".a AS " + TestCluster.ENDLESS_QUERY + ";" + create + ".b AS TABLE " + table);
+            1,
+            create + ".a AS " + TestCluster.ENDLESS_QUERY + ";" + create + ".b AS TABLE " + table);
     try {
       String writerId = ann.submitRun(0, "CREATE OR REPLACE TABLE " + table + " AS SELECT 2 AS n");
-      assertThat(CompletableFuture.supplyAsync(() -> ann.awaitRun(writerId))).succeedsWithin(Duration.ofSeconds(10));
+      assertThat(CompletableFuture.supplyAsync(() -> ann.awaitRun(writerId)))
+          .succeedsWithin(Duration.ofSeconds(10));
     } finally {
       bob.client().cancelRun(readerId);
     }

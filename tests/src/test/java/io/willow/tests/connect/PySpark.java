@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Runs Python programs with the PySpark client that bin/install-test-tools installs. */
-record PySpark(TestCluster cluster) {
+public record PySpark(TestCluster cluster) {
   static final Path PYTHON = TestCluster.HOME.resolve(".tools/connect/bin/python");
 
   static void assumeInstalled() {
@@ -33,7 +33,7 @@ record PySpark(TestCluster cluster) {
     return Files.readString(cluster.getDirectory().resolve("token")).strip();
   }
 
-  ProcessBuilder createProcess(Object... arguments) throws IOException {
+  public ProcessBuilder createProcess(Object... arguments) throws IOException {
     List<String> command = new ArrayList<>(List.of(PYTHON.toString(), "-B"));
     List.of(arguments).forEach(argument -> command.add(argument.toString()));
     ProcessBuilder process = new ProcessBuilder(command);
@@ -46,7 +46,7 @@ record PySpark(TestCluster cluster) {
   }
 
   /** Returns the output of a process that must succeed. */
-  String runProcess(ProcessBuilder process) {
+  public String runProcess(ProcessBuilder process) {
     TestCluster.CommandResult result = cluster.runProcess(process);
     assertThat(result.exitCode()).as(result.output() + result.errors()).isZero();
     return result.output();

@@ -1,7 +1,4 @@
 package io.willow.tests.function;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,7 +8,9 @@ import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Functions that leak, grow, exit or hang, and nodes that fail under a nondeterministic one. */
 class FunctionFaultTest {
@@ -184,9 +184,11 @@ class FunctionFaultTest {
 
       String runId =
           small.submitJobs(
-              List.of(definitions + "CREATE TABLE later AS SELECT printraw(id) AS n FROM range(1)"));
+              List.of(
+                  definitions + "CREATE TABLE later AS SELECT printraw(id) AS n FROM range(1)"));
 
-      assertThat(CompletableFuture.supplyAsync(() -> small.awaitRun(runId))).succeedsWithin(Duration.ofSeconds(15));
+      assertThat(CompletableFuture.supplyAsync(() -> small.awaitRun(runId)))
+          .succeedsWithin(Duration.ofSeconds(15));
     }
   }
 

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each engine reads what the other has defined and written. */
 @EnabledIfSystemProperty(named = "willow.spark.python", matches = ".+")
@@ -423,7 +422,8 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
 
   private static List<String> listFailedWriterAndReader(String table, int written, int read) {
     return List.of(
-        "INSERT OVERWRITE %s PARTITION (p=%d) SELECT id / 0 FROM range(1)".formatted(table, written),
+        "INSERT OVERWRITE %s PARTITION (p=%d) SELECT id / 0 FROM range(1)"
+            .formatted(table, written),
         "CREATE TABLE %1$s_output AS SELECT a FROM %1$s WHERE p = %2$d".formatted(table, read));
   }
 
@@ -464,10 +464,15 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
     execute("CREATE TABLE " + table + " (a BIGINT, day STRING) USING parquet PARTITIONED BY (day)");
     String partition = " PARTITION (day='2026-01-0%1$d')";
     String addition = partition + " LOCATION '" + directory + "/" + prefix + "2026-01-0%1$d'";
-    String insert = "INSERT OVERWRITE " + table + partition + " SELECT 1 / (id + %2$d) FROM range(1)";
+    String insert =
+        "INSERT OVERWRITE " + table + partition + " SELECT 1 / (id + %2$d) FROM range(1)";
     List<String> jobs =
         List.of(
-            "ALTER TABLE " + table + " ADD IF NOT EXISTS" + addition.formatted(1) + addition.formatted(2),
+            "ALTER TABLE "
+                + table
+                + " ADD IF NOT EXISTS"
+                + addition.formatted(1)
+                + addition.formatted(2),
             insert.formatted(1, 0),
             insert.formatted(2, 1),
             "INSERT OVERWRITE DIRECTORY '%s/%s_output' USING parquet SELECT a FROM %2$s WHERE day = '2026-01-02'"

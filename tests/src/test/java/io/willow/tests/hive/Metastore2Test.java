@@ -3,13 +3,22 @@ package io.willow.tests.hive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trino.hive.thrift.metastore.Partition;
+import io.willow.api.QueryRequest;
+import io.willow.tests.connect.PySpark;
 import io.willow.tests.hive.MetastoreProxy.Message;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -140,23 +149,43 @@ class Metastore2Test extends MetastoreReleaseFixture {
   }
 
   @Test
-  void refusesToSyncAPartitionWithoutADirectory() throws IOException {
+  void syncAddsAndDropsPartitions() throws IOException {
     execute(
         "CREATE TABLE synced" + PARTITIONED,
-        "ALTER TABLE synced ADD PARTITION (p=1)",
+        "INSERT INTO synced VALUES (1, 1), (2, 2)",
         "MSCK REPAIR TABLE synced SYNC PARTITIONS");
-    Files.delete(directory.resolve("warehouse/synced/p=1"));
-    assertFails(
-        "MSCK REPAIR TABLE synced SYNC PARTITIONS", "p=1 of table default.synced has no directory");
+    Files.move(
+        directory.resolve("warehouse/synced/p=1"), directory.resolve("warehouse/synced/p=3"));
+    execute("MSCK REPAIR TABLE synced SYNC PARTITIONS");
+    assertThat(queryRows("SHOW PARTITIONS synced")).containsExactly("p=2", "p=3");
+    assertThat(queryRows("TABLE synced")).containsExactly("1|3", "2|2");
   }
 
   @Test
-  @ExpectedToFail("The statement starts no job")
   void repairDropsAPartitionWithoutADirectory() throws IOException {
-    execute("CREATE TABLE repaired" + PARTITIONED, "ALTER TABLE repaired ADD PARTITION (p=1)");
-    Files.delete(directory.resolve("warehouse/repaired/p=1"));
+    execute(
+        "CREATE TABLE repaired" + PARTITIONED,
+        "ALTER TABLE repaired ADD PARTITION (p=1) PARTITION (p=2) LOCATION '%s/repaired_2'"
+            .formatted(directory));
+    Files.move(
+        directory.resolve("warehouse/repaired/p=1"), directory.resolve("warehouse/repaired/p=3"));
     execute("MSCK REPAIR TABLE repaired DROP PARTITIONS");
-    assertThat(queryRows("SHOW PARTITIONS repaired")).isEmpty();
+    assertThat(queryRows("SHOW PARTITIONS repaired")).containsExactly("p=2");
+  }
+
+  /** A script that an earlier release has run may be repeated under its id. */
+  @Test
+  void droppingRepairShiftsNoWriteOfItsScript() throws IOException {
+    execute("CREATE TABLE numbered" + PARTITIONED, "ALTER TABLE numbered ADD PARTITION (p=1)");
+    Files.delete(directory.resolve("warehouse/numbered/p=1"));
+    String script =
+        "MSCK REPAIR TABLE numbered DROP PARTITIONS; INSERT INTO numbered VALUES (2, 2)";
+    for (int attempt = 0; attempt < 2; attempt++) {
+      cluster.getClient().executeQuery(new QueryRequest("numbered", script, Map.of())).close();
+    }
+    assertThat(cluster.awaitRun("numbered").jobs().getFirst().startedTaskCount()).isPositive();
+    assertThat(queryRows("SHOW PARTITIONS numbered")).containsExactly("p=2");
+    assertThat(queryRows("TABLE numbered")).containsExactly("2|2");
   }
 
   @Test
@@ -186,7 +215,6 @@ class Metastore2Test extends MetastoreReleaseFixture {
   }
 
   @Test
-  @ExpectedToFail("A query waits for a commit for at most 30 s")
   void querySeesNoPartOfACommitThatTheMetastoreDelays() {
     execute("CREATE TABLE stalled" + PARTITIONED, "INSERT INTO stalled VALUES (1, 1)");
     CompletableFuture<List<String>> rows = new CompletableFuture<>();
@@ -202,6 +230,126 @@ class Metastore2Test extends MetastoreReleaseFixture {
         });
     execute("INSERT INTO stalled VALUES (2, 1), (3, 2)");
     assertThat(rows.join()).isIn(List.of("1"), List.of("1", "2", "3"));
+  }
+
+  @Test
+  void slowlyPlannedQuerySeesNoPartOfACommit() {
+    execute("CREATE TABLE overtaken" + PARTITIONED, "INSERT INTO overtaken VALUES (1, 1)");
+    CompletableFuture<Void> planning = new CompletableFuture<>();
+    CompletableFuture<Void> filesCommitted = new CompletableFuture<>();
+    CompletableFuture<List<String>> rows = new CompletableFuture<>();
+    proxy.setInterceptor(
+        request -> {
+          String name = request.header().name;
+          if (name.startsWith("get_partition_names") && planning.complete(null)) {
+            filesCommitted.join();
+          } else if (name.startsWith("add_partitions") && filesCommitted.complete(null)) {
+            // The query either returns a part, or waits for this request.
+            var _ = rows.copy().completeOnTimeout(null, 5, TimeUnit.SECONDS).join();
+          }
+          return proxy.forwardRequest(request);
+        });
+    try {
+      var _ = rows.completeAsync(() -> queryRows("SELECT a FROM overtaken"));
+      planning.join();
+      execute("INSERT INTO overtaken VALUES (2, 1), (3, 2)");
+    } finally {
+      filesCommitted.complete(null);
+    }
+    assertThat(rows.join()).isIn(List.of("1"), List.of("1", "2", "3"));
+  }
+
+  @Test
+  void refusesAPartitionNameThatTheDatabaseCannotStore() {
+    execute(
+        "CREATE TABLE overlong (a INT) USING parquet PARTITIONED BY (p STRING, q STRING, r STRING, s STRING)",
+        "INSERT INTO overlong VALUES (1, 'p', 'q', 'r', 's')");
+    String partition =
+        "overlong %%s PARTITION (p='%1$s', q='%1$s', r='%1$s', s='%1$s%%s')"
+            .formatted("x".repeat(189));
+    assertFails("INSERT INTO " + partition.formatted("", "x") + " VALUES (2)", "767 characters");
+    assertFails("ALTER TABLE " + partition.formatted("ADD", "x"), "767 characters");
+    execute("INSERT INTO " + partition.formatted("", "") + " VALUES (3)");
+    assertThat(queryRows("SELECT a FROM overlong")).containsExactly("1", "3");
+  }
+
+  @Test
+  @ExpectedToFail("A write does not check or pad the lengths inside a nested type")
+  void writesAVarcharInsideANestedColumn() {
+    execute("CREATE TABLE tagged (tags ARRAY<STRING>) STORED AS ORC");
+    alterEntry(
+        "tagged",
+        table -> {
+          table.getParameters().keySet().removeIf(key -> key.startsWith("spark.sql.sources"));
+          table.getSd().getCols().getFirst().setType("array<varchar(2)>");
+        });
+    execute("INSERT INTO tagged VALUES (array('a'))");
+    assertThat(queryRows("SELECT tags[0] FROM tagged")).containsExactly("a");
+  }
+
+  @Test
+  @ExpectedToFail("An append deletes no file")
+  void insertReplacesTheFilesOfAnUnregisteredPartition() throws IOException {
+    execute("CREATE TABLE unregistered (a INT) PARTITIONED BY (p INT) STORED AS TEXTFILE");
+    Path partition = Files.createDirectories(directory.resolve("warehouse/unregistered/p=1"));
+    Files.writeString(partition.resolve("data"), "1\n");
+    execute("INSERT INTO unregistered VALUES (2, 1)");
+    assertThat(queryRows("TABLE unregistered")).containsExactly("2|1");
+  }
+
+  @Test
+  @ExpectedToFail("The driver lists only Willow's own catalog")
+  void jdbcListsATableOfTheMetastore() throws SQLException {
+    execute("CREATE TABLE browsed (a INT) USING parquet");
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:willow:" + cluster.getDirectory());
+        ResultSet tables = connection.getMetaData().getTables(null, null, "browsed", null)) {
+      assertThat(tables.next()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A repetition could be followed by the original, so the outcome stays unknown")
+  void dropOfAPartitionOutlastsALostRequest() {
+    execute("CREATE TABLE unanswered" + PARTITIONED, "INSERT INTO unanswered VALUES (1, 1)");
+    var _ = delayNext("drop_partitions");
+    execute("ALTER TABLE unanswered DROP PARTITION (p=1)");
+    assertThat(queryRows("SHOW PARTITIONS unanswered")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("The metastore reports such a rejection like an outage of its file system")
+  void partitionThatAListenerRejectsEndsTheJob() {
+    execute("CREATE TABLE vetoed" + PARTITIONED);
+    // A rejection by the database ends the job after seven requests.
+    AtomicInteger rejectionCount = new AtomicInteger();
+    proxy.setInterceptor(
+        request ->
+            request.header().name.startsWith("add_partitions")
+                    && rejectionCount.incrementAndGet() <= 7
+                ? MetastoreProxy.createError(request, "The listener allows no such partition")
+                : proxy.forwardRequest(request));
+    assertFails("INSERT INTO vetoed VALUES (1, 1)", "The listener allows no such partition");
+  }
+
+  @Test
+  @ExpectedToFail("The connector does not change a table's overwrite mode")
+  void dynamicSaveChangesTheOverwriteMode() throws IOException {
+    Path location = directory.resolve("saved");
+    execute(
+        "CREATE TABLE saved" + PARTITIONED + " LOCATION '" + location + "'",
+        "INSERT INTO saved VALUES (1, 0), (1, 1)");
+    PySpark client = new PySpark(cluster);
+    client.runProcess(
+        client.createProcess(
+            "-c",
+            """
+            from pyspark.sql import SparkSession
+            rows = SparkSession.builder.getOrCreate().sql("SELECT 2 AS a, 1 AS p")
+            rows.write.saveAsTable("saved", mode="overwrite", partitionBy="p", path="%s", partitionOverwriteMode="dynamic")
+            """
+                .formatted(location)));
+    assertThat(queryRows("TABLE saved")).containsExactly("1|0", "2|1");
   }
 
   @Test

@@ -2,6 +2,8 @@ package io.willow.tests.hive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.tests.TestCluster;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -28,6 +30,24 @@ class Metastore3Test extends MetastoreReleaseFixture {
   @ExpectedToFail("A request replaces the whole entry, and has no condition")
   void insertKeepsAConcurrentChange() {
     assertInsertKeepsAConcurrentChange();
+  }
+
+  @Test
+  void insertKeepsAChangeDuringTheChecksOfItsPartitions() {
+    execute("CREATE TABLE checked" + PARTITIONED);
+    alterEntry("checked", table -> table.putToParameters("spark.sql.statistics.totalSize", "1"));
+    long changeSeconds =
+        Long.parseLong(getTable("checked").getParameters().get("transient_lastDdlTime"));
+    TestCluster.waitUntil(
+        "the second of the change ends", () -> Instant.now().getEpochSecond() > changeSeconds);
+    interceptNext(
+        "partition_name_has_valid_characters",
+        request -> {
+          alterEntry("checked", table -> table.putToParameters("team", "etl"));
+          return proxy.forwardRequest(request);
+        });
+    execute("INSERT INTO checked VALUES (1, 1)");
+    assertThat(queryRows("SHOW TBLPROPERTIES checked")).contains("team|etl");
   }
 
   @Test

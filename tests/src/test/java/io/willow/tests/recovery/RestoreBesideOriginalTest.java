@@ -1,5 +1,4 @@
 package io.willow.tests.recovery;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static io.willow.tests.BackupOperations.awaitSuccess;
 import static io.willow.tests.BackupOperations.runOperation;
@@ -18,6 +17,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored cluster, or a restored host, starts while the original cluster still runs. */
 class RestoreBesideOriginalTest {

@@ -1,11 +1,11 @@
 package io.willow.connector.directory;
-import io.willow.columnar.ErrorCode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
@@ -564,7 +564,11 @@ class DirectoryWriteTest {
     TableSpec spec = new TableSpec(schema, List.of(), "parquet", root.toString(), Map.of(), true);
     FileCatalog catalog = new FileCatalog(store);
     ExternalTransaction transaction =
-        new RegisteredFiles(store, catalog, createJob(id), new DirectoryConnector(store, catalog).restoreListings(""))
+        new RegisteredFiles(
+                store,
+                catalog,
+                createJob(id),
+                new DirectoryConnector(store, catalog).restoreListings(""))
             .beginInsert(spec, new WriteMode.Append());
     transaction.commit(stageFiles(store, transaction, SECOND), driver);
   }

@@ -334,8 +334,7 @@ final class HiveTable implements TableSnapshot {
     return switch (change) {
       case TableChange.AddPartitions add -> createWriter().beginAddPartitions(add);
       case TableChange.DropPartitions drop -> createWriter().beginDropPartitions(drop);
-      case TableChange.RecoverPartitions recover ->
-          createWriter().beginRecoverPartitions(recover.isSync());
+      case TableChange.RecoverPartitions recover -> createWriter().beginRecoverPartitions(recover);
       default -> new EntryChanges(metastore, job).beginChange(layout, change);
     };
   }

@@ -33,7 +33,8 @@ final class MetastoreClient {
           "(?i)AccessControlException|permission denied|not authorized|does not have .{0,40}privilege");
 
   private static final Pattern CONSTRAINT_ERROR =
-      Pattern.compile("(?i)could not be made persistent|duplicate (key|entry)|unique constraint");
+      Pattern.compile(
+          "(?i)could not be made persistent|duplicate (key|entry)|unique constraint|has maximum length of|(data|value) too long|incorrect string value");
 
   private static final int MAX_IDLE_CONNECTIONS = 8;
 

@@ -102,7 +102,8 @@ record MetastoreUpdates(Metastore metastore, CommitLog log) {
     TableKey key = TableKey.fromTable(current);
     long minSeconds = Metastore.parseCount(current.getParameters().get(Metastore.DDL_TIME));
     if (condition.equals(Metastore.DDL_TIME)) {
-      awaitSecond(current, ++minSeconds);
+      awaitSecond(++minSeconds);
+      checkUnchanged(current);
     }
     changed.putToParameters(
         Metastore.DDL_TIME, Long.toString(Math.max(minSeconds, Instant.now().getEpochSecond())));
@@ -118,7 +119,7 @@ record MetastoreUpdates(Metastore metastore, CommitLog log) {
   }
 
   /** The time has whole seconds, so it identifies a version only once its second has passed. */
-  private void awaitSecond(Table current, long epochSeconds) {
+  private void awaitSecond(long epochSeconds) {
     Duration remaining = Duration.ofMillis(1000 * epochSeconds - System.currentTimeMillis());
     if (!remaining.isPositive() || remaining.compareTo(MAX_CLOCK_WAIT) > 0) {
       return;
@@ -126,6 +127,10 @@ record MetastoreUpdates(Metastore metastore, CommitLog log) {
     while (Instant.now().getEpochSecond() < epochSeconds) {
       LockSupport.parkNanos(remaining.toNanos());
     }
+  }
+
+  /** On a metastore that ignores conditions, only this protects another program's change. */
+  private void checkUnchanged(Table current) {
     TableKey key = TableKey.fromTable(current);
     if (!current.equals(metastore.findTable(key))) {
       String message = "Another program has just changed table " + key;

@@ -42,6 +42,9 @@ record TablePartitions(Metastore metastore, Table table) {
   /** Bounds one reply, in which each partition repeats the table's columns. */
   private static final short MAX_FILTERED_COUNT = 1000;
 
+  /** That of the column {@code PART_NAME} in the metastore's {@code package.jdo}. */
+  private static final int MAX_NAME_LENGTH = 767;
+
   private static final int SAMPLED_COUNT = 8;
   private static final int CONCURRENT_BATCH_COUNT = 4;
 
@@ -236,6 +239,7 @@ record TablePartitions(Metastore metastore, Table table) {
             .flatMap(name -> RegisteredFiles.parsePath(name).stream())
             .distinct()
             .toList();
+    names.forEach(this::checkLength);
     if (!values.isEmpty()) {
       var _ =
           metastore
@@ -244,6 +248,15 @@ record TablePartitions(Metastore metastore, Table table) {
                   getKey(),
                   thrift ->
                       thrift.partitionNameHasValidCharacters(values, /* throwException= */ true));
+    }
+  }
+
+  private void checkLength(String name) {
+    if (name.codePointCount(0, name.length()) > MAX_NAME_LENGTH) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Table %s cannot have partition %s, since a metastore limits its name to %d characters"
+              .formatted(getKey(), name, MAX_NAME_LENGTH));
     }
   }
 

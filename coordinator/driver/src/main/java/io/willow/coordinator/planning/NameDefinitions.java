@@ -1,13 +1,11 @@
 package io.willow.coordinator.planning;
-import java.util.ArrayList;
-import io.willow.filesystem.FileStores;
-import java.util.stream.Collectors;
-import io.willow.coordinator.dependency.LocationIndex;
 
 import io.willow.columnar.DataType;
+import io.willow.coordinator.dependency.LocationIndex;
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
+import io.willow.filesystem.FileStores;
 import io.willow.spi.ExternalEntry;
 import io.willow.spi.ExternalEntry.Ownership;
 import io.willow.spi.ExternalEntry.PartitionFinder;
@@ -19,6 +17,7 @@ import io.willow.sql.DatabaseTargets;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.TargetFiles.ManagedEffect;
 import io.willow.sql.analysis.RowScopes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -282,7 +282,8 @@ public final class NameDefinitions {
         files.keepsLocations() && job.target() != null
             ? Stream.concat(
                     addedPartitions.getOrDefault(job.target(), List.of()).stream(),
-                    locatePartitions(job.listTargets().getFirst(), files.addedPartitions()).stream())
+                    locatePartitions(job.listTargets().getFirst(), files.addedPartitions())
+                        .stream())
                 .toList()
             : List.of();
     job.listTargets().forEach(target -> addedPartitions.put(target, partitions));
@@ -423,13 +424,16 @@ public final class NameDefinitions {
     }
     Set<String> directories = resolveLocations(table);
     return Stream.concat(
-            relocated.stream().filter(lock -> !needsAlias(lock, directories)).map(LocationLock::location),
+            relocated.stream()
+                .filter(lock -> !needsAlias(lock, directories))
+                .map(LocationLock::location),
             addedPartitions.getOrDefault(table, List.of()).stream()
                 .filter(partition -> partition.rows().mayOverlap(rows))
                 .map(RelocatedPartition::location))
         .distinct()
         .map(location -> findOverlappingPartitions(table, location))
-        .filter(partitions -> partitions.stream().map(RelocatedPartition::rows).distinct().count() > 1)
+        .filter(
+            partitions -> partitions.stream().map(RelocatedPartition::rows).distinct().count() > 1)
         .flatMap(List::stream)
         .filter(partition -> !rows.covers(partition.rows()))
         .map(
@@ -448,9 +452,7 @@ public final class NameDefinitions {
                             .findOverlappingPartitions(finder, location, this::resolveLocation)
                             .stream()),
             addedPartitions.getOrDefault(table, List.of()).stream()
-                .filter(
-                    partition ->
-                        LocationLock.mayOverlap(partition.location(), location)))
+                .filter(partition -> LocationLock.mayOverlap(partition.location(), location)))
         .toList();
   }
 

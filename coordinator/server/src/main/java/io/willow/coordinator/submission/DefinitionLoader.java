@@ -1,6 +1,4 @@
 package io.willow.coordinator.submission;
-import io.willow.sql.StatementSummary;
-import io.willow.spi.ExternalEntry.RelocatedPartition;
 
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -20,8 +18,10 @@ import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.spi.ExternalCatalog;
 import io.willow.spi.ExternalEntry;
+import io.willow.spi.ExternalEntry.RelocatedPartition;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableRecord;
+import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
 import io.willow.sql.script.CacheScope;
 import io.willow.sql.session.TableScope;
@@ -44,8 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class DefinitionLoader {
   /** Avoids parsing the statements that cannot create a stored view, function or partition. */
   private static final Pattern DEFINITION_KEYWORD =
-      Pattern.compile(
-          "(?i)\\b(?<!\\b(temp|temporary|lateral) )(view|function|add(?!\\s+jar))\\b");
+      Pattern.compile("(?i)\\b(?<!\\b(temp|temporary|lateral) )(view|function|add(?!\\s+jar))\\b");
 
   private record PendingWrite(Job job, Map<String, String> parameters, PendingWriters writers) {
     /** Adds what the job's statement defines to {@code viewInputs} or {@code partitions}. */

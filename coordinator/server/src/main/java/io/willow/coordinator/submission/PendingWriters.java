@@ -1,10 +1,9 @@
 package io.willow.coordinator.submission;
-import java.util.concurrent.ConcurrentSkipListMap;
-import io.willow.spi.ExternalEntry.RelocatedPartition;
 
 import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobTable;
+import io.willow.spi.ExternalEntry.RelocatedPartition;
 import io.willow.spi.RowScope;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
@@ -25,7 +25,8 @@ final class PendingWriters {
   private final Map<String, Deque<Long>> writerIdsByLocation = new HashMap<>();
   private final Set<Long> renameIds = new TreeSet<>();
   private final Set<Long> viewCandidateIds = new ConcurrentSkipListSet<>();
-  private final Map<Long, List<RelocatedPartition>> partitionsByJobId = new ConcurrentSkipListMap<>();
+  private final Map<Long, List<RelocatedPartition>> partitionsByJobId =
+      new ConcurrentSkipListMap<>();
   private long lastJobId;
   private int visitedCount;
 

@@ -1,12 +1,10 @@
 package io.willow.coordinator.driver.preparation;
-import io.willow.columnar.ErrorCode;
-import io.willow.columnar.WillowException;
-import java.util.function.Consumer;
 
 import static io.willow.spi.CommitLog.EXCLUSION_MILLIS;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.BackupRequest;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.access.LocationClaim;
 import io.willow.coordinator.dependency.AccessSet;
@@ -29,6 +27,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

@@ -56,7 +56,10 @@ class DriverLogTest {
 
   private CompletableFuture<Boolean> requestAdmission(DriverLog query) {
     CompletableFuture<Boolean> admission = new CompletableFuture<>();
-    loop.execute(() -> query.awaitExcludingWriters(() -> admission.complete(true), admission::completeExceptionally));
+    loop.execute(
+        () ->
+            query.awaitExcludingWriters(
+                () -> admission.complete(true), admission::completeExceptionally));
     return admission;
   }
 

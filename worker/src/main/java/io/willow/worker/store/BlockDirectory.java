@@ -52,6 +52,8 @@ final class BlockDirectory {
   /** One thread, so a listing reflects every deletion that was requested before it. */
   private final Executor maintenanceExecutor = BlockingIo.createExecutor("block-directory-", 1);
 
+  private final DeletionQueue deletions = new DeletionQueue();
+
   /** Each disk has its own threads, so that a hung disk delays no other. */
   private final Executor writeExecutor;
 
@@ -110,6 +112,10 @@ final class BlockDirectory {
 
   Executor getMaintenanceExecutor() {
     return maintenanceExecutor;
+  }
+
+  DeletionQueue getDeletions() {
+    return deletions;
   }
 
   Executor getWriteExecutor() {

@@ -66,7 +66,10 @@ public final class BlockMaintenance implements AutoCloseable {
 
   public void startDeletion(List<BlockId> blockIds) {
     for (BlockDirectory directory : store.getDirectory().listUsable()) {
-      directory.getMaintenanceExecutor().execute(() -> deleteBlocks(directory, blockIds));
+      directory.getDeletions().addBlocks(blockIds);
+      directory
+          .getMaintenanceExecutor()
+          .execute(() -> directory.getDeletions().deleteBlocks(directory));
     }
   }
 
@@ -87,20 +90,6 @@ public final class BlockMaintenance implements AutoCloseable {
           });
     } catch (IOException e) {
       LOGGER.log(Level.WARNING, "Cannot delete blocks", e);
-    }
-  }
-
-  private static void deleteBlocks(BlockDirectory directory, List<BlockId> blockIds) {
-    IOException failure = null;
-    for (BlockId blockId : blockIds) {
-      try {
-        directory.deleteBlock(blockId);
-      } catch (IOException e) {
-        failure = e; // One damaged inode must not keep the other blocks.
-      }
-    }
-    if (failure != null) {
-      LOGGER.log(Level.WARNING, "Cannot delete blocks", failure);
     }
   }
 
@@ -200,6 +189,8 @@ public final class BlockMaintenance implements AutoCloseable {
           if (page.size() == LIST_PAGE_SIZE) {
             reply.accept(new WorkerEvent.BlockList(requestId, disk, List.copyOf(page), false));
             page.clear();
+            // The leader answers each page with its garbage, which must not wait for the last one.
+            directory.getDeletions().deleteBlocks(directory);
           }
         });
     if (!page.isEmpty()) {

@@ -369,6 +369,31 @@ class BlockStoreTest {
   }
 
   @Test
+  void garbageOfAPageIsDeletedDuringItsListing() throws Exception {
+    Path blockDirectory = getBlockFile(0).getParent();
+    for (int index = 0; index < 5_000; index++) {
+      Files.createFile(blockDirectory.resolve(new BlockId(BLOCK_ID.writer(), index).toString()));
+    }
+    BlockingQueue<Integer> fileCounts = new LinkedBlockingQueue<>();
+    try (BlockMaintenance maintenance =
+        new BlockMaintenance(nodes.getFirst().blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
+      maintenance.startListing(
+          new WorkerCommand.ListBlocks(1),
+          event -> {
+            fileCounts.add(blockDirectory.toFile().list().length);
+            maintenance.startDeletion(((WorkerEvent.BlockList) event).blockIds());
+          });
+
+      assertThat(List.of(fileCounts.take(), fileCounts.take(), fileCounts.take()))
+          .containsExactly(5_000, 5_000 - 2_048, 5_000 - 2 * 2_048);
+      fileCounts.take(); // The end of the listing.
+      BlockingQueue<WorkerEvent> laterEvents = new LinkedBlockingQueue<>();
+      maintenance.startListing(new WorkerCommand.ListBlocks(2), laterEvents::add);
+      assertThat(takeListing(laterEvents, 2)).isEmpty();
+    }
+  }
+
+  @Test
   void listsOnlyTheRangesWhoseDigestDiffers() throws Exception {
     writeBlock(generateBytes(100), () -> {});
     BlockDigests digests = new BlockDigests(0);

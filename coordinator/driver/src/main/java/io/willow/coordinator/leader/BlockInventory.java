@@ -183,8 +183,12 @@ public final class BlockInventory {
   }
 
   public void onFilesUnreferenced(Manifest manifest, BitSet files) {
-    if (unreferencedCost < MAX_UNREFERENCED_COST) {
-      unreferenced.add(new UnreferencedFiles(manifest, files));
+    // Each partition of a dropped table releases its own range of the same manifest.
+    if (unreferenced.peekLast() instanceof UnreferencedFiles last
+        && last.manifest().equals(manifest)) {
+      last.files().or(files);
+    } else if (unreferencedCost < MAX_UNREFERENCED_COST) {
+      unreferenced.add(new UnreferencedFiles(manifest, (BitSet) files.clone()));
       unreferencedCost += manifest.getCost();
     }
   }

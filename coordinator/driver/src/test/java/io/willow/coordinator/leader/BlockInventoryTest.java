@@ -27,11 +27,11 @@ import org.junit.jupiter.api.Test;
 class BlockInventoryTest implements WorkerRegistry.Listener, WorkerChannel {
   @AutoClose private final ThreadEventLoop loop = new ThreadEventLoop(Throwable::printStackTrace);
   private final List<WorkerCommand> commands = new ArrayList<>();
+  private final StateBuilder builder = new StateBuilder();
   private BlockInventory inventory;
 
   @BeforeEach
   void startListing() {
-    StateBuilder builder = new StateBuilder();
     builder.commitChange("t", StateBuilder.CREATE, 1);
     ClusterState state = builder.getState();
     SplittableRandom random = new SplittableRandom(1);
@@ -54,6 +54,22 @@ class BlockInventoryTest implements WorkerRegistry.Listener, WorkerChannel {
         .isBetween(1L, 50L);
   }
 
+  @Test
+  void dropOfManyPartitionsDeletesAllTheirFiles() {
+    List<BlockId> blockIds = builder.commitChange("wide", StateBuilder.CREATE, 4_000);
+    Manifest manifest =
+        builder.getState().getCatalog().getBlocks().findEntry(blockIds.getFirst()).manifest();
+    for (int index = 0; index < blockIds.size(); index++) {
+      BitSet partitionFiles = new BitSet();
+      partitionFiles.set(index);
+      inventory.onFilesUnreferenced(manifest, partitionFiles);
+    }
+
+    inventory.onTick();
+
+    assertThat(commands).contains(new WorkerCommand.DeleteBlocks(blockIds));
+  }
+
   /** Passes 100 manifests of 4,000 files, to which nothing else refers. */
   private static long countKeptManifests(Consumer<Manifest> consumer) {
     List<WeakReference<Manifest>> references = new ArrayList<>();
@@ -65,9 +81,10 @@ class BlockInventoryTest implements WorkerRegistry.Listener, WorkerChannel {
   }
 
   private static WeakReference<Manifest> passManifest(Consumer<Manifest> consumer) {
-    StateBuilder builder = new StateBuilder();
-    BlockId blockId = builder.commitChange("t", StateBuilder.CREATE, 4_000).getFirst();
-    Manifest manifest = builder.getState().getCatalog().getBlocks().findEntry(blockId).manifest();
+    StateBuilder otherState = new StateBuilder();
+    BlockId blockId = otherState.commitChange("t", StateBuilder.CREATE, 4_000).getFirst();
+    Manifest manifest =
+        otherState.getState().getCatalog().getBlocks().findEntry(blockId).manifest();
     consumer.accept(manifest);
     return new WeakReference<>(manifest);
   }

@@ -15,12 +15,11 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -47,6 +46,12 @@ public final class Catalog {
       Map<Long, PendingCommit> pendingCommits,
       @Since(8) Map<String, Database> databases,
       @Since(8) PageCatalog.@Nullable Snapshot pages) {}
+
+  /** How a name has lost its table. */
+  public enum Removal {
+    RENAME,
+    DROP
+  }
 
   private static final int MAX_REMOVED_NAME_COUNT = 20_000;
 
@@ -77,9 +82,9 @@ public final class Catalog {
    * The latest names that were dropped or renamed, and not created again. Only drivers read them,
    * and a snapshot omits them.
    */
-  private final SequencedSet<String> removedNames = new LinkedHashSet<>();
+  private final SequencedMap<String, Removal> removedNames = new LinkedHashMap<>();
 
-  private long restoredTableBytes;
+  private long initialTableBytes;
   private TableLocations locations = new TableLocations();
   private DefinitionPool definitions = new DefinitionPool();
 
@@ -236,19 +241,26 @@ public final class Catalog {
     return history;
   }
 
-  /** Returns the estimated heap of the tables and views, with their retained versions. */
+  /** Returns the estimated heap of the tables and views, with all versions that they may keep. */
   public long estimateTableBytes() {
     return definitions.getSizeBytes();
   }
 
-  /** Returns {@link #estimateTableBytes} as of the last restored snapshot, or 0 without one. */
-  public long getRestoredTableBytes() {
-    return restoredTableBytes;
+  /**
+   * Returns {@link #estimateTableBytes} as of the last restored snapshot or start of a coordinator.
+   * An earlier release, or a larger heap, may have admitted those tables.
+   */
+  public long getInitialTableBytes() {
+    return initialTableBytes;
   }
 
-  /** May return false for a removal that precedes the last restored snapshot. */
-  public boolean isRecentlyRemoved(String name) {
-    return removedNames.contains(name);
+  void recordInitialTableBytes() {
+    initialTableBytes = estimateTableBytes();
+  }
+
+  /** May return null for a removal that precedes the last restored snapshot. */
+  public @Nullable Removal findRecentRemoval(String name) {
+    return removedNames.get(name);
   }
 
   /** Returns the growth of {@link #estimateTableBytes} if {@code name} gets {@code definition}. */
@@ -359,10 +371,12 @@ public final class Catalog {
     }
     if (!currentVersionIds.containsKey(name)) {
       locations.setRecord(name, null);
-      if (previous != null
-          && removedNames.add(name)
-          && removedNames.size() > MAX_REMOVED_NAME_COUNT) {
-        removedNames.removeFirst();
+      if (previous != null) {
+        removedNames.put(
+            name, change instanceof CatalogChange.Rename ? Removal.RENAME : Removal.DROP);
+      }
+      if (removedNames.size() > MAX_REMOVED_NAME_COUNT) {
+        removedNames.pollFirstEntry();
       }
     }
     if (previous != null) {
@@ -464,7 +478,7 @@ public final class Catalog {
       locations.setRecord(table.name(), table.definition().findRecord());
       definitions.countTable(table, 1);
     }
-    restoredTableBytes = estimateTableBytes();
+    recordInitialTableBytes();
   }
 
   private List<Segment> restoreSegments(List<Segment.Snapshot> segments) {

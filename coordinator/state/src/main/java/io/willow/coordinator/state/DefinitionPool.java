@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets table versions share their equal schemas, and estimates the heap of the catalog's tables and
- * their retained versions. No command's effect depends on the estimate.
+ * their versions. A history counts with its declared length, so writing rows never raises the
+ * estimate. No command's effect depends on it.
  */
 final class DefinitionPool {
   /** A version with one page of files, and its entries in the catalog's maps. */
@@ -72,7 +73,9 @@ final class DefinitionPool {
 
   /** Call when a version becomes its table's current one, and with -1 when it is replaced. */
   void countTable(TableVersion current, int sign) {
-    tableBytes += sign * estimateTableBytes(current.name(), current.definition());
+    // retainDefinition has counted the versions that exist.
+    long historyBytes = (long) VERSION_BYTES * current.history().size();
+    tableBytes += sign * (estimateTableBytes(current.name(), current.definition()) - historyBytes);
   }
 
   long getSizeBytes() {
@@ -91,7 +94,8 @@ final class DefinitionPool {
     long ownBytes =
         switch (definition) {
           case TableDefinition.Managed table ->
-              estimateTextBytes(table.partitionColumns())
+              (long) VERSION_BYTES * table.getHistoryLength()
+                  + estimateTextBytes(table.partitionColumns())
                   + estimateMappingBytes(table.fields())
                   + estimatePropertyBytes(table.properties());
           case TableDefinition.View view ->

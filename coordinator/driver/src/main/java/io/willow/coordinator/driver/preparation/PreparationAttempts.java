@@ -157,7 +157,7 @@ public final class PreparationAttempts {
     // An earlier driver may have started the job.
     if (requireNonNull(job.execution()).epoch() == 1
         && job.spec().target() instanceof String target
-        && new CatalogLimit(state.getCatalog(), CatalogLimit.MAX_BYTES, preparer::isExternalName)
+        && new CatalogLimit(state.getCatalog(), preparer::isExternalName)
                 .findRefusal(target, prepared)
             instanceof String refusal) {
       return refusal;

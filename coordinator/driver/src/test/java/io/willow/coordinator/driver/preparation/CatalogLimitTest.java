@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.ExternalUse;
 import io.willow.coordinator.state.StateBuilder;
 import io.willow.coordinator.state.StateListener;
@@ -15,13 +16,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A catalog that is above its limit, as an earlier release or a larger heap may leave it. */
 class CatalogLimitTest {
   private final StateBuilder builder = new StateBuilder();
   private final CatalogLimit limit =
-      new CatalogLimit(builder.getState().getCatalog(), 20_000, name -> name.startsWith("lake."));
+      new CatalogLimit(builder.getState().getCatalog(), 20_000, 10_000, name -> name.startsWith("lake."));
 
   @BeforeEach
   void fillCatalog() {
@@ -46,22 +46,18 @@ class CatalogLimitTest {
   }
 
   @Test
-  void onlyExistingVersionsCount() {
-    TableDefinition.Managed definition =
-        new TableDefinition.Managed(
-            StateBuilder.createWideTable(0).definition().schema(),
-            List.of(),
-            List.of(),
-            Map.of(TableDefinition.Managed.HISTORY_LENGTH, "100"));
+  void historyCountsWhenItIsDeclaredAndNotWhenItGrows() {
     builder.commitChange("b", new CatalogChange.Drop(), 0);
-    builder.commitChange("a", new CatalogChange.Put(definition), 0);
-    assertThat(findRefusal("c", StateBuilder.CREATE)).isNull();
+    assertThat(findRefusal("a", new CatalogChange.Alter(createTableWithHistory(100).definition())))
+        .contains("limit of 20,000");
+    assertThat(findRefusal("a", createTableWithHistory(10))).isNull();
+    builder.commitChange("a", createTableWithHistory(10), 0);
+    long initialBytes = builder.getState().getCatalog().estimateTableBytes();
 
     for (int index = 0; index < 20; index++) {
       builder.commitChange("a", new CatalogChange.Append(), 0);
+      assertThat(builder.getState().getCatalog().estimateTableBytes()).isEqualTo(initialBytes);
     }
-
-    assertThat(findRefusal("c", StateBuilder.CREATE)).contains("limit of 20,000");
   }
 
   @Test
@@ -80,9 +76,6 @@ class CatalogLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A rename exempts its source from the limit, but frees nothing",
-      withExceptions = AssertionError.class)
   void repeatedRenamesDoNotBypassTheLimit() {
     int tableCount = 0;
     do {
@@ -95,6 +88,29 @@ class CatalogLimitTest {
     } while (++tableCount < 100);
 
     assertThat(tableCount).as("tables created above the limit").isLessThan(100);
+    builder.commitChange("b", new CatalogChange.Drop(), 0);
+    builder.commitChange("a", StateBuilder.createWideTable(200), 0);
+    assertThat(findRefusal("b", StateBuilder.createWideTable(1))).isNull();
+  }
+
+  @Test
+  void largerDefinitionsOfDroppedNamesDoNotBypassTheLimit() {
+    builder.commitChange("a", new CatalogChange.Drop(), 0);
+
+    assertThat(findRefusal("a", createTableWithHistory(50))).isNull();
+    assertThat(findRefusal("a", createTableWithHistory(100))).contains("limit of 20,000");
+  }
+
+  @Test
+  void historiesOfAnEarlierReleaseLeaveRoomForNewAndDroppedTables() {
+    for (int index = 0; index < 10; index++) {
+      builder.commitChange("t_" + index, createTableWithHistory(100), 0);
+    }
+    builder.applyCommand(new Command.StartEpoch(1));
+    assertThat(findRefusal("c", StateBuilder.CREATE)).isNull();
+
+    builder.commitChange("t_0", new CatalogChange.Drop(), 0);
+    assertThat(findRefusal("t_0", createTableWithHistory(100))).isNull();
   }
 
   @Test
@@ -105,7 +121,7 @@ class CatalogLimitTest {
     builder.commitChange("t_0", new CatalogChange.Drop(), 0);
     ClusterState restored = new ClusterState(new StateListener() {});
     restored.restoreSnapshot(builder.getState().createSnapshot());
-    CatalogLimit restoredLimit = new CatalogLimit(restored.getCatalog(), 100_000, _ -> false);
+    CatalogLimit restoredLimit = new CatalogLimit(restored.getCatalog(), 100_000, 3_000, _ -> false);
 
     assertThat(restored.getCatalog().estimateTableBytes()).isGreaterThan(100_000);
     assertThat(restoredLimit.findRefusal("t_0", PreparedJob.ofChange(StateBuilder.CREATE)))
@@ -140,6 +156,15 @@ class CatalogLimitTest {
     assertThat(List.of("a", "c", "lake.db.c", "/data/c"))
         .filteredOn(target -> limit.findRefusal(target, job) != null)
         .containsExactly("c");
+  }
+
+  private static CatalogChange.Put createTableWithHistory(int historyLength) {
+    return new CatalogChange.Put(
+        new TableDefinition.Managed(
+            StateBuilder.createWideTable(0).definition().schema(),
+            List.of(),
+            List.of(),
+            Map.of(TableDefinition.Managed.HISTORY_LENGTH, Integer.toString(historyLength))));
   }
 
   private @Nullable String findRefusal(String target, CatalogChange change) {

@@ -42,6 +42,7 @@ import io.willow.coordinator.state.DiskStore;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LogEntry;
+import io.willow.coordinator.state.SnapshotCompactor;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.migration.FirstReleaseViewMarker;
@@ -558,7 +559,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
     @Override
     public void applyEntry(byte[] bytes) {
-      LogEntry entry = decodeOrStop(StateCodec.ENTRY, bytes);
+      LogEntry entry = decodeOrStop(() -> StateCodec.ENTRY.decode(bytes));
       int version = StateCodec.readVersion(bytes);
       blobs.writeBlobs(entry);
       int entryBytes = bytes.length;
@@ -575,9 +576,9 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     /** Reopening the log, as after other failures, cannot help with a later release's format. */
-    private <T> T decodeOrStop(StateCodec<T> codec, byte[] bytes) {
+    private <T> T decodeOrStop(Supplier<T> decoder) {
       try {
-        return codec.decode(bytes);
+        return decoder.get();
       } catch (UnsupportedOperationException laterFormat) {
         loop.execute(
             () -> {
@@ -604,7 +605,10 @@ public final class CoordinatorNode implements AutoCloseable {
 
     @Override
     public void restoreSnapshot(byte[] bytes) {
-      ClusterState.Snapshot snapshot = decodeOrStop(StateCodec.SNAPSHOT, bytes);
+      SnapshotCompactor compactor = new SnapshotCompactor();
+      loop.execute(
+          () -> controlPlane.runInLogOrder(() -> controlPlane.getState().prepareRestore(compactor)));
+      ClusterState.Snapshot snapshot = decodeOrStop(() -> StateCodec.SNAPSHOT.decode(bytes, compactor));
       int version = StateCodec.readVersion(bytes);
       loop.execute(
           () -> {

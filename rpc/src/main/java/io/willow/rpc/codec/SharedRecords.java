@@ -30,8 +30,7 @@ public final class SharedRecords {
   }
 
   /**
-   * For decoding only. {@code compactor} replaces each record of {@code compactedTypes}, which the
-   * bytes have in full, by an equal one.
+   * For decoding only. {@code compactor} replaces each record of {@code compactedTypes} by an equal one.
    */
   public SharedRecords(
       Set<Class<?>> types,
@@ -59,8 +58,8 @@ public final class SharedRecords {
   }
 
   Object readRecord(Class<?> type, ByteReader input, Supplier<Object> componentReader) {
-    if (compactedTypes.contains(type)) {
-      return compactor.apply(componentReader.get());
+    if (!types.contains(type)) {
+      return readComponents(type, componentReader);
     }
     int position = hasReferences ? input.readInt() : 0;
     if (position < 0 || position > records.size()) {
@@ -70,12 +69,17 @@ public final class SharedRecords {
     if (position == 0) {
       position =
           positions.computeIfAbsent(
-              componentReader.get(),
+              readComponents(type, componentReader),
               value -> {
                 records.add(value);
                 return records.size();
               });
     }
     return records.get(position - 1);
+  }
+
+  private Object readComponents(Class<?> type, Supplier<Object> componentReader) {
+    Object record = componentReader.get();
+    return compactedTypes.contains(type) ? compactor.apply(record) : record;
   }
 }

@@ -13,13 +13,14 @@ public final class LogApplier {
   /** Lets a simulation, whose clock stands still during a turn, reach partly applied entries. */
   private static final int MAX_STEPS_PER_TURN = 1_024;
 
-  private record Event(Runnable start, Runnable onComplete) {}
-
   private final EventLoop loop;
   private final ClusterState state;
 
-  /** The first has started. */
-  private final Queue<Event> events = new ArrayDeque<>();
+  /** Omits the running event, so that its snapshot is garbage while its steps run. */
+  private final Queue<Runnable> starts = new ArrayDeque<>();
+
+  /** The first is that of the running event. */
+  private final Queue<Runnable> completions = new ArrayDeque<>();
 
   public LogApplier(EventLoop loop, ClusterState state) {
     this.loop = loop;
@@ -28,16 +29,18 @@ public final class LogApplier {
 
   /** Runs {@code start} after all earlier events, then the state's steps and {@code onComplete}. */
   public void addEvent(Runnable start, Runnable onComplete) {
-    events.add(new Event(start, onComplete));
-    if (events.size() == 1) {
+    completions.add(onComplete);
+    if (completions.size() == 1) {
       start.run();
       continueEvent();
+    } else {
+      starts.add(start);
     }
   }
 
   private void continueEvent() {
     long endMillis = loop.getElapsedMillis() + MAX_TURN_MILLIS;
-    for (int stepCount = 0; !events.isEmpty(); stepCount++) {
+    for (int stepCount = 0; !completions.isEmpty(); stepCount++) {
       if (state.hasSteps()) {
         if (stepCount >= MAX_STEPS_PER_TURN || loop.getElapsedMillis() > endMillis) {
           loop.execute(this::continueEvent);
@@ -45,10 +48,10 @@ public final class LogApplier {
         }
         state.runStep();
       } else {
-        events.element().onComplete().run();
-        events.remove();
-        if (!events.isEmpty()) {
-          events.element().start().run();
+        completions.element().run();
+        completions.remove();
+        if (!starts.isEmpty()) {
+          starts.remove().run();
         }
       }
     }

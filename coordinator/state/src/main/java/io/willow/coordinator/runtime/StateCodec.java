@@ -73,6 +73,10 @@ public final class StateCodec<T> {
   }
 
   public T decode(byte[] bytes) {
+    return decode(bytes, new SnapshotCompactor());
+  }
+
+  public T decode(byte[] bytes, SnapshotCompactor compactor) {
     int version = readVersion(bytes);
     var migrations = FormatHistory.getMigrations(version);
     try (InputStream body = openBody(bytes)) {
@@ -84,7 +88,7 @@ public final class StateCodec<T> {
               sharedTypes,
               version >= FIRST_VERSION_WITH_REFERENCES,
               sharedTypes.isEmpty() ? Set.of() : SnapshotCompactor.TYPES,
-              new SnapshotCompactor()));
+              compactor));
     } catch (IOException e) {
       throw new UncheckedIOException("The replicated state is corrupt", e);
     }

@@ -141,6 +141,7 @@ public final class ClusterState {
     if (appliedSequences.size() > MAX_SESSIONS) {
       appliedSequences.pollFirstEntry();
     }
+    jobs.restoreLocks();
     applyCommands(entry.commands().stream(), entry.timeMillis());
   }
 
@@ -161,10 +162,19 @@ public final class ClusterState {
   }
 
   /**
-   * Replaces the whole state without notifying the listener. The steps that remain only save heap.
+   * Makes room for the snapshot that {@code compactor} decodes: frees the lock queues, and shares
+   * the other records with it. If it is never restored, the next entry queues the locks again.
+   */
+  public void prepareRestore(SnapshotCompactor compactor) {
+    jobs.discardLocks();
+    compactor.addLiveRecords(catalog.listTables(), jobs.listUnfinishedJobs());
+  }
+
+  /**
+   * Replaces the whole state. The caller runs the steps, which queue the locks, and tell the
+   * listener only of the ready jobs.
    */
   public void restoreSnapshot(Snapshot snapshot) {
-
     appliedSequences.clear();
     appliedSequences.putAll(snapshot.appliedSequences());
     members.restoreSnapshot(snapshot.members());

@@ -54,6 +54,12 @@ public final class JobTable {
   private LockPool lockPool = new LockPool();
   private int sealedJobCount;
 
+  /**
+   * The unfinished jobs above this id have only the locks of their targets. No command is applied
+   * unless it is {@link Long#MAX_VALUE}.
+   */
+  private long lastLockedJobId = Long.MAX_VALUE;
+
   JobTable(
       Catalog catalog,
       BlobReader blobReader,
@@ -239,7 +245,9 @@ public final class JobTable {
   }
 
   public boolean isReady(Job job) {
-    return job.getState() == JobState.QUEUED && findBlocker(job) == null;
+    return job.getState() == JobState.QUEUED
+        && job.id() <= lastLockedJobId
+        && findBlocker(job) == null;
   }
 
   public boolean canQueueJobs(int jobCount) {
@@ -260,18 +268,57 @@ public final class JobTable {
     return lockPool.getSizeBytes();
   }
 
-  void addJob(Job added) {
-    Job job = added.outcome() == null ? added.withSpec(lockPool.retainLocks(added.spec())) : added;
+  /** Adds the queued {@code job}. */
+  void addJob(Job job) {
+    addRecord(job);
+    enqueueLocks(job);
+  }
+
+  private void addRecord(Job job) {
     jobs.putJob(job);
     if (job.outcome() == null) {
       queues.countJobs(getRun(job), job.getState(), 1);
       sealedJobCount += getRun(job).isSealed() ? 1 : 0;
       blobs.retainStatement(job.spec());
-      readyQueue.getLocks().enqueueJob(job);
-      if (job.execution() != null) {
-        readyQueue.getLocks().releaseReadLocks(job);
-      }
+      readyQueue.getLocks().enqueueTargets(job);
     }
+  }
+
+  private void enqueueLocks(Job unshared) {
+    Job job = unshared.withSpec(lockPool.retainLocks(unshared.spec()));
+    jobs.putJob(job);
+    readyQueue.getLocks().enqueueOtherLocks(job);
+    if (job.execution() != null) {
+      readyQueue.getLocks().releaseReadLocks(job);
+    }
+  }
+
+  /** Frees the heap of the lock queues. No job is ready until {@link #restoreLocks}. */
+  void discardLocks() {
+    readyQueue.getLocks().clearOtherLocks();
+    lockPool = new LockPool();
+    lastLockedJobId = 0;
+  }
+
+  /**
+   * Undoes {@link #discardLocks} with one step for each job, and announces the ready jobs. A job
+   * waits only for earlier ones, so its own step can tell.
+   */
+  void restoreLocks() {
+    if (lastLockedJobId == Long.MAX_VALUE) {
+      return;
+    }
+    steps.deferStep(
+        () -> {
+          if (jobs.getUnfinishedIds().higher(lastLockedJobId) instanceof Long jobId) {
+            enqueueLocks(getJob(jobId));
+            lastLockedJobId = jobId;
+            readyQueue.notifyIfReady(jobId);
+            restoreLocks();
+          } else {
+            lastLockedJobId = Long.MAX_VALUE;
+          }
+        });
   }
 
   void assignDriver(Command.AssignDriver command, long timeMillis) {
@@ -430,15 +477,15 @@ public final class JobTable {
     formerSchemas.restoreSnapshot(snapshot.formerSchemas());
     executions.restoreSnapshot(snapshot.heldJobIds(), snapshot.stagedListings());
     readyQueue.clearLocks();
-    lockPool = new LockPool();
+    discardLocks();
     blobs.restoreSnapshot(snapshot.blobs());
     sealedJobCount = 0;
     jobs.clearJobs(snapshot.nextJobId());
     runs.restoreRuns(snapshot.runs(), snapshot.retention());
-    snapshot.jobs().forEach(this::addJob);
-    snapshot.jobs().stream()
-        .filter(job -> job.getState() == JobState.QUEUED)
-        .forEach(readyQueue::waitForBlocker);
-    snapshot.retention().finishedRunIds().forEach(runId -> runs.retainRun(runs.getRun(runId)));
+    snapshot.jobs().forEach(this::addRecord);
+    steps.deferForEach(
+        snapshot.retention().finishedRunIds().iterator(),
+        runId -> runs.retainRun(runs.getRun(runId)));
+    restoreLocks();
   }
 }

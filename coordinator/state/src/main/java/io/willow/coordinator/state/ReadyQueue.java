@@ -50,7 +50,7 @@ final class ReadyQueue {
   }
 
   /** Returns false if the queued {@code job} is ready. */
-  boolean waitForBlocker(Job job) {
+  private boolean waitForBlocker(Job job) {
     Job blocker = findBlocker(job);
     if (blocker != null) {
       locks.addWaiter(blocker.id(), job.id());

@@ -1,12 +1,17 @@
 package io.willow.coordinator.state;
 
+import io.willow.columnar.Schema;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces each record of a snapshot, as soon as it is decoded, by an equal one that shares memory
@@ -15,16 +20,49 @@ import java.util.function.UnaryOperator;
  */
 public final class SnapshotCompactor implements UnaryOperator<Object> {
   public static final Set<Class<?>> TYPES =
-      Set.of(TableVersion.Snapshot.class, JobSpec.class, Job.Execution.class);
+      Set.of(TableVersion.Snapshot.class, Schema.class, Job.class, Job.Execution.class);
+
+  private record LiveRecords(List<TableVersion> tables, List<Job> jobs) {}
 
   private final Map<Long, TableVersion.Snapshot> versions = new HashMap<>();
   private final LockPool locks = new LockPool();
+  private final AtomicReference<@Nullable LiveRecords> unindexedRecords = new AtomicReference<>();
+  private final Map<Schema, Schema> liveSchemas = new HashMap<>();
+  private final Map<String, TableDefinition> liveDefinitions = new HashMap<>();
+  private final Map<Long, JobSpec> liveSpecs = new HashMap<>();
+
+  /**
+   * Lets the records that are decoded from now on share memory with the state that the snapshot
+   * will replace. Any thread may call this.
+   */
+  void addLiveRecords(List<TableVersion> tables, List<Job> jobs) {
+    unindexedRecords.set(new LiveRecords(tables, jobs));
+  }
+
+  private void indexRecords(LiveRecords records) {
+    // Many tables may share one schema, whose hash code is not cached.
+    Set<Schema> schemas = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (TableVersion table : records.tables()) {
+      liveDefinitions.put(table.name(), table.definition());
+      schemas.add(table.definition().schema());
+    }
+    schemas.forEach(schema -> liveSchemas.put(schema, schema));
+    records.jobs().forEach(job -> liveSpecs.put(job.id(), job.spec()));
+  }
 
   @Override
   public Object apply(Object record) {
+    if (unindexedRecords.getAndSet(null) instanceof LiveRecords records) {
+      indexRecords(records);
+    }
     return switch (record) {
       case TableVersion.Snapshot version -> compactVersion(version);
-      case JobSpec job -> locks.retainLocks(job);
+      case Schema schema -> liveSchemas.getOrDefault(schema, schema);
+      case Job job ->
+          job.withSpec(
+              liveSpecs.get(job.id()) instanceof JobSpec live && live.equals(job.spec())
+                  ? live
+                  : locks.retainLocks(job.spec()));
       case Job.Execution execution -> compactExecution(execution);
       default -> record;
     };
@@ -40,7 +78,9 @@ public final class SnapshotCompactor implements UnaryOperator<Object> {
         new TableVersion.Snapshot(
             version.id(),
             selectShared(version.name(), previous.name()),
-            selectShared(version.definition(), previous.definition()),
+            selectShared(
+                selectShared(version.definition(), previous.definition()),
+                liveDefinitions.getOrDefault(version.name(), previous.definition())),
             List.copyOf(version.segments()),
             version.committedAtMillis(),
             VersionHistory.shareIds(version.history(), previous.history()),

@@ -40,14 +40,14 @@ final class TableLocks {
   /** A job overtakes at most this many jobs in one queue, which bounds the cost of a check. */
   private static final int MAX_OVERTAKEN_JOBS = 128;
 
-  private final NamedQueues readers = new NamedQueues();
+  private NamedQueues readers = new NamedQueues();
   private final NamedQueues writers = new NamedQueues();
 
   private final NamedQueues compactions = new NamedQueues();
   private final NamedQueues databaseCreations = new NamedQueues();
-  private final NamedQueues nameHolders = new NamedQueues();
-  private final LocationQueues locationReaders = new LocationQueues();
-  private final LocationQueues locationWriters = new LocationQueues();
+  private NamedQueues nameHolders = new NamedQueues();
+  private LocationQueues locationReaders = new LocationQueues();
+  private LocationQueues locationWriters = new LocationQueues();
 
   /** The jobs to check again when a job releases a lock. Each waiting job is in one of the sets. */
   private final Map<Long, Set<Long>> waiters = new HashMap<>();
@@ -55,15 +55,29 @@ final class TableLocks {
   /** The job of the same file's next statement, by the id of its predecessor. */
   private final Map<Long, Long> nextStatementIds = new HashMap<>();
 
-  void enqueueJob(Job job) {
+  /** Adds the locks by which requests find the writers of a table. */
+  void enqueueTargets(Job job) {
+    for (String target : job.spec().listTargets()) {
+      getWriteQueues(job).addJob(target, job.id(), job.spec().locks().writeScope());
+    }
+  }
+
+  /** Removes what {@link #enqueueOtherLocks} and {@link #addWaiter} have added. */
+  void clearOtherLocks() {
+    readers = new NamedQueues();
+    nameHolders = new NamedQueues();
+    locationReaders = new LocationQueues();
+    locationWriters = new LocationQueues();
+    waiters.clear();
+    nextStatementIds.clear();
+  }
+
+  void enqueueOtherLocks(Job job) {
     if (job.getPredecessorId() != 0) {
       nextStatementIds.put(job.getPredecessorId(), job.id());
     }
     for (String input : job.spec().inputs()) {
       readers.addJob(input, job.id(), getReadScope(job, input));
-    }
-    for (String target : job.spec().listTargets()) {
-      getWriteQueues(job).addJob(target, job.id(), job.spec().locks().writeScope());
     }
     for (String name : job.spec().locks().getOrdering().held()) {
       nameHolders.addJob(name, job.id(), RowScope.ALL);

@@ -8,6 +8,7 @@ import io.willow.spi.RowScope;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,17 +20,25 @@ class LockReplayTest {
 
   @Test
   void randomLogsHaveTheEffectThatTheyHadInTheRelease() {
-    assertThat(computeReplayHash()).isEqualTo(RELEASED_HASH);
+    assertThat(computeReplayHash(_ -> {})).isEqualTo(RELEASED_HASH);
+  }
+
+  @Test
+  void restoredLocksHaveTheSameEffect() {
+    assertThat(computeReplayHash(state -> state.restoreSnapshot(state.createSnapshot())))
+        .isEqualTo(RELEASED_HASH);
+    assertThat(computeReplayHash(state -> state.prepareRestore(new SnapshotCompactor()))).isEqualTo(RELEASED_HASH);
   }
 
   /** Hashes each job's state, error and blocker after every command. */
-  static long computeReplayHash() {
+  static long computeReplayHash(Consumer<ClusterState> beforeEntry) {
     long hash = 0;
     for (int seed = 0; seed < 40; seed++) {
       RandomLocks locks = new RandomLocks(new Random(seed));
       ClusterState state = new ClusterState(new StateListener() {});
       JobTable jobs = state.getJobs();
       for (int sequence = 1; sequence <= 50; sequence++) {
+        beforeEntry.accept(state);
         state.applyEntry(new LogEntry(1, sequence, 0, createCommands(jobs, locks, seed % 2 == 0)));
         for (Job job : jobs.getJobs()) {
           hash = 31 * hash + job.getState().name().hashCode();

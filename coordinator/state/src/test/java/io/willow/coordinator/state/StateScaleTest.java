@@ -152,10 +152,70 @@ class StateScaleTest {
   }
 
   @Test
+  void noStepOfARestoreQueuesTheLocksOfSeveralJobs() {
+    WorkCounters.assertNoGrowth(
+        5,
+        wideJobCount -> {
+          StateBuilder builder = new StateBuilder();
+          builder.submitRun(Collections.nCopies(wideJobCount, createReader(0, 0)));
+          builder.submitRun(Collections.nCopies(50 - wideJobCount, StateBuilder.createJob(null)));
+          ClusterState state = builder.getState();
+          ClusterState.Snapshot snapshot = state.createSnapshot();
+          long maxBytes = WorkCounters.measureAllocatedBytes(() -> state.restoreSnapshot(snapshot));
+          while (state.hasSteps()) {
+            maxBytes = Math.max(maxBytes, WorkCounters.measureAllocatedBytes(state::runStep));
+          }
+          return maxBytes;
+        });
+  }
+
+  @Test
+  void decodedSnapshotNeedsLittleHeapBesideTheStateThatItReplaces() {
+    StateBuilder builder = new StateBuilder();
+    for (int index = 0; index < 500; index++) {
+      builder.commitChange("t_" + index, StateBuilder.createWideTable(index), 0);
+      builder.submitRun(List.of(createReader(index, index)));
+    }
+    ClusterState state = builder.getState();
+    byte[] bytes = StateCodec.SNAPSHOT.encode(state.createSnapshot());
+    SnapshotCompactor compactor = new SnapshotCompactor();
+    state.prepareRestore(compactor);
+
+    long addedBytes =
+        WorkCounters.measureRetainedBytes(
+            () -> List.of(StateCodec.SNAPSHOT.decode(bytes, compactor), compactor, state, bytes));
+
+    assertThat(addedBytes).isLessThan(state.getCatalog().estimateTableBytes() / 3);
+  }
+
+  @Test
+  void discardedLocksFreeTheirHeapUntilTheNextEntry() {
+    StateBuilder builder = new StateBuilder();
+    builder.submitRun(Collections.nCopies(2_000, createReader(0, 0)));
+    long writerId = builder.submitRun(List.of(StateBuilder.createJob("db_0.table_0")));
+    JobTable jobs = builder.getState().getJobs();
+    long lockBytes = jobs.estimateLockBytes();
+
+    long addedBytes =
+        WorkCounters.measureRetainedBytes(
+            () -> {
+              builder.getState().prepareRestore(new SnapshotCompactor());
+              return builder;
+            });
+
+    assertThat(-addedBytes).isGreaterThan(lockBytes * 2 / 3);
+    assertThat(jobs.hasUnfinishedWriter("db_0.table_0")).isTrue();
+    assertThat(jobs.isReady(jobs.getJob(writerId))).isFalse();
+    builder.applyCommand(new Command.AssignDriver(writerId, 1, 1));
+    assertThat(jobs.getRunningJobCount()).isZero();
+    assertThat(jobs.estimateLockBytes()).isEqualTo(lockBytes);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "A restore queues every lock of every job in one turn of the event loop",
+      value = "A restore adds the records of all jobs and tables in one turn of the event loop",
       withExceptions = AssertionError.class)
-  void firstStepOfARestoreIsIndependentOfTheLocks() {
+  void firstStepOfARestoreIsIndependentOfTheJobs() {
     WorkCounters.assertNoGrowth(
         50,
         jobCount -> {
@@ -260,6 +320,9 @@ class StateScaleTest {
     restored.restoreSnapshot(
         StateCodec.SNAPSHOT.decode(
             StateCodec.SNAPSHOT.encode(builder.getState().createSnapshot())));
+    while (restored.hasSteps()) {
+      restored.runStep();
+    }
     return restored;
   }
 

@@ -14,12 +14,13 @@ final class ReadyQueue {
   private final JobStore jobs;
   private final RunStore runs;
   private final StateListener listener;
-  private TableLocks locks = new TableLocks();
+  private TableLocks locks;
 
   ReadyQueue(JobStore jobs, RunStore runs, StateListener listener) {
     this.jobs = jobs;
     this.runs = runs;
     this.listener = listener;
+    clearLocks();
   }
 
   TableLocks getLocks() {
@@ -27,7 +28,7 @@ final class ReadyQueue {
   }
 
   void clearLocks() {
-    locks = new TableLocks();
+    locks = new TableLocks(jobId -> jobs.getJob(jobId).spec());
   }
 
   @Nullable Job findBlocker(Job job) {
@@ -95,7 +96,8 @@ final class ReadyQueue {
     // A dependent writer passes the failure on when it is skipped.
     LongPredicate endsDependency =
         writerId -> !jobs.getJob(writerId).spec().locks().keepsRows() || isDependent(writerId, job);
-    locks.visitSuccessors(job, endsDependency, id -> isDependent(id, job) && visitor.test(id));
+    Run run = runs.getRun(job.runId());
+    locks.visitSuccessors(job, run.firstJobId() + run.jobCount() - 1, endsDependency, id -> isDependent(id, job) && visitor.test(id));
   }
 
   /** A later writer depends on an earlier one only within a run, so that a rerun is not skipped. */

@@ -15,6 +15,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,15 @@ final class TableLocks {
 
   /** The job of the same file's next statement, by the id of its predecessor. */
   private final Map<Long, Long> nextStatementIds = new HashMap<>();
+
+  /** By table, while it has writers, once one of them has failed before those of another run. */
+  private final Map<String, RelatedWriters> relatedWriters = new HashMap<>();
+
+  private final LongFunction<JobSpec> specLoader;
+
+  TableLocks(LongFunction<JobSpec> specLoader) {
+    this.specLoader = specLoader;
+  }
 
   /** Adds the locks by which requests find the writers of a table. */
   void enqueueTargets(Job job) {
@@ -217,10 +227,11 @@ final class TableLocks {
    * Visits the file's next statement, and the later jobs that use rows of {@code job}, up to one
    * that writes all of them and for whose id {@code endsDependency} holds.
    *
+   * @param lastRunJobId the end of the job's run. Beyond it, only {@link RelatedWriters} count
    * @param visitor returns true only for a job that ends within the current log entry. Later calls
    *     may omit that job, so thousands of failed writers visit a common reader once
    */
-  void visitSuccessors(Job job, LongPredicate endsDependency, LongPredicate visitor) {
+  void visitSuccessors(Job job, long lastRunJobId, LongPredicate endsDependency, LongPredicate visitor) {
     RowScope scope = job.spec().locks().writeScope();
     if (nextStatementIds.get(job.id()) instanceof Long nextId) {
       var _ = visitor.test(nextId);
@@ -230,20 +241,39 @@ final class TableLocks {
       if (writers.findQueue(DatabaseTargets.findDropTarget(target)) instanceof LockQueue drops) {
         drops.visitOverlappingJobs(job.id(), Long.MAX_VALUE, RowScope.ALL, visitor);
       }
-      long endId =
-          writers.findQueue(target) instanceof LockQueue queue
-              ? queue.findCoveringJob(job.id(), scope, endsDependency)
-              : Long.MAX_VALUE;
-      for (var queues : List.of(writers, readers)) {
-        if (queues.findQueue(target) instanceof LockQueue queue) {
-          queue.visitOverlappingJobs(job.id(), endId, scope, visitor);
-        }
+      long endId = visitWriters(job, target, lastRunJobId, endsDependency, visitor);
+      if (readers.findQueue(target) instanceof LockQueue queue) {
+        queue.visitOverlappingJobs(job.id(), endId, scope, visitor);
       }
       job.spec().locks().locations().stream()
           .filter(LocationLock::isWrite)
           .flatMap(this::findAliasQueues)
           .forEach(queue -> queue.visitOverlappingJobs(job.id(), endId, RowScope.ALL, visitor));
     }
+  }
+
+  /** Returns the id of the writer that ends the dependency, or {@link Long#MAX_VALUE}. */
+  private long visitWriters(
+      Job job, String target, long lastRunJobId, LongPredicate endsDependency, LongPredicate visitor) {
+    if (!(writers.findQueue(target) instanceof LockQueue queue)) {
+      return Long.MAX_VALUE;
+    }
+    RowScope scope = job.spec().locks().writeScope();
+    long endId = queue.findCoveringJob(job.id(), scope, id -> id > lastRunJobId || endsDependency.test(id));
+    queue.visitOverlappingJobs(job.id(), Math.min(endId, lastRunJobId), scope, visitor);
+    if (endId <= lastRunJobId || queue.getIds().last() <= lastRunJobId) {
+      return endId;
+    }
+    LockQueue related =
+        relatedWriters
+            .compute(
+                target,
+                (_, known) ->
+                    known != null && known.servesJob(job.spec()) ? known : new RelatedWriters(job.spec()))
+            .updateQueue(queue, specLoader);
+    endId = related.findCoveringJob(lastRunJobId, scope, endsDependency);
+    related.visitOverlappingJobs(lastRunJobId, endId, scope, visitor);
+    return endId;
   }
 
   /** Releases the read locks and returns the jobs that may have become ready. */
@@ -256,7 +286,15 @@ final class TableLocks {
   /** Releases every lock and returns the jobs that may have become ready. */
   List<Long> releaseAllLocks(Job job) {
     nextStatementIds.remove(job.getPredecessorId());
-    job.spec().listTargets().forEach(target -> getWriteQueues(job).removeJob(target, job.id()));
+    for (String target : job.spec().listTargets()) {
+      getWriteQueues(job).removeJob(target, job.id());
+      relatedWriters.computeIfPresent(
+          target,
+          (_, related) -> {
+            related.removeJob(job.id());
+            return writers.findQueue(target) == null ? null : related;
+          });
+    }
     job.spec().locks().getOrdering().held().forEach(name -> nameHolders.removeJob(name, job.id()));
     releaseLocations(job, true);
     return releaseReadLocks(job);

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the work of a run grows with its writers of one table's partitions, and their readers. */
 class LockScaleTest {
@@ -119,9 +118,6 @@ class LockScaleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A failed append visits the later appends of other runs, which do not depend on it",
-      withExceptions = AssertionError.class)
   void appendsOfSeparateRunsFailWithLinearWork() {
     JobSpec.Locks locks = new JobSpec.Locks(Map.of(), RowScope.ALL, null, List.of(), true);
     JobSpec append = new JobSpec("t", new JobSpec.Sql(""), "t", List.of(), 0, locks);

@@ -767,8 +767,9 @@ final class RatisMember implements AutoCloseable {
 
   private void requestSnapshot() {
     executeUnlessClosed(
-        () -> {
-          try {
+        () ->
+            SnapshotRequests.sendRequest(
+                () ->
             server.snapshotManagement(
                 SnapshotManagementRequest.newCreate(
                     clientId,
@@ -776,11 +777,7 @@ final class RatisMember implements AutoCloseable {
                     GROUP_ID,
                     nextCallId.incrementAndGet(),
                     SNAPSHOT_TIMEOUT_MILLIS,
-                    /* creationGap= */ 1));
-          } catch (IOException e) {
-            LOG.warn("Cannot take a snapshot", e);
-          }
-        });
+                    /* creationGap= */ 1))));
   }
 
   @Nullable String getLeaderId() {

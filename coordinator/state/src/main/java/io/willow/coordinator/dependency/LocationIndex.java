@@ -1,6 +1,7 @@
 package io.willow.coordinator.dependency;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +15,17 @@ import java.util.stream.Stream;
 public final class LocationIndex<V> {
   private final NavigableMap<String, Map<LocationLock, V>> valuesByPrefix = new TreeMap<>();
 
+  /** Saves deriving the prefix for each of the many jobs that share a lock. */
+  private final Map<LocationLock, V> valuesByLock = new HashMap<>();
+
   public V computeIfAbsent(LocationLock lock, Supplier<V> factory) {
-    return valuesByPrefix
+    return valuesByLock.computeIfAbsent(lock, _ -> valuesByPrefix
         .computeIfAbsent(LocationLock.getLiteralPrefix(lock.location()), _ -> new LinkedHashMap<>())
-        .computeIfAbsent(lock, _ -> factory.get());
+        .computeIfAbsent(lock, _ -> factory.get()));
   }
 
   public void remove(LocationLock lock) {
+    valuesByLock.remove(lock);
     valuesByPrefix.computeIfPresent(
         LocationLock.getLiteralPrefix(lock.location()),
         (_, values) -> {

@@ -218,8 +218,8 @@ public final class JobTable {
   }
 
   public List<Job> listUnfinishedWritersAfter(String table, long jobId) {
-    return readyQueue.getLocks().getWriters(table).tailSet(jobId, false).stream()
-        .map(this::getJob)
+    return readyQueue.getLocks().getWriters(table).streamIds(jobId)
+        .mapToObj(this::getJob)
         .toList();
   }
 

@@ -68,7 +68,10 @@ final class LocationQueues {
     // A directory has few names, but may have thousands of globs.
     if (innerQueues.size() > MAX_UNMERGED_QUEUES && prefix.startsWith(lock.location())) {
       LockQueue merged = new LockQueue();
-      innerQueues.forEach(queue -> queue.getScopes().forEach(merged::addJob));
+      innerQueues.stream()
+          .flatMapToLong(queue -> queue.getScopes().streamIds(-1))
+          .sorted()
+          .forEach(jobId -> merged.addJob(jobId, RowScope.ALL));
       mergedQueues.computeIfAbsent(prefix, _ -> new HashMap<>()).put(lock, merged);
       aliases.add(merged);
     } else {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * those and of their entries in {@link TableLocks}. No command's effect depends on the estimate.
  */
 public final class LockPool {
-  /** An entry in the queue of a name or a location. */
+  /** An entry in the queue of a name or a location, and its share of the queue's indexes. */
   private static final int QUEUE_ENTRY_BYTES = 64;
 
   private final InstancePool<String> names = new InstancePool<>(name -> 160 + name.length());

@@ -10,7 +10,6 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -24,18 +23,13 @@ final class LockQueue {
   /** Bounds the heap. A search by further columns compares every job. */
   private static final int MAX_INDEX_COUNT = 4;
 
-  private final NavigableMap<Long, RowScope> scopesById = new TreeMap<>();
+  private final SortedScopes scopesById = new SortedScopes();
   private @Nullable Map<Set<String>, ScopeIndex<Long, RowScope>> indexesByColumns;
   private @Nullable Map<Set<String>, Map<RowScope, NavigableSet<Long>>> idsByColumnsAndScope;
 
   /** The caller must not change the result. */
-  NavigableMap<Long, RowScope> getScopes() {
+  SortedScopes getScopes() {
     return scopesById;
-  }
-
-  /** The caller must not change the result. */
-  NavigableSet<Long> getIds() {
-    return scopesById.navigableKeySet();
   }
 
   boolean isEmpty() {
@@ -43,8 +37,7 @@ final class LockQueue {
   }
 
   void addJob(long jobId, RowScope scope) {
-    removeJob(jobId);
-    scopesById.put(jobId, scope);
+    removeFromIndexes(jobId, scopesById.putScope(jobId, scope));
     if (indexesByColumns != null) {
       indexesByColumns.values().forEach(index -> index.put(jobId, scope, scope));
     }
@@ -54,7 +47,11 @@ final class LockQueue {
   }
 
   void removeJob(long jobId) {
-    if (!(scopesById.remove(jobId) instanceof RowScope scope)) {
+    removeFromIndexes(jobId, scopesById.removeScope(jobId));
+  }
+
+  private void removeFromIndexes(long jobId, @Nullable RowScope scope) {
+    if (scope == null) {
       return;
     }
     if (indexesByColumns != null) {
@@ -84,12 +81,12 @@ final class LockQueue {
    * filter} accepts, or {@link Long#MAX_VALUE}.
    */
   long findCoveringJob(long afterId, RowScope scope, LongPredicate filter) {
-    if (scopesById.higherKey(afterId) == null) {
+    if (scopesById.findNextId(afterId) == Long.MAX_VALUE) {
       return Long.MAX_VALUE;
     }
     if (idsByColumnsAndScope == null) {
       Map<Set<String>, Map<RowScope, NavigableSet<Long>>> groups = new HashMap<>();
-      scopesById.forEach((jobId, jobScope) -> addToGroup(groups, jobId, jobScope));
+      scopesById.visitScopes(-1, (jobId, jobScope) -> addToGroup(groups, jobId, jobScope));
       idsByColumnsAndScope = groups;
     }
     List<NavigableSet<Long>> coveringIds = new ArrayList<>();
@@ -117,7 +114,7 @@ final class LockQueue {
    * whose scope may overlap {@code scope}. Later searches may omit an id for which it returns true.
    */
   void visitOverlappingJobs(long afterId, long lastId, RowScope scope, LongPredicate visitor) {
-    if (scopesById.subMap(afterId, false, lastId, true).isEmpty()) {
+    if (scopesById.streamIds(afterId).limit(1).noneMatch(jobId -> jobId <= lastId)) {
       return;
     }
     ScopeIndex<Long, RowScope> index = getIndex(scope.ranges().keySet());
@@ -149,7 +146,7 @@ final class LockQueue {
         isFull ? Set.of() : columns,
         indexedColumns -> {
           ScopeIndex<Long, RowScope> index = new ScopeIndex<>(indexedColumns);
-          scopesById.forEach((jobId, scope) -> index.put(jobId, scope, scope));
+          scopesById.visitScopes(-1, (jobId, scope) -> index.put(jobId, scope, scope));
           return index;
         });
   }

@@ -2,17 +2,17 @@ package io.willow.coordinator.state;
 
 import io.willow.spi.RowScope;
 import io.willow.sql.DatabaseTargets;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The lock queues of one kind that are not empty, by name and by database. */
 final class NamedQueues {
+  private static final SortedScopes NO_SCOPES = new SortedScopes();
+
   private final Map<String, LockQueue> queuesByName = new HashMap<>();
   private final Map<String, Set<String>> namesByDropTarget = new HashMap<>();
 
@@ -20,10 +20,11 @@ final class NamedQueues {
     return queuesByName.get(name);
   }
 
-  NavigableMap<Long, RowScope> getScopes(String name) {
+  /** The caller must not change the result. */
+  SortedScopes getScopes(String name) {
     return findQueue(name) instanceof LockQueue queue
         ? queue.getScopes()
-        : Collections.emptyNavigableMap();
+        : NO_SCOPES;
   }
 
   /** Returns the names in the database of {@code dropTarget}, in any order. */

@@ -1,7 +1,5 @@
 package io.willow.coordinator.state;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.willow.api.JobState;
 import io.willow.coordinator.dependency.AccessSet.Conflict;
 import io.willow.sql.DatabaseTargets;
@@ -79,7 +77,7 @@ final class ReadyQueue {
   /** DROP DATABASE is a DROP of each name in its database, until the next one. */
   private void visitDatabaseDependents(Job drop, LongPredicate visitor) {
     String dropTarget = drop.spec().listTargets().getFirst();
-    long endId = requireNonNullElse(locks.getWriters(dropTarget).higher(drop.id()), Long.MAX_VALUE);
+    long endId = locks.getWriters(dropTarget).findNextId(drop.id());
     LongPredicate boundedVisitor =
         id -> (id < endId || jobs.getJob(id).runId().equals(drop.runId())) && visitor.test(id);
     for (String name : locks.listDatabaseNames(dropTarget)) {
@@ -87,7 +85,7 @@ final class ReadyQueue {
           drop.withSpec(new JobSpec(name, drop.spec().statement(), name, List.of(), 0)),
           boundedVisitor);
     }
-    for (long id : locks.getDatabaseCreations(dropTarget).tailSet(drop.id(), false)) {
+    for (long id : locks.getDatabaseCreations(dropTarget).streamIds(drop.id()).toArray()) {
       var _ = isDependent(id, drop) && boundedVisitor.test(id);
     }
   }

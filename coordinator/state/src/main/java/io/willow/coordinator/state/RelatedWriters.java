@@ -34,15 +34,15 @@ final class RelatedWriters {
 
   /** Adds the jobs that {@code allWriters} has got since the last call, and returns the queue. */
   LockQueue updateQueue(LockQueue allWriters, LongFunction<JobSpec> specLoader) {
-    for (var writer : allWriters.getScopes().tailMap(lastScannedId, false).entrySet()) {
-      lastScannedId = writer.getKey();
-      JobSpec spec = specLoader.apply(lastScannedId);
+    allWriters.getScopes().visitScopes(lastScannedId, (jobId, scope) -> {
+      lastScannedId = jobId;
+      JobSpec spec = specLoader.apply(jobId);
       if (!spec.locks().keepsRows()
           || spec.getAccessSet()
               .conflictsWith(writes, Conflict.READS_TABLE, Conflict.READS_LOCATION)) {
-        queue.addJob(lastScannedId, writer.getValue());
+        queue.addJob(jobId, scope);
       }
-    }
+    });
     return queue;
   }
 

@@ -10,8 +10,6 @@ import io.willow.sql.OrderingNames;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -121,8 +119,8 @@ final class TableLocks {
     return job.spec().locks().getReadScope(input);
   }
 
-  NavigableSet<Long> getWriters(String table) {
-    return writers.getScopes(table).navigableKeySet();
+  SortedScopes getWriters(String table) {
+    return writers.getScopes(table);
   }
 
   /** Returns the id of an earlier job for which {@code job} waits, or null. */
@@ -131,7 +129,7 @@ final class TableLocks {
       return blocker;
     }
     for (String name : job.spec().locks().getOrdering().awaited()) {
-      if (nameHolders.getScopes(name).lowerKey(job.id()) instanceof Long holder) {
+      if (nameHolders.getScopes(name).findPreviousId(job.id()) instanceof Long holder) {
         return holder;
       }
     }
@@ -149,13 +147,13 @@ final class TableLocks {
         }
       }
       if (job.spec().locks().writeScope().equals(RowScope.ALL)
-          && compactions.getScopes(target).lowerKey(job.id()) instanceof Long compaction) {
+          && compactions.getScopes(target).findPreviousId(job.id()) instanceof Long compaction) {
         return compaction;
       }
     }
     return job.spec().locks().locations().stream()
         .flatMap(this::findAliasQueues)
-        .map(queue -> queue.getIds().lower(job.id()))
+        .map(queue -> queue.getScopes().findPreviousId(job.id()))
         .filter(Objects::nonNull)
         .max(Long::compare)
         .orElse(null);
@@ -165,7 +163,7 @@ final class TableLocks {
     return writers
         .streamDatabaseNames(dropTarget)
         .filter(name -> !name.equals(dropTarget))
-        .flatMap(name -> getWriters(name).stream());
+        .flatMap(name -> getWriters(name).streamIds(0).boxed());
   }
 
   /** Returns the names in the database of {@code dropTarget} that unfinished jobs use. */
@@ -177,14 +175,13 @@ final class TableLocks {
         .toList();
   }
 
-  NavigableSet<Long> getDatabaseCreations(String dropTarget) {
+  SortedScopes getDatabaseCreations(String dropTarget) {
     return databaseCreations
-        .getScopes(DatabaseTargets.findCreateTarget(dropTarget))
-        .navigableKeySet();
+        .getScopes(DatabaseTargets.findCreateTarget(dropTarget));
   }
 
   private @Nullable Long findDatabaseBlocker(Job job) {
-    Stream<NavigableMap<Long, RowScope>> conflictingQueues =
+    Stream<SortedScopes> conflictingQueues =
         DatabaseTargets.isDropTarget(job.spec().target())
             ? Stream.of(readers, writers, compactions, databaseCreations)
                 .flatMap(
@@ -197,25 +194,14 @@ final class TableLocks {
     return Stream.concat(
             conflictingQueues,
             job.spec().inputs().stream().map(input -> databaseCreations.getScopes(input)))
-        .map(queue -> queue.lowerKey(job.id()))
+        .map(queue -> queue.findPreviousId(job.id()))
         .filter(Objects::nonNull)
         .max(Long::compare)
         .orElse(null);
   }
 
-  private static @Nullable Long findConflict(
-      NavigableMap<Long, RowScope> queue, Job job, RowScope scope) {
-    int overtakenCount = 0;
-    for (Map.Entry<Long, RowScope> earlier :
-        queue.headMap(job.id(), false).descendingMap().entrySet()) {
-      if (overtakenCount++ == MAX_OVERTAKEN_JOBS) {
-        return earlier.getKey();
-      }
-      if (earlier.getValue().mayOverlap(scope)) {
-        return earlier.getKey();
-      }
-    }
-    return null;
+  private static @Nullable Long findConflict(SortedScopes queue, Job job, RowScope scope) {
+    return queue.findPreviousOverlap(job.id(), scope, MAX_OVERTAKEN_JOBS);
   }
 
   /** Makes the next release by {@code blockerId} return {@code jobId}. */
@@ -261,7 +247,7 @@ final class TableLocks {
     RowScope scope = job.spec().locks().writeScope();
     long endId = queue.findCoveringJob(job.id(), scope, id -> id > lastRunJobId || endsDependency.test(id));
     queue.visitOverlappingJobs(job.id(), Math.min(endId, lastRunJobId), scope, visitor);
-    if (endId <= lastRunJobId || queue.getIds().last() <= lastRunJobId) {
+    if (endId <= lastRunJobId || queue.getScopes().findNextId(lastRunJobId) == Long.MAX_VALUE) {
       return endId;
     }
     LockQueue related =

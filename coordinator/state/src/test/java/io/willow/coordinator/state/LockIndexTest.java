@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -47,13 +48,50 @@ class LockIndexTest {
   }
 
   @Test
+  void sortedScopesEqualATree() {
+    SortedScopes actual = new SortedScopes();
+    NavigableMap<Long, RowScope> expected = new TreeMap<>();
+    for (int step = 0; step < 20_000; step++) {
+      long id = step / 20 + random.nextInt(100);
+      // Phases of growth and of shrinking.
+      if (random.nextInt(10) < (step / 500 % 2 == 0 ? 8 : 1)) {
+        RowScope scope = locks.createScope();
+        assertThat(actual.putScope(id, scope)).isSameAs(expected.put(id, scope));
+      } else {
+        id = random.nextBoolean() || expected.isEmpty() ? id : expected.firstKey();
+        assertThat(actual.removeScope(id)).isSameAs(expected.remove(id));
+      }
+      RowScope query = locks.createScope();
+      List<Long> earlierIds = List.copyOf(expected.headMap(id, false).descendingKeySet());
+      int skippedCount = 0;
+      while (skippedCount < Math.min(2, earlierIds.size())
+          && !expected.get(earlierIds.get(skippedCount)).mayOverlap(query)) {
+        skippedCount++;
+      }
+
+      assertThat(actual.isEmpty()).isEqualTo(expected.isEmpty());
+      assertThat(actual.findPreviousId(id)).isEqualTo(expected.lowerKey(id));
+      assertThat(actual.findNextId(id))
+          .isEqualTo(Objects.requireNonNullElse(expected.higherKey(id), Long.MAX_VALUE));
+      assertThat(actual.streamIds(id).boxed().toList())
+          .isEqualTo(List.copyOf(expected.tailMap(id, false).keySet()));
+      assertThat(actual.findPreviousOverlap(id, query, 2))
+          .isEqualTo(skippedCount < earlierIds.size() ? earlierIds.get(skippedCount) : null);
+    }
+  }
+
+  @Test
   void queueFindsTheJobsThatAScanFinds() {
     LockQueue queue = new LockQueue();
+    NavigableMap<Long, RowScope> scopes = new TreeMap<>();
     for (long id = 0; id < 2_000; id++) {
-      queue.addJob(id, locks.createScope());
-      queue.removeJob(random.nextLong(id + 1));
+      scopes.put(id, locks.createScope());
+      queue.addJob(id, scopes.get(id));
+      long removedId = random.nextLong(id + 1);
+      scopes.remove(removedId);
+      queue.removeJob(removedId);
       long afterId = random.nextLong(id + 1);
-      RowScope query = queue.getScopes().getOrDefault(random.nextLong(id + 1), locks.createScope());
+      RowScope query = scopes.getOrDefault(random.nextLong(id + 1), locks.createScope());
       LongPredicate filter = jobId -> jobId % 3 == 0;
       long lastId = queue.findCoveringJob(afterId, query, filter);
       List<Long> visitedIds = new ArrayList<>();
@@ -61,14 +99,14 @@ class LockIndexTest {
 
       assertThat(lastId)
           .isEqualTo(
-              selectIds(queue.getScopes().tailMap(afterId, false), scope -> scope.covers(query))
+              selectIds(scopes.tailMap(afterId, false), scope -> scope.covers(query))
                   .stream()
                   .filter(filter::test)
                   .findFirst()
                   .orElse(Long.MAX_VALUE));
       assertThat(visitedIds.stream().sorted().toList())
           .isEqualTo(
-              selectIds(queue.getScopes().subMap(afterId, false, lastId, true), query::mayOverlap));
+              selectIds(scopes.subMap(afterId, false, lastId, true), query::mayOverlap));
     }
   }
 
@@ -92,7 +130,7 @@ class LockIndexTest {
 
       assertThat(
               queues.findAliasQueues(query).stream()
-                  .flatMap(queue -> queue.getIds().stream())
+                  .flatMap(queue -> queue.getScopes().streamIds(-1).boxed())
                   .collect(Collectors.toSet()))
           .isEqualTo(
               unmerged.findAliases(query).stream()

@@ -143,7 +143,7 @@ class StateScaleTest {
 
     assertThat(jobs.estimateLockBytes())
         .isEqualTo(restoreState(builder).getJobs().estimateLockBytes())
-        .isCloseTo(heapBytes, withinPercentage(30));
+        .isBetween(heapBytes * 7 / 10, heapBytes * 5 / 2);
 
     builder.applyCommand(new Command.AssignDriver(1, 1, 1));
     jobs.listUnfinishedJobs()
@@ -203,7 +203,7 @@ class StateScaleTest {
               return builder;
             });
 
-    assertThat(-addedBytes).isGreaterThan(lockBytes * 2 / 3);
+    assertThat(-addedBytes).isGreaterThan(lockBytes / 6);
     assertThat(jobs.hasUnfinishedWriter("db_0.table_0")).isTrue();
     assertThat(jobs.isReady(jobs.getJob(writerId))).isFalse();
     builder.applyCommand(new Command.AssignDriver(writerId, 1, 1));

@@ -87,6 +87,9 @@ class TableLocksTest {
     // Waiting jobs are found again after a restart.
     state.restoreSnapshot(
         StateCodec.SNAPSHOT.decode(StateCodec.SNAPSHOT.encode(state.createSnapshot())));
+    while (state.hasSteps()) {
+      state.runStep();
+    }
     readyJobIds.clear();
     runJob(3, JobState.COMMITTED);
     runJob(4, JobState.COMMITTED);

@@ -484,6 +484,101 @@ class RaftNodeTest {
     assertThat(members.get("c").state().values).containsOnly("first", "second");
   }
 
+  @Test
+  @ExpectedToFail(value = "Ratis lets an added member vote only after a later request of the leader", withExceptions = AssertionError.class)
+  void thirdMemberVotesIfTheLeaderIsLostDuringItsAddition() throws Exception {
+    listedIds = List.of("a");
+    startMember("a", "a");
+    commitValue("first", 0);
+    joinMember("b", "a", "b");
+
+    assertElectionAfterInterruptedAddition("c");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Ratis lets an added member vote only after a later request of the leader", withExceptions = AssertionError.class)
+  void fourthMemberVotesIfTheLeaderIsLostDuringItsAddition() throws Exception {
+    startAllMembers();
+    commitValue("first", 0);
+
+    assertElectionAfterInterruptedAddition("d");
+  }
+
+  /** The previous voters commit the addition alone, and then their leader stops. */
+  private void assertElectionAfterInterruptedAddition(String addedId) throws Exception {
+    String leaderId = waitForLeader();
+    onlyCandidateId = leaderId;
+    RaftNode leader = members.get(leaderId).node();
+    Set<String> previousIds = Set.copyOf(members.keySet());
+    AtomicBoolean hasCommitted = new AtomicBoolean();
+    isDropped =
+        (peerId, request) -> {
+          if (request.kind() != RaftRequest.Kind.APPEND_ENTRIES) {
+            return false;
+          }
+          AppendEntriesRequestProto append =
+              assertDoesNotThrow(() -> AppendEntriesRequestProto.parseFrom(request.payload()));
+          // The final configuration follows the commit of the joint one.
+          hasCommitted.compareAndSet(
+              false,
+              append.getEntriesList().stream()
+                  .map(LogEntryProto::getConfigurationEntry)
+                  .anyMatch(
+                      voters ->
+                          voters.getPeersCount() > previousIds.size()
+                              && voters.getOldPeersCount() == 0));
+          return peerId.equals(addedId) && !append.getInitializing();
+        };
+    startedIds.add(addedId);
+    startMember(addedId, addedId);
+    Map<String, String> addresses =
+        members.keySet().stream().collect(Collectors.toMap(id -> id, id -> id + "@host"));
+    waitUntil(
+        () -> {
+          leader.changeVoters(previousIds, addresses);
+          return hasCommitted.get();
+        });
+    stopMember(leaderId);
+    onlyCandidateId = null;
+    isDropped = (_, _) -> false;
+
+    waitUntil(
+        () ->
+            members.entrySet().stream()
+                .anyMatch(member -> member.getKey().equals(member.getValue().node().getLeaderId())),
+        Duration.ofSeconds(5));
+  }
+
+  @Test
+  @ExpectedToFail(value = "After a crash, only both peers can confirm that a disk is current", withExceptions = AssertionError.class)
+  void majorityCommitsAfterOneOfItsMembersCrashes() throws Exception {
+    commitValueAndStopThirdMember();
+    stopMember("b");
+    for (Path marker : findFiles("b", "clean-shutdown")) {
+      Files.delete(marker);
+    }
+    startMember("b", "b");
+
+    waitUntil(members.get("b").node()::isCaughtUp, Duration.ofSeconds(5));
+  }
+
+  @Test
+  @ExpectedToFail(value = "A leader that cannot repair a file of its snapshot remains the leader", withExceptions = AssertionError.class)
+  void followerCatchesUpAlthoughAFileOfTheLeaderIsDamaged() throws Exception {
+    startAllMembers();
+    commitAttachedValues(30);
+    String leaderId = waitForLeader();
+    onlyCandidateId = leaderId; // An election for another reason would hide the bug.
+    String followerId = findFollowers().getFirst();
+    stopMember(followerId);
+    // Each member has its own files of the catalog's store, so no peer has this one.
+    isDropped = (_, request) -> request.kind() == RaftRequest.Kind.GET_ATTACHMENT;
+    Files.writeString(findAttachment(leaderId, 0), "corrupt");
+    startMember(followerId, "empty");
+
+    waitUntil(() -> members.get(followerId).state().values.size() == 30, Duration.ofSeconds(5));
+  }
+
   private static boolean hasConfigurationOfThreeVoters(RaftRequest request) {
     return assertDoesNotThrow(() -> AppendEntriesRequestProto.parseFrom(request.payload()))
         .getEntriesList()

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repair and block reports in clusters of many hosts, in virtual time. */
 class RepairScaleTest {
@@ -67,6 +68,38 @@ class RepairScaleTest {
     assertThat(cluster.workers)
         .filteredOn(any -> any.disk.containsKey(blockIds.getLast()))
         .hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(value = "The leader starts and logs each copy by itself", withExceptions = AssertionError.class)
+  void copiesOfTinyFilesShareCommands() {
+    SimulatedCluster cluster = SimulatedCluster.createLarge(1, 4);
+    cluster.copyMillis = 1;
+    int fileCount = commitFiles(cluster, 200).size();
+    cluster.workers.getFirst().crash(Integer.MAX_VALUE);
+    cluster.time.runFor(120_000);
+
+    assertThat(
+            cluster.consensus.entries.stream()
+                .flatMap(entry -> entry.commands().stream())
+                .filter(Command.UpdateReplicas.class::isInstance)
+                .count())
+        .isLessThan(fileCount / 2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "One difference makes a worker list all its files of that range of jobs", withExceptions = AssertionError.class)
+  void uncommittedFileMakesNoWorkerListItsCommittedOnes() {
+    SimulatedCluster cluster = SimulatedCluster.createLarge(1, 4);
+    SimulatedWorker worker = cluster.workers.getFirst();
+    List<BlockId> blockIds = commitFiles(cluster, 100);
+    cluster.time.runFor(300_000);
+    worker.listedBlockCount = 0;
+
+    worker.disk.put(new BlockId(blockIds.getFirst().writer(), 1), List.of());
+    cluster.time.runFor(300_000);
+
+    assertThat(worker.listedBlockCount).isLessThan(blockIds.size() / 2);
   }
 
   @Test

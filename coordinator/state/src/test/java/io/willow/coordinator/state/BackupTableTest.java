@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies a changing catalog into another state through the records of a backup. */
 class BackupTableTest {
@@ -256,6 +257,33 @@ class BackupTableTest {
     assertThat(restored.state.getJobs().getJob(committingJobId).outcome().isUncommitted())
         .isFalse();
     assertThat(restored.abandonedDirectories).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "A failed restore keeps its job ids and records", withExceptions = AssertionError.class)
+  void clusterAcceptsAnotherBackupAfterAFailedRestore() {
+    String id = restored.startOperation(BackupRequest.ofRestore("/backups", 0, false));
+    BackupPart.Summary summary = new BackupPart.Summary(1, 1, 1, "", 0, 0, 0, 0, 1, 100, List.of());
+    restored.applyChange(new BackupCommand.Apply(id, 1, new BackupCommand.BeginRestore(summary)));
+
+    restored.applyChange(
+        new BackupCommand.Apply(
+            id, 1, new BackupCommand.End(BackupOperation.Progress.NONE, "A file is damaged")));
+
+    assertThat(restored.state.getBackups().isClusterUnused()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Each backup asks a worker about every file", withExceptions = AssertionError.class)
+  void backupChecksNoFileOfThePreviousOne() {
+    original.commitChange("t", createTable(), 100);
+    String id = original.startOperation(BackupRequest.ofBackup("/backups", 0, false));
+    original.applyChange(
+        new BackupCommand.Apply(id, 1, new BackupCommand.End(BackupOperation.Progress.NONE, null)));
+
+    original.startOperation(BackupRequest.ofBackup("/backups", 0, false));
+
+    assertThat(original.source.readNextBatch().blockIds()).isEmpty();
   }
 
   @Test

@@ -7,14 +7,17 @@ import io.willow.coordinator.dependency.LocationLock;
 import io.willow.spi.RowScope;
 import io.willow.sql.DatabaseTargets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the work of a run grows with its writers of one table's partitions, and their readers. */
 class LockScaleTest {
@@ -129,6 +132,34 @@ class LockScaleTest {
               Stream.generate(() -> builder.submitRun(List.of(append))).limit(count).toList();
           return WorkCounters.measureAllocatedBytes(
               () -> jobIds.forEach(id -> builder.applyCommand(new Command.CancelJob(id, ""))));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(value = "Later entries wait until each job of the run has queued each of its locks", withExceptions = AssertionError.class)
+  void jobsWithEqualInputsAreQueuedIndependentlyOfTheirNumber() {
+    WorkCounters.assertNoGrowth(
+        36,
+        inputCount -> {
+          String[] inputs =
+              IntStream.range(0, inputCount).mapToObj(day -> "day_" + day).toArray(String[]::new);
+          List<JobSpec> jobs = Collections.nCopies(200, StateBuilder.createJob(null, inputs));
+          return WorkCounters.measureAllocatedBytes(() -> new StateBuilder().submitRun(jobs));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(value = "Later entries wait until each dependent of a failed job is skipped", withExceptions = AssertionError.class)
+  void entryOfAFailureIsIndependentOfItsDependents() {
+    WorkCounters.assertNoGrowth(
+        100,
+        dependentCount -> {
+          StateBuilder builder = new StateBuilder();
+          long sourceId = builder.submitRun(List.of(StateBuilder.createJob("source")));
+          builder.submitRun(
+              Collections.nCopies(dependentCount, StateBuilder.createJob(null, "source")));
+          return WorkCounters.measureAllocatedBytes(
+              () -> builder.applyCommand(new Command.CancelJob(sourceId, "")));
         });
   }
 

@@ -297,6 +297,48 @@ class StateScaleTest {
         });
   }
 
+  @Test
+  @ExpectedToFail(value = "An overwrite reads every page of its table", withExceptions = AssertionError.class)
+  void overwriteOfAPartitionIsIndependentOfTheOthers() {
+    WorkCounters.assertNoGrowth(
+        2_000,
+        partitionCount -> {
+          StateBuilder builder = new StateBuilder();
+          builder.commitChange("t", StateBuilder.CREATE, partitionCount);
+          CatalogChange overwrite = new CatalogChange.Overwrite(Map.of("tenant", "0"));
+          return WorkCounters.measureAllocatedBytes(() -> builder.commitChange("t", overwrite, 1));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(value = "All users share the limit of unfinished jobs", withExceptions = AssertionError.class)
+  void jobsOfOneUserLeaveRoomForAnother() {
+    StateBuilder builder = new StateBuilder();
+    builder.submitRun(
+        Collections.nCopies(JobTable.MAX_UNFINISHED_JOBS, StateBuilder.createJob(null)));
+
+    builder.applyCommand(
+        new Command.SubmitRun(
+            RunSpec.createDefault("other").withOwner(new Identity("bob")),
+            List.of(StateBuilder.createJob("t"))));
+
+    assertThat(builder.getState().getJobs().findRun("other")).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "The largest session is closed at the limit of all sessions, whoever owns the others", withExceptions = AssertionError.class)
+  void sessionsOfOneUserCloseNoSessionOfAnother() {
+    StateBuilder builder = new StateBuilder();
+    String state = "x".repeat(1 << 20);
+    builder.applyCommand(new Command.SaveClientSession("bob/1", state + "x"));
+
+    for (int index = 0; index < 64; index++) {
+      builder.applyCommand(new Command.SaveClientSession("alice/" + index, state));
+    }
+
+    assertThat(builder.getState().getClientSessions().findSession("bob/1")).isNotNull();
+  }
+
   /** Returns a state whose table t retains {@code versionCount} versions. */
   private static StateBuilder createHistory(int versionCount) {
     StateBuilder builder = new StateBuilder();

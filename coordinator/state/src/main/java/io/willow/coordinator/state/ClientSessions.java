@@ -1,10 +1,13 @@
 package io.willow.coordinator.state;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +33,7 @@ public final class ClientSessions {
     return entries.get(id);
   }
 
-  void saveSession(String id, String state, long timeMillis) {
+  void saveSession(String id, String state, long timeMillis, int featureLevel) {
     removeSession(id);
     if (!state.isEmpty()) {
       addSession(new Entry(id, state, timeMillis));
@@ -41,26 +44,44 @@ public final class ClientSessions {
     }
     // A few sessions with large views must not displace all others. The oldest wins a tie.
     while (characterCount > MAX_TOTAL_CHARACTERS) {
+      Collection<Entry> candidates = featureLevel >= 9 ? listSessionsOfLargestUser() : entries.values();
       removeSession(
-          Collections.max(entries.values(), Comparator.comparingInt(entry -> entry.state.length()))
-              .id);
+          Collections.max(candidates, Comparator.comparingInt(entry -> entry.state.length())).id);
     }
   }
 
-  void renewSession(String id, long timeMillis) {
+  /** An id starts with its user's name and a slash, unless it is the administrator's. */
+  private List<Entry> listSessionsOfLargestUser() {
+    Map<String, List<Entry>> entriesByUser = new LinkedHashMap<>();
+    for (Entry entry : entries.values()) {
+      entriesByUser
+          .computeIfAbsent(entry.id.substring(0, entry.id.indexOf('/') + 1), _ -> new ArrayList<>())
+          .add(entry);
+    }
+    return Collections.max(
+        entriesByUser.values(),
+        Comparator.comparingLong(
+            sessions -> sessions.stream().mapToLong(ClientSessions::countCharacters).sum()));
+  }
+
+  private static long countCharacters(Entry entry) {
+    return ENTRY_CHARACTERS + entry.state.length();
+  }
+
+  void renewSession(String id, long timeMillis, int featureLevel) {
     if (entries.get(id) instanceof Entry entry) {
-      saveSession(id, entry.state, timeMillis);
+      saveSession(id, entry.state, timeMillis, featureLevel);
     }
   }
 
   private void addSession(Entry entry) {
     entries.putLast(entry.id, entry);
-    characterCount += ENTRY_CHARACTERS + entry.state.length();
+    characterCount += countCharacters(entry);
   }
 
   private void removeSession(String id) {
     if (entries.remove(id) instanceof Entry entry) {
-      characterCount -= ENTRY_CHARACTERS + entry.state.length();
+      characterCount -= countCharacters(entry);
     }
   }
 

@@ -325,10 +325,11 @@ class StateScaleTest {
     assertThat(builder.getState().getJobs().findRun("other")).isNotNull();
   }
 
-  @Test
-  @ExpectedToFail(value = "The largest session is closed at the limit of all sessions, whoever owns the others", withExceptions = AssertionError.class)
-  void sessionsOfOneUserCloseNoSessionOfAnother() {
+  @ParameterizedTest
+  @CsvSource({"8, false", "9, true"})
+  void sessionsOfOneUserCloseNoSessionOfAnother(int featureLevel, boolean isKept) {
     StateBuilder builder = new StateBuilder();
+    builder.getState().getMembers().activateLevel(featureLevel);
     String state = "x".repeat(1 << 20);
     builder.applyCommand(new Command.SaveClientSession("bob/1", state + "x"));
 
@@ -336,7 +337,7 @@ class StateScaleTest {
       builder.applyCommand(new Command.SaveClientSession("alice/" + index, state));
     }
 
-    assertThat(builder.getState().getClientSessions().findSession("bob/1")).isNotNull();
+    assertThat(builder.getState().getClientSessions().findSession("bob/1") != null).isEqualTo(isKept);
   }
 
   /** Returns a state whose table t retains {@code versionCount} versions. */

@@ -13,4 +13,3 @@ Found by a model that did not write the code. Each showed on a real cluster, and
 | `REFRESH TABLE` of a SQL view keeps the cache of a DataFrame below it | `Session.refreshCaches` covers only the named view and its own cache | Yes | `SparkConnectTest.refreshOfASqlViewRenewsTheCacheBelowIt` |
 | A reader does not wait for the writer of a directory at which the run adds a second partition | Not traced; see `needsAlias` and `createSharingLocks` in `NameDefinitions` | No | `HiveMetastoreTest.ordersAPartitionThatItsRunAddsToADefaultDirectory` |
 | A retry is refused after `CREATE TABLE IF NOT EXISTS` of an unrelated table | `CacheJobMatcher.definitionsByTarget` counts a creation without effect as a replacement | Yes | `CachedViewTest.retryIgnoresASkippedCreationOfAnUnrelatedTable` |
-| Repeated creations and renames exhaust the coordinators' heaps | A rename exempts its source from the limit through `Catalog.removedNames`, but frees nothing | No | `CatalogLimitTest.repeatedRenamesDoNotBypassTheLimit` |

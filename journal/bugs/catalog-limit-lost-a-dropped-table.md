@@ -23,6 +23,8 @@ the refusal through a job, and `HttpEndpointTest.tableListIsSentBeforeItsLastTab
 
 ## Costs and what remains
 
+[A later fix](catalog-limit-was-bypassed.md) counts declared histories again, and bounds the exemption of removed names.
+
 - Writes are never refused, so histories can grow beyond the limit, as in 353a5cc7: by up to 48 KB for each table with 100 versions.
 - Above the limit, each restore of a snapshot admits 1/32 of the limit more.
 - Above the limit, a creation is still refused if a snapshot was restored since its drop and that margin is used up, or if 20,000 other names were dropped since.

@@ -16,4 +16,4 @@ Found by a model that did not write the code.
 - **Rejected:** An index of single columns leaves 200 candidates for each job of 200 days and 200 tenants. A tree of bounds in id order prunes nothing, since `tenant_10` is listed before `tenant_2`.
   An index alone does not help readers of the whole table: there the result itself was quadratic.
 - **Cost:** About 300 bytes for each queued job of a table after one of its writers has failed, for up to five indexes.
-- **Remaining:** A failed job still visits the overlapping jobs that do not depend on it, such as other runs' appends (`LockScaleTest.appendsOfSeparateRunsFailWithLinearWork`). Ranges of words and of quoted digits are compared one by one.
+- **Remaining:** [A later fix](snapshot-restore-stalled-the-loop.md) covers other runs' appends. Ranges of words and of quoted digits are compared one by one.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.File;
+import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -487,6 +488,7 @@ class RaftNodeTest {
   @Test
   @ExpectedToFail(value = "Ratis lets an added member vote only after a later request of the leader", withExceptions = AssertionError.class)
   void thirdMemberVotesIfTheLeaderIsLostDuringItsAddition() throws Exception {
+    onlyCandidateId = "a";
     listedIds = List.of("a");
     startMember("a", "a");
     commitValue("first", 0);
@@ -498,17 +500,16 @@ class RaftNodeTest {
   @Test
   @ExpectedToFail(value = "Ratis lets an added member vote only after a later request of the leader", withExceptions = AssertionError.class)
   void fourthMemberVotesIfTheLeaderIsLostDuringItsAddition() throws Exception {
+    onlyCandidateId = "a";
     startAllMembers();
     commitValue("first", 0);
 
     assertElectionAfterInterruptedAddition("d");
   }
 
-  /** The previous voters commit the addition alone, and then their leader stops. */
+  /** The previous voters commit the addition alone, and then their leader "a" stops. */
   private void assertElectionAfterInterruptedAddition(String addedId) throws Exception {
-    String leaderId = waitForLeader();
-    onlyCandidateId = leaderId;
-    RaftNode leader = members.get(leaderId).node();
+    RaftNode leader = members.get("a").node();
     Set<String> previousIds = Set.copyOf(members.keySet());
     AtomicBoolean hasCommitted = new AtomicBoolean();
     isDropped =
@@ -538,7 +539,7 @@ class RaftNodeTest {
           leader.changeVoters(previousIds, addresses);
           return hasCommitted.get();
         });
-    stopMember(leaderId);
+    stopMember("a");
     onlyCandidateId = null;
     isDropped = (_, _) -> false;
 
@@ -565,18 +566,18 @@ class RaftNodeTest {
   @Test
   @ExpectedToFail(value = "A leader that cannot repair a file of its snapshot remains the leader", withExceptions = AssertionError.class)
   void followerCatchesUpAlthoughAFileOfTheLeaderIsDamaged() throws Exception {
+    onlyCandidateId = "a"; // An election for another reason would hide the bug.
     startAllMembers();
     commitAttachedValues(30);
-    String leaderId = waitForLeader();
-    onlyCandidateId = leaderId; // An election for another reason would hide the bug.
-    String followerId = findFollowers().getFirst();
-    stopMember(followerId);
+    File segments = findAttachment("a", 0).getParent().resolveSibling("current").toFile();
+    waitUntil(() -> Stream.of(segments.list()).noneMatch(name -> name.startsWith("log_0-")));
+    stopMember("c");
     // Each member has its own files of the catalog's store, so no peer has this one.
     isDropped = (_, request) -> request.kind() == RaftRequest.Kind.GET_ATTACHMENT;
-    Files.writeString(findAttachment(leaderId, 0), "corrupt");
-    startMember(followerId, "empty");
+    Files.writeString(findAttachment("a", 0), "corrupt");
+    startMember("c", "empty");
 
-    waitUntil(() -> members.get(followerId).state().values.size() == 30, Duration.ofSeconds(5));
+    waitUntil(() -> members.get("c").state().values.size() == 30, Duration.ofSeconds(5));
   }
 
   private static boolean hasConfigurationOfThreeVoters(RaftRequest request) {

@@ -217,7 +217,7 @@ class StateScaleTest {
       withExceptions = AssertionError.class)
   void firstStepOfARestoreIsIndependentOfTheJobs() {
     WorkCounters.assertNoGrowth(
-        50,
+        300,
         jobCount -> {
           StateBuilder builder = new StateBuilder();
           builder.submitRun(Collections.nCopies(jobCount, createReader(0, 0)));

@@ -24,6 +24,6 @@ The leader now also activates the level when a coordinator registers, instead of
 
 `ReleaseCompatibilityTest` has an archive of 353a5cc7 with users, grants, a dropped database, a function, a cached view, queued jobs and pending commits.
 
-A committed job keeps the locations that it locked for writing (`Job.writtenLocations`), for [retries of cached views](bugs/retry-stores-cache-again.md#recorded-locations). Below level 9 the component is null, which means unknown.
+A committed job keeps the locations that it locked for writing (`Job.writes`), for [retries of cached views](bugs/retry-stores-cache-again.md#recorded-locations). Below level 9 the component is null, which means unknown.
 
 Two events from workers are also of level 9: [`TransfersStalled`](slow-links.md) and [`HostProcessors`](overloaded-hosts.md). A worker omits them on a connection of level 8, and neither changes replicated state.

@@ -42,9 +42,9 @@ import io.willow.coordinator.state.DiskStore;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LogEntry;
-import io.willow.coordinator.state.SnapshotCompactor;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.SnapshotCompactor;
 import io.willow.coordinator.state.migration.FirstReleaseViewMarker;
 import io.willow.coordinator.submission.DefinitionLoader;
 import io.willow.coordinator.submission.QuerySubmitter;
@@ -607,8 +607,10 @@ public final class CoordinatorNode implements AutoCloseable {
     public void restoreSnapshot(byte[] bytes) {
       SnapshotCompactor compactor = new SnapshotCompactor();
       loop.execute(
-          () -> controlPlane.runInLogOrder(() -> controlPlane.getState().prepareRestore(compactor)));
-      ClusterState.Snapshot snapshot = decodeOrStop(() -> StateCodec.SNAPSHOT.decode(bytes, compactor));
+          () ->
+              controlPlane.runInLogOrder(() -> controlPlane.getState().prepareRestore(compactor)));
+      ClusterState.Snapshot snapshot =
+          decodeOrStop(() -> StateCodec.SNAPSHOT.decode(bytes, compactor));
       int version = StateCodec.readVersion(bytes);
       loop.execute(
           () -> {

@@ -30,7 +30,8 @@ public final class SharedRecords {
   }
 
   /**
-   * For decoding only. {@code compactor} replaces each record of {@code compactedTypes} by an equal one.
+   * For decoding only. {@code compactor} replaces each record of {@code compactedTypes} by an equal
+   * one.
    */
   public SharedRecords(
       Set<Class<?>> types,

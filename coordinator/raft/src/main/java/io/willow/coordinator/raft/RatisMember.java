@@ -770,14 +770,14 @@ final class RatisMember implements AutoCloseable {
         () ->
             SnapshotRequests.sendRequest(
                 () ->
-            server.snapshotManagement(
-                SnapshotManagementRequest.newCreate(
-                    clientId,
-                    server.getId(),
-                    GROUP_ID,
-                    nextCallId.incrementAndGet(),
-                    SNAPSHOT_TIMEOUT_MILLIS,
-                    /* creationGap= */ 1))));
+                    server.snapshotManagement(
+                        SnapshotManagementRequest.newCreate(
+                            clientId,
+                            server.getId(),
+                            GROUP_ID,
+                            nextCallId.incrementAndGet(),
+                            SNAPSHOT_TIMEOUT_MILLIS,
+                            /* creationGap= */ 1))));
   }
 
   @Nullable String getLeaderId() {

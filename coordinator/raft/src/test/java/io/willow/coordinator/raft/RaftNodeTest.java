@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.File;
-import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -486,7 +485,9 @@ class RaftNodeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Ratis lets an added member vote only after a later request of the leader", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Ratis lets an added member vote only after a later request of the leader",
+      withExceptions = AssertionError.class)
   void thirdMemberVotesIfTheLeaderIsLostDuringItsAddition() throws Exception {
     onlyCandidateId = "a";
     listedIds = List.of("a");
@@ -498,7 +499,9 @@ class RaftNodeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Ratis lets an added member vote only after a later request of the leader", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Ratis lets an added member vote only after a later request of the leader",
+      withExceptions = AssertionError.class)
   void fourthMemberVotesIfTheLeaderIsLostDuringItsAddition() throws Exception {
     onlyCandidateId = "a";
     startAllMembers();
@@ -551,7 +554,9 @@ class RaftNodeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "After a crash, only both peers can confirm that a disk is current", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "After a crash, only both peers can confirm that a disk is current",
+      withExceptions = AssertionError.class)
   void majorityCommitsAfterOneOfItsMembersCrashes() throws Exception {
     commitValueAndStopThirdMember();
     stopMember("b");
@@ -564,7 +569,9 @@ class RaftNodeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A leader that cannot repair a file of its snapshot remains the leader", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A leader that cannot repair a file of its snapshot remains the leader",
+      withExceptions = AssertionError.class)
   void followerCatchesUpAlthoughAFileOfTheLeaderIsDamaged() throws Exception {
     onlyCandidateId = "a"; // An election for another reason would hide the bug.
     startAllMembers();

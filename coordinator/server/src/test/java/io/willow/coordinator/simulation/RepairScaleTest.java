@@ -71,7 +71,9 @@ class RepairScaleTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The leader starts and logs each copy by itself", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The leader starts and logs each copy by itself",
+      withExceptions = AssertionError.class)
   void copiesOfTinyFilesShareCommands() {
     SimulatedCluster cluster = SimulatedCluster.createLarge(1, 4);
     cluster.copyMillis = 1;
@@ -88,7 +90,9 @@ class RepairScaleTest {
   }
 
   @Test
-  @ExpectedToFail(value = "One difference makes a worker list all its files of that range of jobs", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "One difference makes a worker list all its files of that range of jobs",
+      withExceptions = AssertionError.class)
   void uncommittedFileMakesNoWorkerListItsCommittedOnes() {
     SimulatedCluster cluster = SimulatedCluster.createLarge(1, 4);
     SimulatedWorker worker = cluster.workers.getFirst();

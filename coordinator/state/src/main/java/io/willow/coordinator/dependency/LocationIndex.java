@@ -19,9 +19,13 @@ public final class LocationIndex<V> {
   private final Map<LocationLock, V> valuesByLock = new HashMap<>();
 
   public V computeIfAbsent(LocationLock lock, Supplier<V> factory) {
-    return valuesByLock.computeIfAbsent(lock, _ -> valuesByPrefix
-        .computeIfAbsent(LocationLock.getLiteralPrefix(lock.location()), _ -> new LinkedHashMap<>())
-        .computeIfAbsent(lock, _ -> factory.get()));
+    return valuesByLock.computeIfAbsent(
+        lock,
+        _ ->
+            valuesByPrefix
+                .computeIfAbsent(
+                    LocationLock.getLiteralPrefix(lock.location()), _ -> new LinkedHashMap<>())
+                .computeIfAbsent(lock, _ -> factory.get()));
   }
 
   public void remove(LocationLock lock) {

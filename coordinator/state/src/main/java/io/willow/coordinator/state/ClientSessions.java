@@ -44,7 +44,8 @@ public final class ClientSessions {
     }
     // A few sessions with large views must not displace all others. The oldest wins a tie.
     while (characterCount > MAX_TOTAL_CHARACTERS) {
-      Collection<Entry> candidates = featureLevel >= 9 ? listSessionsOfLargestUser() : entries.values();
+      Collection<Entry> candidates =
+          featureLevel >= 9 ? listSessionsOfLargestUser() : entries.values();
       removeSession(
           Collections.max(candidates, Comparator.comparingInt(entry -> entry.state.length())).id);
     }

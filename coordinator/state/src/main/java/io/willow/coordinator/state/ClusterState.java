@@ -310,8 +310,10 @@ public final class ClusterState {
       case Command.EndJob end -> endJob(end, timeMillis);
       case Command.SaveCounters save -> jobs.saveCounters(save.jobId(), save.counters());
       case Command.SaveClientSession save ->
-          clientSessions.saveSession(save.id(), save.state(), timeMillis, members.getFeatureLevel());
-      case Command.RenewClientSession(String id) -> clientSessions.renewSession(id, timeMillis, members.getFeatureLevel());
+          clientSessions.saveSession(
+              save.id(), save.state(), timeMillis, members.getFeatureLevel());
+      case Command.RenewClientSession(String id) ->
+          clientSessions.renewSession(id, timeMillis, members.getFeatureLevel());
       case Command.CreateUser(String name) -> accessControl.createUser(name);
       case Command.DropUser(String name) -> dropUser(name, timeMillis);
       case Command.AddToken(String userName, String hash) ->

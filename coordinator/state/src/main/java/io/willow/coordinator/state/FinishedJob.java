@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A job of a finished run, as a retry sees it.
  *
  * @param textHash the only identity of a job without an {@link JobSpec.Origin}
- * @param writtenLocations see {@link Job#writtenLocations}
+ * @param writtenLocations see {@link Job#writes}
  */
 public record FinishedJob(
     long id,
@@ -41,7 +41,7 @@ public record FinishedJob(
                   requireNonNull(job.outcome()),
                   textHash,
                   job.startedAtMillis(),
-                  job.writtenLocations());
+                  job.writes() instanceof Job.Writes writes ? writes.locations() : null);
             });
   }
 

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param execution non-null exactly while the job is running
  * @param startedAtMillis the admission time, or 0; it is also the value of {@code now()}
- * @param writtenLocations the locations outside the cluster that a committed job had locked for
- *     writing; null for other jobs, if they were too many, or if it ended below feature level 9
+ * @param writes the locations outside the cluster that a committed job had locked for writing; null
+ *     for other jobs, if they were too many, or if it ended below feature level 9
  */
 public record Job(
     long id,
@@ -22,7 +22,10 @@ public record Job(
     @Nullable JobOutcome outcome,
     long startedAtMillis,
     long endedAtMillis,
-    @Since(9) @Nullable List<String> writtenLocations) {
+    @Since(9) @Nullable Writes writes) {
+  /** A bare list would not do: an earlier level decodes it as empty, and cannot encode null. */
+  public record Writes(List<String> locations) {}
+
   public Job(
       long id,
       String runId,
@@ -65,8 +68,7 @@ public record Job(
   }
 
   public Job withSpec(JobSpec newSpec) {
-    return new Job(
-        id, runId, newSpec, execution, outcome, startedAtMillis, endedAtMillis, writtenLocations);
+    return new Job(id, runId, newSpec, execution, outcome, startedAtMillis, endedAtMillis, writes);
   }
 
   Job withExecution(Execution newExecution) {

@@ -156,7 +156,7 @@ final class JobStore {
   }
 
   /** Returns null if the locations exceed the size limit of a finished job's names. */
-  private static @Nullable List<String> findWrittenLocations(JobSpec spec) {
+  private static Job.@Nullable Writes findWrittenLocations(JobSpec spec) {
     List<String> locations =
         spec.locks().locations().stream()
             .filter(LocationLock::isWrite)
@@ -164,7 +164,7 @@ final class JobStore {
             .distinct()
             .toList();
     List<String> retained = shrinkInputs(locations);
-    return retained.size() == locations.size() ? retained : null;
+    return retained.size() == locations.size() ? new Job.Writes(retained) : null;
   }
 
   /** {@code job} has ended. It takes about 1 KB as objects. */

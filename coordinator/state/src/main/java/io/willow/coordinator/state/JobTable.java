@@ -218,9 +218,7 @@ public final class JobTable {
   }
 
   public List<Job> listUnfinishedWritersAfter(String table, long jobId) {
-    return readyQueue.getLocks().getWriters(table).streamIds(jobId)
-        .mapToObj(this::getJob)
-        .toList();
+    return readyQueue.getLocks().getWriters(table).streamIds(jobId).mapToObj(this::getJob).toList();
   }
 
   public boolean hasUnfinishedWriter(String table) {
@@ -443,7 +441,7 @@ public final class JobTable {
               counted,
               job.startedAtMillis(),
               job.endedAtMillis(),
-              job.writtenLocations());
+              job.writes());
       Run run = getRun(job);
       if (run.isFinished() && !run.spec().isInteractive()) {
         jobs.putCompressedJob(updated, RunRetention.Category.RETRYABLE);

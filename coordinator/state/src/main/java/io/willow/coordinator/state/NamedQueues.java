@@ -22,9 +22,7 @@ final class NamedQueues {
 
   /** The caller must not change the result. */
   SortedScopes getScopes(String name) {
-    return findQueue(name) instanceof LockQueue queue
-        ? queue.getScopes()
-        : NO_SCOPES;
+    return findQueue(name) instanceof LockQueue queue ? queue.getScopes() : NO_SCOPES;
   }
 
   /** Returns the names in the database of {@code dropTarget}, in any order. */

@@ -95,7 +95,11 @@ final class ReadyQueue {
     LongPredicate endsDependency =
         writerId -> !jobs.getJob(writerId).spec().locks().keepsRows() || isDependent(writerId, job);
     Run run = runs.getRun(job.runId());
-    locks.visitSuccessors(job, run.firstJobId() + run.jobCount() - 1, endsDependency, id -> isDependent(id, job) && visitor.test(id));
+    locks.visitSuccessors(
+        job,
+        run.firstJobId() + run.jobCount() - 1,
+        endsDependency,
+        id -> isDependent(id, job) && visitor.test(id));
   }
 
   /** A later writer depends on an earlier one only within a run, so that a rerun is not skipped. */

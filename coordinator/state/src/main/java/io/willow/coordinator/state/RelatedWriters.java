@@ -34,15 +34,19 @@ final class RelatedWriters {
 
   /** Adds the jobs that {@code allWriters} has got since the last call, and returns the queue. */
   LockQueue updateQueue(LockQueue allWriters, LongFunction<JobSpec> specLoader) {
-    allWriters.getScopes().visitScopes(lastScannedId, (jobId, scope) -> {
-      lastScannedId = jobId;
-      JobSpec spec = specLoader.apply(jobId);
-      if (!spec.locks().keepsRows()
-          || spec.getAccessSet()
-              .conflictsWith(writes, Conflict.READS_TABLE, Conflict.READS_LOCATION)) {
-        queue.addJob(jobId, scope);
-      }
-    });
+    allWriters
+        .getScopes()
+        .visitScopes(
+            lastScannedId,
+            (jobId, scope) -> {
+              lastScannedId = jobId;
+              JobSpec spec = specLoader.apply(jobId);
+              if (!spec.locks().keepsRows()
+                  || spec.getAccessSet()
+                      .conflictsWith(writes, Conflict.READS_TABLE, Conflict.READS_LOCATION)) {
+                queue.addJob(jobId, scope);
+              }
+            });
     return queue;
   }
 

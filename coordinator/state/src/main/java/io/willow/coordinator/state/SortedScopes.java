@@ -28,7 +28,9 @@ final class SortedScopes {
     return size == 0;
   }
 
-  /** Returns the previous scope. Takes linear time if {@code jobId} precedes an earlier addition. */
+  /**
+   * Returns the previous scope. Takes linear time if {@code jobId} precedes an earlier addition.
+   */
   @Nullable RowScope putScope(long jobId, RowScope scope) {
     int slot = findSlotAfter(jobId) - 1;
     if (slot < 0 || ids[slot] != jobId) {

@@ -176,8 +176,7 @@ final class TableLocks {
   }
 
   SortedScopes getDatabaseCreations(String dropTarget) {
-    return databaseCreations
-        .getScopes(DatabaseTargets.findCreateTarget(dropTarget));
+    return databaseCreations.getScopes(DatabaseTargets.findCreateTarget(dropTarget));
   }
 
   private @Nullable Long findDatabaseBlocker(Job job) {
@@ -217,7 +216,8 @@ final class TableLocks {
    * @param visitor returns true only for a job that ends within the current log entry. Later calls
    *     may omit that job, so thousands of failed writers visit a common reader once
    */
-  void visitSuccessors(Job job, long lastRunJobId, LongPredicate endsDependency, LongPredicate visitor) {
+  void visitSuccessors(
+      Job job, long lastRunJobId, LongPredicate endsDependency, LongPredicate visitor) {
     RowScope scope = job.spec().locks().writeScope();
     if (nextStatementIds.get(job.id()) instanceof Long nextId) {
       var _ = visitor.test(nextId);
@@ -240,12 +240,17 @@ final class TableLocks {
 
   /** Returns the id of the writer that ends the dependency, or {@link Long#MAX_VALUE}. */
   private long visitWriters(
-      Job job, String target, long lastRunJobId, LongPredicate endsDependency, LongPredicate visitor) {
+      Job job,
+      String target,
+      long lastRunJobId,
+      LongPredicate endsDependency,
+      LongPredicate visitor) {
     if (!(writers.findQueue(target) instanceof LockQueue queue)) {
       return Long.MAX_VALUE;
     }
     RowScope scope = job.spec().locks().writeScope();
-    long endId = queue.findCoveringJob(job.id(), scope, id -> id > lastRunJobId || endsDependency.test(id));
+    long endId =
+        queue.findCoveringJob(job.id(), scope, id -> id > lastRunJobId || endsDependency.test(id));
     queue.visitOverlappingJobs(job.id(), Math.min(endId, lastRunJobId), scope, visitor);
     if (endId <= lastRunJobId || queue.getScopes().findNextId(lastRunJobId) == Long.MAX_VALUE) {
       return endId;
@@ -255,7 +260,9 @@ final class TableLocks {
             .compute(
                 target,
                 (_, known) ->
-                    known != null && known.servesJob(job.spec()) ? known : new RelatedWriters(job.spec()))
+                    known != null && known.servesJob(job.spec())
+                        ? known
+                        : new RelatedWriters(job.spec()))
             .updateQueue(queue, specLoader);
     endId = related.findCoveringJob(lastRunJobId, scope, endsDependency);
     related.visitOverlappingJobs(lastRunJobId, endId, scope, visitor);

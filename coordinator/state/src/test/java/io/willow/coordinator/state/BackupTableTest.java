@@ -260,7 +260,9 @@ class BackupTableTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A failed restore keeps its job ids and records", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A failed restore keeps its job ids and records",
+      withExceptions = AssertionError.class)
   void clusterAcceptsAnotherBackupAfterAFailedRestore() {
     String id = restored.startOperation(BackupRequest.ofRestore("/backups", 0, false));
     BackupPart.Summary summary = new BackupPart.Summary(1, 1, 1, "", 0, 0, 0, 0, 1, 100, List.of());
@@ -274,7 +276,9 @@ class BackupTableTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Each backup asks a worker about every file", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Each backup asks a worker about every file",
+      withExceptions = AssertionError.class)
   void backupChecksNoFileOfThePreviousOne() {
     original.commitChange("t", createTable(), 100);
     String id = original.startOperation(BackupRequest.ofBackup("/backups", 0, false));

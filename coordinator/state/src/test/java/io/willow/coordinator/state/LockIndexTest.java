@@ -99,14 +99,12 @@ class LockIndexTest {
 
       assertThat(lastId)
           .isEqualTo(
-              selectIds(scopes.tailMap(afterId, false), scope -> scope.covers(query))
-                  .stream()
+              selectIds(scopes.tailMap(afterId, false), scope -> scope.covers(query)).stream()
                   .filter(filter::test)
                   .findFirst()
                   .orElse(Long.MAX_VALUE));
       assertThat(visitedIds.stream().sorted().toList())
-          .isEqualTo(
-              selectIds(scopes.subMap(afterId, false, lastId, true), query::mayOverlap));
+          .isEqualTo(selectIds(scopes.subMap(afterId, false, lastId, true), query::mayOverlap));
     }
   }
 

@@ -27,7 +27,8 @@ class LockReplayTest {
   void restoredLocksHaveTheSameEffect() {
     assertThat(computeReplayHash(state -> state.restoreSnapshot(state.createSnapshot())))
         .isEqualTo(RELEASED_HASH);
-    assertThat(computeReplayHash(state -> state.prepareRestore(new SnapshotCompactor()))).isEqualTo(RELEASED_HASH);
+    assertThat(computeReplayHash(state -> state.prepareRestore(new SnapshotCompactor())))
+        .isEqualTo(RELEASED_HASH);
   }
 
   /** Hashes each job's state, error and blocker after every command. */

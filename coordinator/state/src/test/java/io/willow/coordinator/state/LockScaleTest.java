@@ -136,7 +136,9 @@ class LockScaleTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Later entries wait until each job of the run has queued each of its locks", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Later entries wait until each job of the run has queued each of its locks",
+      withExceptions = AssertionError.class)
   void jobsWithEqualInputsAreQueuedIndependentlyOfTheirNumber() {
     WorkCounters.assertNoGrowth(
         36,
@@ -149,7 +151,9 @@ class LockScaleTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Later entries wait until each dependent of a failed job is skipped", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Later entries wait until each dependent of a failed job is skipped",
+      withExceptions = AssertionError.class)
   void entryOfAFailureIsIndependentOfItsDependents() {
     WorkCounters.assertNoGrowth(
         100,

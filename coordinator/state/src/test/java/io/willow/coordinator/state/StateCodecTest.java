@@ -24,6 +24,20 @@ class StateCodecTest {
       new JobOutcome(JobState.COMMITTED, null, null, JobOutcome.Counters.ZERO);
 
   @Test
+  void snapshotWithJobsIsWrittenAtLevel8AndHasUnknownWrites() {
+    StateBuilder builder = new StateBuilder();
+    builder.getState().getMembers().activateLevel(8);
+    builder.commitChange("t", StateBuilder.CREATE, 0);
+    builder.submitRun(List.of(StateBuilder.createJob("u")));
+
+    byte[] bytes = StateCodec.SNAPSHOT.encode(builder.getState().createSnapshot(), 8);
+
+    assertThat(StateCodec.SNAPSHOT.decode(bytes).jobs().jobs())
+        .hasSize(2)
+        .allMatch(job -> job.writes() == null);
+  }
+
+  @Test
   void deepTypeIsRefusedBeforeItIsLogged() {
     Proposer proposer = new Proposer(1, null, null, 0);
 

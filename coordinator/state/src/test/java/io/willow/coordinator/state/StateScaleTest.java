@@ -298,7 +298,9 @@ class StateScaleTest {
   }
 
   @Test
-  @ExpectedToFail(value = "An overwrite reads every page of its table", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "An overwrite reads every page of its table",
+      withExceptions = AssertionError.class)
   void overwriteOfAPartitionIsIndependentOfTheOthers() {
     WorkCounters.assertNoGrowth(
         2_000,
@@ -311,7 +313,9 @@ class StateScaleTest {
   }
 
   @Test
-  @ExpectedToFail(value = "All users share the limit of unfinished jobs", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "All users share the limit of unfinished jobs",
+      withExceptions = AssertionError.class)
   void jobsOfOneUserLeaveRoomForAnother() {
     StateBuilder builder = new StateBuilder();
     builder.submitRun(
@@ -337,7 +341,8 @@ class StateScaleTest {
       builder.applyCommand(new Command.SaveClientSession("alice/" + index, state));
     }
 
-    assertThat(builder.getState().getClientSessions().findSession("bob/1") != null).isEqualTo(isKept);
+    assertThat(builder.getState().getClientSessions().findSession("bob/1") != null)
+        .isEqualTo(isKept);
   }
 
   /** Returns a state whose table t retains {@code versionCount} versions. */

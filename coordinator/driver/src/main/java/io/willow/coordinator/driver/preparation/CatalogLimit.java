@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the tables of the catalog, which every coordinator holds on its heap, and twice while it
- * installs a snapshot. Only a job that adds to the estimate is refused, which no write of rows does.
+ * installs a snapshot. Only a job that adds to the estimate is refused, which no write of rows
+ * does.
  *
  * <p>A script may have renamed or dropped the table that a job creates, and a refusal would leave
  * it without one. So renamed names have a reserve above the limit, and dropped names a second one.

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 class CatalogLimitTest {
   private final StateBuilder builder = new StateBuilder();
   private final CatalogLimit limit =
-      new CatalogLimit(builder.getState().getCatalog(), 20_000, 10_000, name -> name.startsWith("lake."));
+      new CatalogLimit(
+          builder.getState().getCatalog(), 20_000, 10_000, name -> name.startsWith("lake."));
 
   @BeforeEach
   void fillCatalog() {
@@ -121,7 +122,8 @@ class CatalogLimitTest {
     builder.commitChange("t_0", new CatalogChange.Drop(), 0);
     ClusterState restored = new ClusterState(new StateListener() {});
     restored.restoreSnapshot(builder.getState().createSnapshot());
-    CatalogLimit restoredLimit = new CatalogLimit(restored.getCatalog(), 100_000, 3_000, _ -> false);
+    CatalogLimit restoredLimit =
+        new CatalogLimit(restored.getCatalog(), 100_000, 3_000, _ -> false);
 
     assertThat(restored.getCatalog().estimateTableBytes()).isGreaterThan(100_000);
     assertThat(restoredLimit.findRefusal("t_0", PreparedJob.ofChange(StateBuilder.CREATE)))

@@ -66,7 +66,7 @@ public final class ClientSessions {
   }
 
   private static long countCharacters(Entry entry) {
-    return ENTRY_CHARACTERS + entry.state.length();
+    return (long) ENTRY_CHARACTERS + entry.state.length();
   }
 
   void renewSession(String id, long timeMillis, int featureLevel) {

@@ -52,7 +52,7 @@ class LockIndexTest {
     SortedScopes actual = new SortedScopes();
     NavigableMap<Long, RowScope> expected = new TreeMap<>();
     for (int step = 0; step < 20_000; step++) {
-      long id = step / 20 + random.nextInt(100);
+      long id = step / 20L + random.nextInt(100);
       // Phases of growth and of shrinking.
       if (random.nextInt(10) < (step / 500 % 2 == 0 ? 8 : 1)) {
         RowScope scope = locks.createScope();

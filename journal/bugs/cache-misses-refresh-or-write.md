@@ -22,3 +22,14 @@ Found by a model that did not write the code.
 - **Cost:** One job without tasks for each such statement and each cache that reads a directory or a stored view. It locks the cache's inputs like any reader.
 - **Rejected, not built:** Comparing the files that the cache has read, which would also follow the writes of other sessions. The locations of finished jobs, which expire before a JDBC session does.
 - **Test:** `CachedViewTest.cachedPathFollowsTheLocationThatATableHadAtItsWrite`, `checkBeforeADropStoresNoRows` and the three `cachedPathSeesAnInsertThrough` tests.
+
+## A refresh of a view above a cache
+
+Found by a model that did not write the code.
+
+- **Symptom:** `REFRESH TABLE` of `SELECT id FROM cached_frame` kept one row, and Spark had two.
+- **Cause:** Spark refreshes the caches that contain the view's plan, and drops a projection that changes nothing from that plan.
+- **Fix:** `Session.refreshCaches` continues to the input of a temporary view that selects `*`, or the known columns of another temporary view in their order.
+- **Rejected:** Refreshing everything below the view. Spark 4.1.2 keeps the old rows below a filter, an expression or a subset of the columns.
+- **Cost:** None. A list of all columns of a table is not recognized, since the session does not know them.
+- **Test:** `test_refresh_renews_the_cache_whose_columns_a_view_repeats` in `test_actions.py`.

@@ -13,6 +13,6 @@ Found by a model that did not write the code (t-clients-1 to 3 and 9, t-operator
 | A write that was repeated after a crash filled its cache again | Its own effect on the caches had been replicated before its job | The session records that effect, and a copy of the request first reverts it |
 | A failed cache failed an unrelated write | Each job named all caches | It names only the stored ones |
 
-- Open: A cache is computed again after the declaration of a variable with the name of one of its columns. The session knows a cached DataFrame only by a digest, so each write is also recorded in every cache, and hundreds of caches make a session slow.
+- Open: The session knows a cached DataFrame only by a digest, so each write is also recorded in every cache, and hundreds of caches make a session slow.
 - Cost: A request that is sent again may fill a cache a second time.
 - Test: `ConnectSessionTest` and `test_caches.py`. The two cases with threads have no test in the project.

@@ -13,6 +13,21 @@ Found by a model that did not write the code. These remained after [the first fi
 - **Cost:** Each action lists a path of up to 100,000 files in full. `now()` of an observed write precedes its wait in the queue.
 - **Test:** `test_cache_has_the_files_of_its_readers` and `test_write_without_an_effect_keeps_the_cache` in `test_caches.py`; the tests of metrics and many files in `test_actions.py`.
 
+## Later fixes
+
+Found by a model that did not write the code.
+
+| Symptom | Cause | Fix | Cost |
+|---|---|---|---|
+| `observe` over a nondeterministic Python function described other rows than the write | The metrics' job called it again | `ObservedRows` stores the observed rows in a cache that only the request knows | One more job and a copy of the rows. A write to its own input is refused, since two jobs could lose a concurrent update. A request that is repeated after a failover can report other metrics |
+| A sample of a checkpoint or cached SQL view of a sample kept all rows with the same seed | Stored rows had lost their seeds | The hidden table has them in a property | Such second samples have other rows than before |
+| A path of over 4,096 files was read anew after an old file was moved into it | A sum cannot tell an addition from an overwrite | `FileSketch`, an invertible Bloom filter, identifies up to about 500 such files. With more, the action fails | 8 KB in the session for each such path |
+| A variable or function with a cached column's name bypassed the cache | The cache's name digested each definition that a word might name | A lookup also tries the names without each variable, since the plan was valid without a later one. A column names no function | Up to 512 digests for a cached plan that names eight variables |
+| An equal DataFrame over a stored view with `uuid()` read the first one's cache | The name was derived without the view's text | `cache()` reads that text, and then includes the plan ids | It does not see a metastore's views, and `CACHE TABLE` does not do it |
+
+- **Rejected:** A checkpoint for `observe`, which loses references such as `df["a"]`. Refusing every such `observe`, although many functions are only marked nondeterministic to run once.
+- **Test:** `ObservedFunctionTest` and the tests of stored samples, many files, definitions and random views in `test_actions.py`.
+
 ## What Spark 4.1.2 does
 
 | Program | Output | So |
@@ -21,15 +36,18 @@ Found by a model that did not write the code. These remained after [the first fi
 | `limit(100)` of eight files is collected and then written, on `local-cluster[2,1,1024]` | Common rows in five runs: 0, 0, 100, 0, 100. With `LIMIT` in the text: 100, 0, 0, 0, 100 | No bug |
 | `df = spark.table("t").select(id * 10)` of the id 5 becomes the view `t`, and is collected | 500 on Spark's Connect server, and 50 without Connect | No bug of a Connect server. The manual has the difference |
 | Two rows arrive between two counts of ``spark.sql("SELECT * FROM parquet.`path`")`` | 2 and 4 on Spark's Connect server | No bug |
+| `spark.table(view).select("key").cache()` over a stored view with `uuid()` is collected twice | Two keys on Spark's Connect server | Spark does not even keep that cache. Willow does, for that DataFrame |
+| A sample of a checkpoint of 2,088 sampled rows, with the same seed; a sample before and after the cache of dropped columns | 1,043 rows; the same rows | Both are bugs in Willow. The second is open |
 
 ## Open
 
 Each has a test that is expected to fail.
 
-- `observe` over a nondeterministic function, or beside another writer. It needs metrics from the writing tasks: storing the observed rows first would split a read and a write of one table into two jobs, which loses concurrent updates.
+- `observe` beside another writer. It needs metrics from the writing tasks: storing the observed rows first would split a read and a write of one table into two jobs, which loses concurrent updates.
 - A second process in a session gets the first one's listings, `uuid()` values and caches. All derive from plan ids, which each process starts at 0, and the protocol does not identify a process.
   - Undone: Taking a call without an observed session id for a new process, which got a new seed. A model that did not write the code showed that each thread's first call can lack that id: in about half of the sessions, six or seven of eight threads stored other keys than they had just collected. The name of a cache also lacked the new seed. Test: `ConnectSessionTest.firstCallOfAnotherThreadKeepsTheSeed`.
   - Rejected: A session id for each process. Two threads' first calls would get different ones, and PySpark then fails. A digest of the plan in the seed, since a program that runs twice would repeat its keys.
-- A sample of stored rows with the seed that selected them, and a sample before and after the cache of dropped columns. A value is a hash of the seed and the row's columns, and another hash would change every seeded sample.
-- A file that is moved into a path of over 4,096 files keeps its time, so the sum differs, and all files are read as after an overwrite. Over 512 directories, a listing would prevent the pruning of partitions.
-- A variable with the name of a cached column renames the cache, since the name is derived before the plan is bound. For the same reason, an equal DataFrame over a stored view with random values reads the cache.
+- A sample of a table or path with the seed that selected its rows, and a sample before and after the cache of dropped columns. A value is a hash of the seed and the row's columns, and another hash would change every seeded sample.
+  - Rejected, not built: Letting an earlier sample bypass the cache, which loses the values that the cache has fixed. Storing the dropped columns, which makes a narrow cache as large as its table.
+- Over 512 directories, a listing would prevent the pruning of partitions.
+- A change of a variable that was declared before the cache, and that its column hides, renames the cache, since the name is derived before the plan is bound. So does a change of a setting that the plan does not use.

@@ -9,7 +9,7 @@ import uuid
 from collections import Counter
 from pathlib import Path
 
-from pyspark.errors import AnalysisException
+from pyspark.errors import AnalysisException, PySparkException
 from pyspark.sql import DataFrame, Observation, Window
 from pyspark.sql import functions as F
 from test_dataframes import SessionTest
@@ -189,8 +189,60 @@ class ActionTest(SessionTest):
         self.assertEqual(lines.count(), 4_100)
         (directory / "later.txt").write_text("a\n")
         self.assertEqual(lines.count(), 4_100)
+        self.write_old_files(20)
+        self.assertEqual(lines.count(), 4_100)
+        self.write_old_files(1_000)
+        self.assertRaisesRegex(PySparkException, "unknown which to read", lines.count)
         self.spark.range(3).selectExpr("string(id)").write.mode("overwrite").text(self.path)
         self.assertEqual(lines.count(), 3)
+
+    def test_sample_of_a_stored_sample_is_independent(self) -> None:
+        sample = self.spark.range(20_000).sample(0.1, 42).localCheckpoint()
+        self.assertAlmostEqual(sample.sample(0.5, 42).count(), 1_000, delta=150)
+        self.spark.sql("CACHE TABLE sampled AS SELECT * FROM range(20000) WHERE rand(42) < 0.1")
+        self.assertAlmostEqual(self.spark.table("sampled").where("rand(42) < 0.5").count(), 1_000, delta=150)
+
+    def test_cache_outlasts_definitions_with_the_name_of_its_column(self) -> None:
+        self.spark.sql("DECLARE VARIABLE bonus = 1")
+        times = self.people.select("team", F.col("bonus"), F.current_timestamp()).cache()
+        rows = times.collect()
+        self.spark.sql("DECLARE VARIABLE team = 1")
+        self.spark.sql("CREATE TEMPORARY FUNCTION team() RETURN 1")
+        self.assertCountEqual(times.collect(), rows)
+        self.spark.sql("SET VAR bonus = 2")
+        self.assertEqual(times.first()[1], 2)
+
+    def test_second_read_of_a_random_view_skips_the_cache_of_the_first(self) -> None:
+        self.spark.sql(f"CREATE VIEW {self.table}_inner AS SELECT uuid() AS key")
+        self.spark.sql(f"CREATE VIEW {self.table} AS SELECT key FROM {self.table}_inner")
+        cached = self.spark.table(self.table).select("key").cache()
+        rows = cached.collect()
+        self.assertNotEqual(self.spark.table(self.table).select("key").collect(), rows)
+        self.assertEqual(cached.collect(), rows)
+        self.assertNotEqual(cached.unpersist().collect(), rows)
+
+    def test_refresh_renews_the_cache_whose_columns_a_view_repeats(self) -> None:
+        self.spark.sql(f"CREATE TABLE {self.table} USING parquet LOCATION '{self.path}' AS SELECT 1 AS id, 2 AS n")
+        self.spark.table(self.table).select("id", "n").cache().createOrReplaceTempView("frame_view")
+        self.spark.sql(f"CACHE TABLE sql_view AS SELECT n, id FROM {self.table}")
+        directory = Path(self.path)
+        content = next(directory.glob("[!.]*.parquet")).read_bytes()
+        for file_count, (query, is_renewed) in enumerate(
+            [
+                ("SELECT id, n FROM frame_view", True),
+                ("SELECT * FROM frame_view", True),
+                ("SELECT id FROM frame_view", False),
+                ("SELECT * FROM frame_view WHERE id < 9", False),
+                ("SELECT n, id FROM sql_view", True),
+                ("SELECT n + 1 AS n, id FROM sql_view", False),
+            ],
+            start=2,
+        ):
+            self.spark.sql(f"CREATE OR REPLACE TEMP VIEW outer_view AS {query}")
+            cached_count = self.spark.table("outer_view").count()
+            (directory / f"{file_count}.parquet").write_bytes(content)
+            self.spark.sql("REFRESH TABLE outer_view")
+            self.assertEqual(self.spark.table("outer_view").count(), file_count if is_renewed else cached_count, query)
 
     def test_metrics_have_the_time_of_their_action(self) -> None:
         rows = self.spark.range(1).select(F.unix_micros(F.current_timestamp()).alias("time"))
@@ -219,25 +271,30 @@ class ActionTest(SessionTest):
         self.assert_rows(rows, [(1, "zoe"), (2, "ada"), (3, "cy")])
 
 
+class ObservedFunctionTest(SessionTest):
+    """PythonFunctionTest runs these, since they need a cluster that allows user code."""
+
+    def test_metrics_describe_the_rows_of_their_action(self) -> None:
+        create_key = F.udf(lambda: os.urandom(8).hex()).asNondeterministic()
+        self.spark.udf.register("create_key", create_key)
+        self.spark.sql("CREATE TEMP VIEW keys AS SELECT create_key() AS key")
+        for rows in (self.spark.range(1).select(create_key().alias("key")), self.spark.table("keys")):
+            inner, outer, collected = Observation(), Observation(), Observation()
+            observed = rows.observe(inner, F.max("key").alias("key")).where(rows["key"].isNotNull())
+            observed.observe(outer, F.min("key").alias("key")).write.mode("overwrite").saveAsTable(self.table)
+            written = self.spark.table(self.table).first().key
+            self.assertEqual((inner.get["key"], outer.get["key"]), (written, written))
+            key = rows.observe(collected, F.max("key").alias("key")).collect()[0].key
+            self.assertEqual(collected.get["key"], key)
+            self.assertNotEqual(key, written)
+
+        updated = self.spark.table(self.table).select(create_key().alias("key")).observe(Observation(), F.count("key"))
+        with self.assertRaisesRegex(PySparkException, "one of its own inputs"):
+            updated.write.insertInto(self.table, overwrite=True)
+
+
 class KnownIssueTest(ActionTest):
-    """SparkConnectTest or PythonFunctionTest expects each of these to fail."""
-
-    def check_observed_function(self) -> None:
-        observation = Observation()
-        rows = self.spark.range(1).select(F.udf(lambda: os.urandom(8).hex()).asNondeterministic()().alias("key"))
-        written = self.write_rows(rows.observe(observation, F.max("key").alias("key")))
-        self.assertEqual(observation.get["key"], written[0].key)
-
-    def check_refresh_of_outer_view(self) -> None:
-        self.spark.sql(f"CREATE TABLE {self.table} USING parquet LOCATION '{self.path}' AS SELECT 1 AS id")
-        rows = self.spark.table(self.table).select("id").cache()
-        rows.createOrReplaceTempView("inner_view")
-        self.spark.sql("CREATE TEMP VIEW outer_view AS SELECT id FROM inner_view")
-        rows.count()
-        directory = Path(self.path)
-        (directory / "extra.parquet").write_bytes(next(directory.glob("[!.]*.parquet")).read_bytes())
-        self.spark.sql("REFRESH TABLE outer_view")
-        self.assertEqual(self.spark.table("outer_view").count(), 2)
+    """SparkConnectTest expects each of these to fail."""
 
     def check_resumed_session(self) -> None:
         program = """
@@ -255,20 +312,22 @@ os._exit(0)
         counts = [int(subprocess.check_output(command, env=environment)) for _ in range(2)]
         self.assertEqual(counts, [1, 2])
 
-    def check_split_of_stored_sample(self) -> None:
-        sample = self.spark.range(20_000).sample(0.1, 42).localCheckpoint()
-        self.assertAlmostEqual(sample.sample(0.5, 42).count(), 1_000, delta=150)
+    def check_split_of_written_sample(self) -> None:
+        self.spark.range(20_000).sample(0.1, 42).write.saveAsTable(self.table)
+        self.assertAlmostEqual(self.spark.table(self.table).sample(0.5, 42).count(), 1_000, delta=150)
 
-    def check_cache_after_variable_with_column_name(self) -> None:
-        times = self.create_files().select("team", F.current_timestamp()).distinct().cache()
-        rows = times.collect()
+    def check_cache_after_change_of_hidden_variable(self) -> None:
         self.spark.sql("DECLARE VARIABLE team = 1")
+        times = self.people.select("team", F.current_timestamp()).cache()
+        rows = times.collect()
+        self.spark.sql("SET VAR team = 2")
         self.assertCountEqual(times.collect(), rows)
 
-    def check_second_read_of_random_view(self) -> None:
-        self.spark.sql(f"CREATE VIEW {self.table} AS SELECT uuid() AS key")
-        cached = self.spark.table(self.table).select("key").cache()
-        self.assertNotEqual(cached.collect(), self.spark.table(self.table).select("key").collect())
+    def check_cache_after_unrelated_setting(self) -> None:
+        times = self.spark.range(1).select(F.unix_micros(F.current_timestamp())).cache()
+        rows = times.collect()
+        self.spark.conf.set("spark.sql.legacy.timeParserPolicy", "LEGACY")
+        self.assertEqual(times.collect(), rows)
 
     def check_cache_of_dropped_columns(self) -> None:
         codes = self.create_files().select("code")
@@ -277,11 +336,14 @@ os._exit(0)
         codes.cache()
         self.assertCountEqual(sample.collect(), rows)
 
-    def check_old_file_among_many(self) -> None:
-        self.write_old_files(4_100)
+    def check_file_among_many_directories(self) -> None:
+        for index in range(513):
+            directory = Path(self.path) / f"day={index}"
+            directory.mkdir(parents=True)
+            (directory / "first.txt").write_text("a\n")
         lines = self.spark.read.text(self.path)
         row_count = lines.count()
-        self.write_old_files(1)
+        (directory / "later.txt").write_text("a\n")
         self.assertEqual(lines.count(), row_count)
 
 

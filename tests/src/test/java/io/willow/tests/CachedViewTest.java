@@ -374,6 +374,20 @@ class CachedViewTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The end of a script frees the rows that its repetition reads",
+      withExceptions = AssertionError.class)
+  void repeatedScriptReadsItsCachedView() {
+    Object[] command = {
+      "sql", "--id", "cached-repeated", "CACHE TABLE c AS SELECT 1 AS id; EXPLAIN TABLE c"
+    };
+    waitUntilFreed(extractCacheTable(cluster.runCommand(command)));
+
+    TestCluster.CommandResult repetition = cluster.tryCommand(command);
+    assertThat(repetition.exitCode()).as(repetition.errors()).isZero();
+  }
+
+  @Test
   void randomValuesAreStored() {
     assertThat(
             cluster.queryRows(

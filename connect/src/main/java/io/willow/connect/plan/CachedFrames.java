@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.FragmentParser;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Definition;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CachedFrames {
   private static final int DIGEST_LENGTH = 36;
+  private static final int MAX_COMBINED_VARIABLES = 8;
 
   private final Session session;
   private final Set<String> cachedNames = new HashSet<>();
@@ -76,15 +78,18 @@ final class CachedFrames {
   }
 
   @Nullable String findCachedName(Relation relation, QueryNode query) {
-    String name = deriveName(relation, query);
+    String name = deriveName(relation, query, /* hasOwnValues= */ false);
     return cachedNames.contains(name) ? name : null;
   }
 
   /**
    * Returns a name that is equal for DataFrames that compute the same rows, in every replay of the
    * session. {@code query} has the sources of {@code relation}.
+   *
+   * @param hasOwnValues whether the catalog shows that an equal DataFrame has other rows. It only
+   *     matters for a DataFrame that is not cached yet
    */
-  String deriveName(Relation relation, QueryNode query) {
+  String deriveName(Relation relation, QueryNode query, boolean hasOwnValues) {
     ParsedQuery parsed = session.wrapQuery(query);
     List<String> context = new ArrayList<>(parsed.listTableNames());
     context.add(session.getSettings().createDialect(Instant.EPOCH).toString());
@@ -93,24 +98,58 @@ final class CachedFrames {
         .map(view -> digestDefinition(view.getKey().getRoot()))
         .forEach(context::add);
     Set<String> words = new HashSet<>();
+    Set<String> functionWords = new HashSet<>();
     for (Message message : Messages.listMessages(relation)) {
       String text = new FragmentParser(session, 0).substituteVariables(getText(message));
       if (!text.equals(getText(message))) {
         context.add(text);
       }
       words.addAll(SessionLog.splitWords(text));
-    }
-    for (Map.Entry<String, Definition> definition : session.getDefinitions().entrySet()) {
-      if (words.containsAll(SessionLog.splitWords(definition.getKey()))) {
-        context.add(digestDefinition(definition.getValue()));
+      if (!(message instanceof Expression.UnresolvedAttribute)) {
+        functionWords.addAll(SessionLog.splitWords(text));
       }
     }
-    if (dependsOnPlanIds(relation, query)) {
-      context.add(listPlanIds(relation).toString());
+    List<String> variables = new ArrayList<>();
+    for (Map.Entry<String, Definition> definition : session.getDefinitions().entrySet()) {
+      boolean isFunction = Definition.isFunctionKey(definition.getKey());
+      if ((isFunction ? functionWords : words)
+          .containsAll(SessionLog.splitWords(definition.getKey()))) {
+        (isFunction ? context : variables).add(digestDefinition(definition.getValue()));
+      }
     }
+    List<String> ownContext = Lists.concat(context, List.of(listPlanIds(relation).toString()));
+    List<String> sharedContext = dependsOnPlanIds(relation, query) ? ownContext : context;
+    // A DataFrame was valid when it was cached, so a later variable is hidden by its columns.
+    for (List<String> earlierVariables :
+        mayBeCached(relation) ? listSubsets(variables) : List.<List<String>>of()) {
+      for (List<String> candidate : List.of(ownContext, sharedContext)) {
+        String name = formatName(relation, Lists.concat(candidate, earlierVariables));
+        if (cachedNames.contains(name)) {
+          return name;
+        }
+      }
+    }
+    return formatName(relation, Lists.concat(hasOwnValues ? ownContext : sharedContext, variables));
+  }
+
+  private String formatName(Relation relation, List<String> context) {
     return CachedViews.FRAME_PREFIX
         + digestText(context.stream().distinct().sorted().toList().toString())
         + digestPlan(relation);
+  }
+
+  /** Of more than {@link #MAX_COMBINED_VARIABLES}, returns only all and none. */
+  private static List<List<String>> listSubsets(List<String> variables) {
+    if (variables.size() > MAX_COMBINED_VARIABLES) {
+      return List.of(variables, List.of());
+    }
+    List<List<String>> subsets = List.of(List.of());
+    for (String variable : variables.stream().sorted().toList()) {
+      subsets =
+          Lists.concat(
+              Lists.map(subsets, subset -> Lists.concat(subset, List.of(variable))), subsets);
+    }
+    return subsets;
   }
 
   /** Random seeds derive from plan ids, and df["a"] refers to one. */

@@ -16,6 +16,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.spark.connect.proto.CallFunction;
+import org.apache.spark.connect.proto.CommonInlineUserDefinedFunction;
 import org.apache.spark.connect.proto.CreateDataFrameViewCommand;
 import org.apache.spark.connect.proto.Expression;
 import org.apache.spark.connect.proto.KeyValue;
@@ -135,6 +137,30 @@ public record SessionLog(List<Message> entries) {
     return plan.getRoot().hasCatalog()
         ? listChanges()
         : selectEntries(listChanges(), listWords(plan));
+  }
+
+  /** Returns whether {@code plan}, or a view that it may read, has or names such a function. */
+  public boolean callsNondeterministicFunction(Plan plan) {
+    Set<String> words = new HashSet<>();
+    List<String> registeredNames = new ArrayList<>();
+    for (Message entry : Lists.concat(listDependencies(plan), List.of(plan))) {
+      words.addAll(listWords(entry));
+      for (Message message : Messages.listMessages(entry)) {
+        switch (message) {
+          case CommonInlineUserDefinedFunction function when !function.getDeterministic() -> {
+            if (!(entry instanceof Plan command && command.getCommand().hasRegisterFunction())) {
+              return true;
+            }
+            registeredNames.add(function.getFunctionName());
+          }
+          case Expression.UnresolvedFunction call ->
+              words.addAll(splitWords(call.getFunctionName()));
+          case CallFunction call -> words.addAll(splitWords(call.getFunctionName()));
+          default -> {}
+        }
+      }
+    }
+    return registeredNames.stream().anyMatch(name -> words.containsAll(splitWords(name)));
   }
 
   /** Returns the entries without those of {@link SessionRecords}. */

@@ -1,5 +1,7 @@
 package io.willow.connect.plan;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.Message;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Hashing;
@@ -8,14 +10,20 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.FunctionSettings;
+import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.TableScope;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.RelationNode;
 import io.willow.sql.syntax.SourceText;
 import io.willow.sql.syntax.Statement;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import org.apache.spark.connect.proto.Catalog;
 import org.apache.spark.connect.proto.Command;
 import org.apache.spark.connect.proto.KeyValue;
@@ -83,6 +91,11 @@ public final class SessionReplay {
 
   /** Returns the name that {@code frame} has in {@link CachedViews} once it is cached. */
   public String formatCacheName(Relation frame) {
+    return formatCacheName(frame, _ -> null);
+  }
+
+  /** For a new cache. {@code viewFinder} returns the text of a stored view, or null. */
+  public String formatCacheName(Relation frame, Function<String, @Nullable String> viewFinder) {
     Relation relation = removeAliases(frame);
     PlanIndex index = beginPlan(Plan.getDefaultInstance());
     QueryNode query = index.createQuery(relation);
@@ -91,7 +104,25 @@ public final class SessionReplay {
             && index.getReadTables(relation).getFirst() instanceof RelationNode.TableName table
             && TableScope.findFiles(table.parts()) == null
         ? session.formatCacheName(table.parts())
-        : CachedViews.formatTemporaryName(frames.deriveName(relation, query));
+        : CachedViews.formatTemporaryName(
+            frames.deriveName(
+                relation, query, readsRandomView(session.wrapQuery(query), viewFinder)));
+  }
+
+  private static boolean readsRandomView(
+      ParsedQuery query, Function<String, @Nullable String> viewFinder) {
+    Set<String> reachedNames = new HashSet<>();
+    Deque<String> pending = new ArrayDeque<>(query.listTableNames());
+    while (pending.poll() instanceof String name) {
+      if (reachedNames.add(name) && viewFinder.apply(name) instanceof String text) {
+        ParsedQuery view = query.getParser().parseView(text);
+        if (ParsedQuery.callsRand(view.getRoot())) {
+          return true;
+        }
+        pending.addAll(view.listTableNames());
+      }
+    }
+    return false;
   }
 
   private static Relation removeAliases(Relation relation) {
@@ -112,7 +143,11 @@ public final class SessionReplay {
     if (SessionLog.findDefinedView(plan) instanceof String name) {
       Relation input = plan.getCommand().getCreateDataframeView().getInput();
       QueryNode query = index.createQuery(input);
-      session.defineFixedView(name, query, frames.deriveName(removeAliases(input), query));
+      session.defineFixedView(
+          name,
+          query,
+          frames.deriveName(removeAliases(input), query, /* hasOwnValues= */ false),
+          Annotation.splitNames(requireNonNullElse(Annotation.VIEW_COLUMNS.findValue(input), "")));
     } else if (SessionLog.findDroppedView(plan) instanceof String name) {
       return session.dropViewWithFrame(name);
     } else if (plan.getCommand().hasRegisterFunction()) {

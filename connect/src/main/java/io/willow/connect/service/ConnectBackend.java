@@ -60,6 +60,9 @@ public interface ConnectBackend {
   /** Returns whether Willow's catalog has the view {@code name}. It checks no privilege. */
   boolean isView(String name);
 
+  /** Returns null unless Willow's catalog has the view {@code name} in today's syntax. */
+  @Nullable String findViewText(String name);
+
   /** Returns whether an unfinished job writes files at {@code location}. */
   boolean hasUnfinishedWriter(String location);
 

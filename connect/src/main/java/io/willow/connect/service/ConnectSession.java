@@ -300,7 +300,7 @@ final class ConnectSession {
         changeCaches(
             call,
             replay -> {
-              String name = replay.formatCacheName(frame);
+              String name = replay.formatCacheName(frame, backend::findViewText);
               replay.getSession().cacheView(name, /* isLazy= */ true);
               storageLevels.put(name, level);
             });

@@ -1,10 +1,8 @@
 package io.willow.connect.service;
 
-import com.google.protobuf.Message;
 import io.willow.api.RunIds;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.connect.plan.Messages;
 import io.willow.connect.plan.SessionLog;
 import io.willow.connect.plan.SessionReplay;
 import io.willow.sql.logical.Lists;
@@ -16,11 +14,18 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.apache.spark.connect.proto.CommonInlineUserDefinedFunction;
 import org.apache.spark.connect.proto.Plan;
 
-/** Keeps the caches of a session up to date around the jobs of one request. */
-record SessionCaches(ConnectSession session, ClientCall call, String requestId) {
+/**
+ * Keeps the caches of a session up to date around the jobs of one request.
+ *
+ * @param requestCaches those of {@link ObservedRows}, which the session lacks
+ */
+record SessionCaches(
+    ConnectSession session,
+    ClientCall call,
+    String requestId,
+    List<CachedViews.Entry> requestCaches) {
   /**
    * Stores the rows of each stale cache that {@code plan} reads. Returns {@code log} with the
    * caches that the job of {@code plan} is to use.
@@ -71,13 +76,7 @@ record SessionCaches(ConnectSession session, ClientCall call, String requestId) 
 
   /** Without stored rows, each reader of a cache evaluates its functions again. */
   private static void checkDeterministic(SessionLog log, Plan plan) {
-    List<Message> entries = Lists.concat(log.listDependencies(plan), List.of(plan));
-    if (entries.stream()
-        .flatMap(entry -> Messages.listMessages(entry).stream())
-        .anyMatch(
-            message ->
-                message instanceof CommonInlineUserDefinedFunction function
-                    && !function.getDeterministic())) {
+    if (log.callsNondeterministicFunction(plan)) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
           "Until the upgrade is complete, a cache stores no rows, so it cannot keep the results of a nondeterministic function. Use localCheckpoint() instead");
@@ -85,7 +84,9 @@ record SessionCaches(ConnectSession session, ClientCall call, String requestId) 
   }
 
   private SessionLog readLatestCaches(SessionLog log) {
-    return log.withCachedViews(session.readLog(call).getCachedViews());
+    return log.withCachedViews(
+        new CachedViews(
+            Lists.concat(session.readLog(call).getCachedViews().entries(), requestCaches)));
   }
 
   private List<String> listStaleViews(SessionLog log, Plan plan) {

@@ -24,6 +24,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** One session on two coordinators, of which the first is paused while the client goes on. */
 class ConnectSessionTest {
   private ConnectBackend.StoredSession stored = new ConnectBackend.StoredSession(null, 0);
+  private boolean storesCaches;
+  private boolean holdsLockInJob;
   private final String sessionId = UUID.randomUUID().toString();
   private final ConnectSession paused = new ConnectSession(sessionId, createBackend());
   private final ConnectSession current = new ConnectSession(sessionId, createBackend());
@@ -37,7 +39,13 @@ class ConnectSessionTest {
                 switch (method.getName()) {
                   case "getDefaultSettings" -> Map.of();
                   case "readSession" -> stored;
-                  case "storesCaches", "isWriteSubmitted" -> false;
+                  case "storesCaches" -> storesCaches;
+                  case "isWriteSubmitted" -> false;
+                  case "findViewText" -> null;
+                  case "executeWrite" -> {
+                    holdsLockInJob = Thread.holdsLock(current.cacheStorageLock);
+                    yield null;
+                  }
                   case "findNameKind" -> CacheScope.NameKind.TABLE;
                   case "trySaveSession" -> trySave((long) arguments[1], (String) arguments[2]);
                   default -> throw new UnsupportedOperationException(method.getName());
@@ -174,6 +182,39 @@ class ConnectSessionTest {
     assertThat(current.readLog(createCall()).getCachedViews())
         .isEqualTo(change.before())
         .isNotEqualTo(change.after());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "One lock orders all jobs that store a session's caches",
+      withExceptions = AssertionError.class)
+  void jobThatStoresACacheBlocksNoOtherThread() {
+    storesCaches = true;
+    Relation frame = SessionQueries.createSql("SELECT * FROM source");
+    current.cacheFrame(createCall(), frame, ConnectSession.DEFAULT_STORAGE_LEVEL);
+
+    SessionQueries.create(current, createBackend(), createCall(), "request")
+        .storeCaches(SessionQueries.toPlan(frame));
+
+    assertThat(holdsLockInJob).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A session knows a cache only by a digest, so each has every write",
+      withExceptions = AssertionError.class)
+  void cachesRecordNoWriteToAnUnrelatedTable() {
+    current.cacheFrame(
+        createCall(),
+        SessionQueries.createSql("SELECT * FROM source"),
+        ConnectSession.DEFAULT_STORAGE_LEVEL);
+
+    ConnectSession.CacheChange change =
+        current.changeCaches(
+            createCall(),
+            replay -> replay.getSession().addCacheChange(CachedViews.ChangeKind.WRITE, "other"));
+
+    assertThat(change.after()).isEqualTo(change.before());
   }
 
   @Test

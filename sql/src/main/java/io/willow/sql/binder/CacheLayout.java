@@ -10,6 +10,7 @@ import io.willow.sql.logical.CachedOrder;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.RandomSeeds;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.RowOrigin;
@@ -50,6 +51,7 @@ public record CacheLayout(
     if (RowOrders.hasRequestedOrder(query.relation(), allocator.getSharedDefinitions())) {
       properties.put(REQUESTED_ORDER, "true");
     }
+    RandomSeeds.recordSeeds(query.relation(), properties);
     for (NamedColumn column : query.columns()) {
       properties.put(NAME_PREFIX + values.size(), column.name());
       values.add(column.value());

@@ -16,6 +16,7 @@ import io.willow.spi.TableSpec;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.RandomSeeds;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.session.CachedViews;
@@ -161,6 +162,7 @@ record TableBinder(Environment environment) {
         EqualityDeletes.removeDeletedRows(
             new Relation.Scan(name, table, listReferences(columns)), environment);
     Map<String, String> properties = environment.context().getMetadata(name).properties();
+    rows = RandomSeeds.restoreSeeds(rows, properties, environment.allocator());
     return ColumnValues.padColumns(
         new BoundQuery(
             properties.containsKey(CacheLayout.REQUESTED_ORDER)

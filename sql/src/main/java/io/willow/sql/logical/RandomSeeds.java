@@ -7,6 +7,7 @@ import io.willow.plan.expression.Expression.ColumnReference;
 import io.willow.plan.expression.Expression.Literal;
 import io.willow.plan.function.ScalarFunction;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,6 +20,8 @@ public final class RandomSeeds {
   /** Starts the value of an unused column that stands for a seed. */
   private static final String MARKER_PREFIX = "$usedSeed:";
 
+  private static final String PROPERTY = "willow.cache.usedSeeds";
+
   private RandomSeeds() {}
 
   public static Set<Long> listUsedSeeds(Relation relation) {
@@ -30,8 +33,29 @@ public final class RandomSeeds {
   /** Returns {@code stored}, a copy of the rows of {@code original}, with the seeds of that. */
   public static Relation inheritSeeds(
       Relation stored, Relation original, ColumnAllocator allocator) {
+    return addMarkers(stored, Lists.map(listUsedSeeds(original), String::valueOf), allocator);
+  }
+
+  /** Adds the seeds of {@code rows} to the {@code properties} of the table that stores them. */
+  public static void recordSeeds(Relation rows, Map<String, String> properties) {
+    Set<Long> seeds = listUsedSeeds(rows);
+    if (!seeds.isEmpty()) {
+      properties.put(PROPERTY, String.join(",", Lists.map(seeds, String::valueOf)));
+    }
+  }
+
+  /** Returns the {@code scan} of a table with the seeds of {@link #recordSeeds}. */
+  public static Relation restoreSeeds(
+      Relation scan, Map<String, String> properties, ColumnAllocator allocator) {
+    return properties.get(PROPERTY) instanceof String seeds
+        ? addMarkers(scan, List.of(seeds.split(",")), allocator)
+        : scan;
+  }
+
+  private static Relation addMarkers(
+      Relation stored, List<String> seeds, ColumnAllocator allocator) {
     Map<ColumnReference, Expression> markers = new LinkedHashMap<>();
-    for (long seed : listUsedSeeds(original)) {
+    for (String seed : seeds) {
       markers.put(
           allocator.createColumn(DataType.VARCHAR), Expressions.createString(MARKER_PREFIX + seed));
     }

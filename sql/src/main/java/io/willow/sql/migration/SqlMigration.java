@@ -47,6 +47,11 @@ public final class SqlMigration {
 
   private SqlMigration() {}
 
+  /** Returns whether the stored view {@code sql} must be migrated before it can be parsed. */
+  public static boolean needsRewrite(String sql, int semanticsVersion) {
+    return Semantics.findForView(sql, semanticsVersion).isAtMost(Semantics.VERSION_2);
+  }
+
   /** The entry migrates the text once, and only if a statement reads the view. */
   public static CatalogEntry.View createViewEntry(
       String name,
@@ -55,7 +60,7 @@ public final class SqlMigration {
       List<DataType> columnTypes,
       PlanningContext context) {
     Semantics semantics = Semantics.findForView(sql, semanticsVersion);
-    if (!semantics.isAtMost(Semantics.VERSION_2)) {
+    if (!needsRewrite(sql, semanticsVersion)) {
       return new CatalogEntry.View(() -> addNameSetting(sql, semantics), columnTypes);
     }
     String remedy =

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.willow.plan.function.UserCode;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
 import io.willow.sql.syntax.IfExists;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.RelationNode.AliasedRelation;
+import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.SourceText;
 import io.willow.sql.syntax.Span;
 import io.willow.sql.syntax.Statement;
@@ -49,6 +51,8 @@ public final class Session {
 
   /** A view of a DataFrame shares that DataFrame's cache. Both names are as in CachedViews. */
   private final Map<String, String> frameNamesByView = new HashMap<>();
+
+  private final Map<String, List<String>> frameColumnsByView = new HashMap<>();
 
   private SourceText source = new SourceText("");
   private SessionSettings settings;
@@ -165,7 +169,8 @@ public final class Session {
   }
 
   /** As for a DataFrame in Spark, later definitions of the views that it reads do not change it. */
-  public void defineFixedView(String name, QueryNode query, String frameName) {
+  public void defineFixedView(
+      String name, QueryNode query, String frameName, List<String> columnNames) {
     ParsedQuery view = fixQuery(query);
     String frame = CachedViews.formatTemporaryName(frameName);
     CachedViews formerViews = cachedViews;
@@ -174,6 +179,7 @@ public final class Session {
     cachedViews = isUnchanged ? formerViews : cachedViews;
     temporaryViews.put(name, view);
     frameNamesByView.put(CachedViews.formatTemporaryName(name), frame);
+    frameColumnsByView.put(CachedViews.formatTemporaryName(name), columnNames);
   }
 
   /** Defines the hidden view of a cached DataFrame. Equal names mean equal rows. */
@@ -231,10 +237,57 @@ public final class Session {
     }
   }
 
-  /** Applies REFRESH. The view of a DataFrame shares that DataFrame's cache. */
+  /**
+   * Applies REFRESH. The view of a DataFrame shares that DataFrame's cache. As in Spark, a view
+   * that only repeats the columns of its input stands for that input too, and no other view does.
+   */
   public void refreshCaches(String name) {
-    addCacheChange(CachedViews.ChangeKind.WRITE, name);
-    addCacheChange(CachedViews.ChangeKind.WRITE, resolveCacheName(name));
+    // Temporary views can form a cycle, which their readers report.
+    Set<String> refreshedNames = new HashSet<>();
+    for (String next = name;
+        next != null && refreshedNames.add(next);
+        next = findRepeatedInput(next)) {
+      addCacheChange(CachedViews.ChangeKind.WRITE, next);
+      addCacheChange(CachedViews.ChangeKind.WRITE, resolveCacheName(next));
+    }
+  }
+
+  /** Returns the name whose rows and columns the view {@code name} has, as in CachedViews. */
+  private @Nullable String findRepeatedInput(String name) {
+    if (!(findTemporaryView(name) instanceof ParsedQuery view
+        && view.getRoot() instanceof Select select
+        && select.findProjectedTable() instanceof TableName table)) {
+      return null;
+    }
+    String input = formatCacheName(view.getScope(), table.parts());
+    return select.isSelectAll()
+            || (select.items().stream().allMatch(ColumnName.class::isInstance)
+                && findColumnNames(input) instanceof List<String> columns
+                && Lists.map(columns, column -> column.toLowerCase(Locale.ROOT))
+                    .equals(select.findColumnNames()))
+        ? input
+        : null;
+  }
+
+  private @Nullable ParsedQuery findTemporaryView(String cacheName) {
+    return CachedViews.isTemporaryName(cacheName)
+        ? temporaryViews.get(CachedViews.listNameParts(cacheName).getFirst())
+        : null;
+  }
+
+  /** Returns null unless the columns of the view {@code name} are known without the catalog. */
+  private @Nullable List<String> findColumnNames(String name) {
+    if (!(findTemporaryView(name) instanceof ParsedQuery view
+        && view.getOrigin() instanceof ViewOrigin origin)) {
+      return frameColumnsByView.get(name);
+    }
+    if (!origin.getColumnAliases().isEmpty()) {
+      return origin.getColumnAliases();
+    }
+    return origin.getQuery() instanceof Select select
+            && select.findColumnNames() instanceof List<String> names
+        ? names
+        : origin.findPinnedNames();
   }
 
   public boolean isViewCached(String view) {
@@ -247,7 +300,10 @@ public final class Session {
 
   /** Returns the name that a table or view has in {@link CachedViews}. */
   public String formatCacheName(List<String> parts) {
-    TableScope scope = getTableScope();
+    return formatCacheName(getTableScope(), parts);
+  }
+
+  private static String formatCacheName(TableScope scope, List<String> parts) {
     return scope.isTemporaryView(parts)
         ? CachedViews.formatTemporaryName(TableScope.joinName(parts))
         : scope.resolveName(parts);
@@ -281,6 +337,7 @@ public final class Session {
     updateUnpinnedViews(views -> views.values().remove(name));
     String cacheName = CachedViews.formatTemporaryName(name);
     frameNamesByView.remove(cacheName);
+    frameColumnsByView.remove(cacheName);
     addCacheChange(CachedViews.ChangeKind.REDEFINE, cacheName);
     return true;
   }

@@ -26,6 +26,7 @@ import io.willow.sql.binder.CacheStatus;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.binder.ViewOutputs;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.RandomSeeds;
 import io.willow.sql.logical.TimestampParameters;
 import io.willow.sql.session.CacheOwner;
 import io.willow.sql.session.CachedViews;
@@ -75,6 +76,9 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     InsertPlanner.checkProperties(schema, properties, context, session);
     if (CacheOwner.isCacheTable(create.target()) && planner.hasRequestedOrder(query)) {
       properties.put(CacheLayout.REQUESTED_ORDER, "true");
+    }
+    if (CacheOwner.isCacheTable(create.target())) {
+      RandomSeeds.recordSeeds(query.relation(), properties);
     }
     if (isDirectory) {
       schema.fields().forEach(column -> evaluateInitialDefault(column, properties));

@@ -1,6 +1,8 @@
 package io.willow.sql.syntax;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,44 @@ public sealed interface QueryNode extends RelationNode {
     public static Select createAll(RelationNode from) {
       Span span = from.span();
       return create(span, List.of(new ExpressionNode.Star(span, List.of(), List.of())), from);
+    }
+
+    /** Returns the only input of a query without a filter, DISTINCT or grouping, or null. */
+    public RelationNode.@Nullable TableName findProjectedTable() {
+      RelationNode input =
+          from instanceof RelationNode.AliasedRelation alias && alias.columns().isEmpty()
+              ? alias.input()
+              : from;
+      return input instanceof RelationNode.TableName table
+              && !distinct
+              && where == null
+              && groupBy.equals(GroupBy.NONE)
+              && having == null
+              && qualify == null
+          ? table
+          : null;
+    }
+
+    public boolean isSelectAll() {
+      return items.size() == 1
+          && items.getFirst() instanceof ExpressionNode.Star star
+          && star.excluded().isEmpty()
+          && star.pattern() == null;
+    }
+
+    /** Returns the lower-case names of the items, or null unless each is a column or an alias. */
+    public @Nullable List<String> findColumnNames() {
+      List<String> names = new ArrayList<>();
+      for (ExpressionNode item : items) {
+        switch (item) {
+          case ExpressionNode.ColumnName column -> names.add(column.parts().getLast());
+          case ExpressionNode.Alias alias -> names.addAll(alias.names());
+          default -> {
+            return null;
+          }
+        }
+      }
+      return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
     }
 
     public Select withItems(List<ExpressionNode> newItems) {

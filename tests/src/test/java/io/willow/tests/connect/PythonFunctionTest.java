@@ -57,11 +57,9 @@ class PythonFunctionTest {
   }
 
   @Test
-  @ExpectedToFail("The metrics come from a query of their own")
   void observedMetricsDescribeTheWrittenRows() throws IOException {
     PySpark client = new PySpark(cluster);
     client.runProcess(
-        client.createProcess(
-            PySpark.getScript("test_actions.py"), "KnownIssueTest.check_observed_function"));
+        client.createProcess(PySpark.getScript("test_actions.py"), "ObservedFunctionTest"));
   }
 }

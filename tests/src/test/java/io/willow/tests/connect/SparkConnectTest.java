@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -53,23 +54,58 @@ class SparkConnectTest {
   }
 
   @Test
-  @ExpectedToFail("Stored rows do not record the seeds that have selected them")
-  void sampleOfAStoredSampleIsIndependent() throws IOException {
-    runActionTest("KnownIssueTest.check_split_of_stored_sample");
-  }
-
-  @Test
-  @ExpectedToFail("A session records only the latest time and a checksum of many files")
-  void readerOfManyFilesSkipsAnOldFileThatArrivesLater() throws IOException {
-    runActionTest("KnownIssueTest.check_old_file_among_many");
+  @ExpectedToFail(
+      value = "A table does not record the seeds that have selected its rows",
+      withExceptions = AssertionError.class)
+  void sampleOfAWrittenSampleIsIndependent() throws IOException {
+    runActionTest("KnownIssueTest.check_split_of_written_sample");
   }
 
   @Test
   @ExpectedToFail(
-      value = "REFRESH TABLE ignores the caches below the named view",
+      value = "A session records no listing of over 512 directories",
       withExceptions = AssertionError.class)
-  void refreshOfASqlViewRenewsTheCacheBelowIt() throws IOException {
-    runActionTest("KnownIssueTest.check_refresh_of_outer_view");
+  void readerOfManyDirectoriesSkipsAFileThatArrivesLater() throws IOException {
+    runActionTest("KnownIssueTest.check_file_among_many_directories");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The metrics come from a query, which waits for no writer",
+      withExceptions = AssertionError.class)
+  void observedMetricsIncludeTheRowsOfAnEarlierJob() throws Exception {
+    cluster.queryRows("CREATE TABLE observed AS SELECT 1 AS id");
+    submitJob(
+        "observed-blocker",
+        "INSERT OVERWRITE observed SELECT max(hash(a.id, b.id)) FROM range(3000000) a, range(3000000) b");
+    submitJob("observed-writer", "INSERT OVERWRITE observed VALUES (2)");
+    String program =
+        """
+        from pyspark.sql import Observation, SparkSession, functions as F
+        spark = SparkSession.builder.getOrCreate()
+        observation = Observation()
+        spark.table("observed").observe(observation, F.max("id").alias("id")).write.saveAsTable("observed_copy")
+        print(observation.get["id"], spark.table("observed_copy").first().id)
+        """;
+    ProcessBuilder process = client.createProcess("-c", program);
+    CompletableFuture<TestCluster.CommandResult> result =
+        CompletableFuture.supplyAsync(() -> cluster.runProcess(process));
+    try {
+      TestCluster.waitUntil(
+          "the write is queued",
+          () ->
+              cluster.getClient().listJobs(5).stream()
+                  .anyMatch(job -> job.name().contains("observed_copy")));
+    } finally {
+      cluster.getClient().cancelRun("observed-blocker");
+    }
+    assertThat(result.get().output()).as(result.get().errors()).isEqualTo("2 2\n");
+  }
+
+  private static void submitJob(String runId, String sql) {
+    cluster
+        .getClient()
+        .submitRun(new RunRequest(runId, List.of(new JobSource(runId, sql)), 0, 0, Map.of()));
   }
 
   @Test
@@ -97,15 +133,19 @@ class SparkConnectTest {
   }
 
   @Test
-  @ExpectedToFail("The name of a cache digests each variable that a word of its plan may name")
-  void cacheOutlastsAVariableWithTheNameOfItsColumn() throws IOException {
-    runActionTest("KnownIssueTest.check_cache_after_variable_with_column_name");
+  @ExpectedToFail(
+      value = "The name of a cache digests each earlier variable that a word of its plan may name",
+      withExceptions = AssertionError.class)
+  void cacheOutlastsAChangeOfAVariableThatItsColumnHides() throws IOException {
+    runActionTest("KnownIssueTest.check_cache_after_change_of_hidden_variable");
   }
 
   @Test
-  @ExpectedToFail("The name of a cache is derived without the definitions of stored views")
-  void secondReadOfAViewWithRandomValuesSkipsTheCacheOfTheFirst() throws IOException {
-    runActionTest("KnownIssueTest.check_second_read_of_random_view");
+  @ExpectedToFail(
+      value = "The name of a cache digests settings that its plan does not use",
+      withExceptions = AssertionError.class)
+  void cacheOutlastsAnUnrelatedSetting() throws IOException {
+    runActionTest("KnownIssueTest.check_cache_after_unrelated_setting");
   }
 
   @Test

@@ -42,6 +42,37 @@ class Metastore2Test extends MetastoreReleaseFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "JDBC's metadata has only Willow's own catalog",
+      withExceptions = AssertionError.class)
+  void jdbcListsTheTablesOfAMetastore() throws SQLException {
+    execute("CREATE TABLE listed_by_jdbc (a INT)");
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:willow:" + cluster.getDirectory());
+        ResultSet tables = connection.getMetaData().getTables(null, null, "listed_by_jdbc", null)) {
+      assertThat(tables.next()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A metastore table's partitionOverwriteMode cannot be changed",
+      withExceptions = AssertionError.class)
+  void dynamicSaveAsTableChangesTheOverwriteMode() throws IOException {
+    String program =
+        """
+        import sys
+        from pyspark.sql import SparkSession
+        rows = SparkSession.builder.getOrCreate().sql("SELECT 1 AS a, 2 AS p")
+        writer = rows.write.mode("overwrite").partitionBy("p").option("path", sys.argv[1])
+        writer.saveAsTable("redefined_mode")
+        writer.option("partitionOverwriteMode", "dynamic").saveAsTable("redefined_mode")
+        """;
+    PySpark client = new PySpark(cluster);
+    client.runProcess(client.createProcess("-c", program, directory.resolve("redefined_mode")));
+  }
+
+  @Test
   void storesBothSpellingsOfTheCollectionDelimiter() {
     execute(
         "CREATE TABLE items (a ARRAY<INT>) ROW FORMAT DELIMITED COLLECTION ITEMS TERMINATED BY '|'");

@@ -1,6 +1,8 @@
 package io.willow.connector.directory;
 
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Hashing;
+import io.willow.columnar.WillowException;
 import io.willow.connector.directory.DirectoryWalker.Node;
 import io.willow.filesystem.FileEntry;
 import java.nio.ByteBuffer;
@@ -25,7 +27,7 @@ record FileSubset(@Nullable Set<String> hashes) {
   /** Each read lists all entries, without pruning partitions, and keeps their hashes. */
   private static final int MAX_FILE_COUNT = 100_000;
 
-  /** Of more files, the text has only the latest modification time and the sum of their hashes. */
+  /** Of more files, the text has the latest modification time, the count and a sketch. */
   private static final int MAX_ENUMERATED_FILE_COUNT = 4_096;
 
   private static final String SUMMARY_SEPARATOR = "*";
@@ -62,19 +64,24 @@ record FileSubset(@Nullable Set<String> hashes) {
             : SUMMARY_SEPARATOR
                 + entries.stream().mapToLong(FileEntry::modifiedMillis).max().orElseThrow()
                 + SUMMARY_SEPARATOR
-                + sumHashes(entries));
+                + entries.size()
+                + SUMMARY_SEPARATOR
+                + FileSketch.encodeHashes(hashFiles(entries)));
   }
 
-  private static long sumHashes(List<FileEntry> files) {
-    return files.stream()
-        .mapToLong(file -> Hashing.hashLong(ForeignLogs.hashName(file.location())))
-        .sum();
+  private static Set<Long> hashFiles(List<FileEntry> files) {
+    return files.stream().map(FileSubset::hashFile).collect(Collectors.toSet());
+  }
+
+  private static long hashFile(FileEntry file) {
+    return Hashing.hashLong(ForeignLogs.hashName(file.location()));
   }
 
   /**
    * Returns the entries of {@link #encodeEntries}. If {@code current} lacks one of them, the path
-   * has been overwritten, and the result is {@link #ALL}. So it is if the files up to a summary's
-   * time are others than it stands for.
+   * has been overwritten, and the result is {@link #ALL}.
+   *
+   * @throws WillowException if too many files have arrived that are no newer than the listed ones
    */
   static FileSubset decodeEntries(String text, TableDirectory current) {
     String[] parts = text.split(Pattern.quote(SUMMARY_SEPARATOR), -1);
@@ -82,8 +89,8 @@ record FileSubset(@Nullable Set<String> hashes) {
     for (int end = HASH_LENGTH; end <= parts[0].length(); end += HASH_LENGTH) {
       hashes.add(parts[0].substring(end - HASH_LENGTH, end));
     }
-    if (parts.length == 3) {
-      return selectFiles(current, hashes, parts[1], parts[2]);
+    if (parts.length == 4) {
+      return selectFiles(current, hashes, parts[1], parts[2], parts[3]);
     }
     Set<String> found = ConcurrentHashMap.newKeySet();
     current
@@ -99,7 +106,11 @@ record FileSubset(@Nullable Set<String> hashes) {
   }
 
   private static FileSubset selectFiles(
-      TableDirectory current, Set<String> directories, String latestTime, String expectedSum) {
+      TableDirectory current,
+      Set<String> directories,
+      String latestTime,
+      String fileCount,
+      String sketch) {
     long latestMillis = latestTime.matches("-?\\d{1,18}") ? Long.parseLong(latestTime) : 0;
     List<FileEntry> files =
         current
@@ -110,14 +121,22 @@ record FileSubset(@Nullable Set<String> hashes) {
                     node.isDirectory()
                         ? directories.contains(hashEntry(node.entry()))
                         : node.entry().modifiedMillis() <= latestMillis)
-            .limit(MAX_FILE_COUNT + 1)
+            .limit(2 * MAX_FILE_COUNT)
             .map(Node::entry)
             .toList();
-    if (!Long.toString(sumHashes(files)).equals(expectedSum)) {
-      return ALL;
+    if (!(FileSketch.recoverHashes(sketch, hashFiles(files)) instanceof Set<Long> listed)) {
+      if (files.size() <= Integer.parseInt(fileCount)) {
+        return ALL;
+      }
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The DataFrame's path had %s files at its first use, and now has %d that are no newer, so it is unknown which to read. Read the path again for the current files, or call localCheckpoint() before files arrive"
+              .formatted(fileCount, files.size()));
     }
     Set<String> hashes = new HashSet<>(directories);
-    files.forEach(file -> hashes.add(hashEntry(file)));
+    files.stream()
+        .filter(file -> listed.contains(hashFile(file)))
+        .forEach(file -> hashes.add(hashEntry(file)));
     return new FileSubset(hashes);
   }
 

@@ -25,6 +25,7 @@ import io.willow.coordinator.submission.RunSubmitter;
 import io.willow.spi.TableSpec;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.TargetFiles;
+import io.willow.sql.migration.SqlMigration;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.script.BranchMarkers;
 import io.willow.sql.script.CacheScope;
@@ -123,6 +124,15 @@ record ConnectJobs(
   public boolean isView(String name) {
     return access.callOnLoop(() -> state.getCatalog().findTable(name)) instanceof TableVersion table
         && table.definition() instanceof TableDefinition.View;
+  }
+
+  @Override
+  public @Nullable String findViewText(String name) {
+    return access.callOnLoop(() -> state.getCatalog().findTable(name)) instanceof TableVersion table
+            && table.definition() instanceof TableDefinition.View view
+            && !SqlMigration.needsRewrite(view.sql(), view.semanticsVersion())
+        ? view.sql()
+        : null;
   }
 
   @Override

@@ -246,6 +246,21 @@ class SharedDefinitionTest {
         .isEqualTo(CLUSTER.queryRows(script + "true"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "LIMIT 2"})
+  void generatorAboveASortedChainRuns(String limit) {
+    String chain =
+        IntStream.range(0, 20)
+            .mapToObj(
+                index ->
+                    "c%d AS (SELECT id FROM c%d JOIN c%<d b USING (id))".formatted(index + 1, index))
+            .collect(joining(", ", "WITH c0 AS (TABLE shared_scores), ", " "));
+    assertThat(
+            CLUSTER.queryRows(
+                chain + "SELECT explode(array(id, 0)) FROM (TABLE c20 ORDER BY id DESC) " + limit))
+        .startsWith(List.of("2999"), List.of("0"));
+  }
+
   @Test
   @ExpectedToFail("A CTE that may read the columns of an enclosing query is never shared")
   void longChainInASubqueryExpressionRuns() {

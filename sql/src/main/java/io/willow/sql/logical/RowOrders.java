@@ -481,17 +481,22 @@ public final class RowOrders {
     List<ColumnReference> partitionKeys =
         Lists.filter(groupKeys, input.relation.columns()::contains);
     Map<ColumnReference, Expression> hashes = new LinkedHashMap<>();
+    Expression hash = createCall(ScalarFunction.XXHASH64, hashedColumn);
     if (partitionKeys.isEmpty()) {
       partitionKeys =
           input.keys.isEmpty()
-              ? List.of(
-                  allocator.assignColumn(createCall(ScalarFunction.XXHASH64, hashedColumn), hashes))
+              ? List.of(allocator.assignColumn(hash, hashes))
               : Lists.map(input.keys, SortKey::column);
     }
+    // A window without order keys would follow the order below the sort.
+    List<SortKey> orderKeys =
+        stopsAtSort && hashes.isEmpty()
+            ? List.of(SortKey.createAscending(allocator.assignColumn(hash, hashes)))
+            : List.of();
     ColumnReference number = allocator.createColumn(DataType.BIGINT);
     return new Ordered(
         Window.createRowNumber(
-            Project.appendColumns(input.relation, hashes), partitionKeys, List.of(), number),
+            Project.appendColumns(input.relation, hashes), partitionKeys, orderKeys, number),
         Lists.concat(
             input.keys,
             Lists.map(Lists.concat(partitionKeys, List.of(number)), SortKey::createAscending)),

@@ -253,7 +253,8 @@ class SharedDefinitionTest {
         IntStream.range(0, 20)
             .mapToObj(
                 index ->
-                    "c%d AS (SELECT id FROM c%d JOIN c%<d b USING (id))".formatted(index + 1, index))
+                    "c%d AS (SELECT id FROM c%d JOIN c%<d b USING (id))"
+                        .formatted(index + 1, index))
             .collect(joining(", ", "WITH c0 AS (TABLE shared_scores), ", " "));
     assertThat(
             CLUSTER.queryRows(

@@ -38,5 +38,6 @@ Found by a model that did not write the code.
 - **Symptom:** After `CREATE TABLE IF NOT EXISTS` without an effect, an overwrite and a drop, a retry committed the new files instead of the cached rows. The same statement on an unrelated table made it refuse the retry, as did the drop of one.
 - **Cause:** All fixes above inferred where a finished job had written from the retry's statements and the current catalog.
 - **Fix:** From feature level 9, a committed job keeps the locations of its write locks in `Job.writes`. `CacheJobMatcher` compares only those, and its inference is deleted.
+- **First attempt:** A nullable list. Level 8 encodes an absent list as empty, so snapshots failed during an upgrade. It is now a nullable record.
 - **Cost:** A level-9 component, with up to 8 KB for each finished job. A job with more, or one that ended below level 9, has none; a retry that depends on it is refused. Locks may name more than a job wrote, and the cache then keeps its rows.
 - **Test:** `CachedViewTest.retryKeepsTheRowsOfACacheAfterASkippedCreation`, `retryIgnoresASkippedCreationOfAnUnrelatedTable` and `retryIgnoresTheDropOfAnUnrelatedManagedTable`. All cases of `retryKeepsTheRowsOfACacheWhoseSourceWasReplacedUnderAnotherName` expect the cached rows again. `RetrySelectionTest.refusesToStoreACacheAgainAfterAWriterWithoutRecordedLocations`.

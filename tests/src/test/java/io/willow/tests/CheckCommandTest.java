@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code willow check} must predict {@code willow run}, and change nothing. */
 class CheckCommandTest {
@@ -42,12 +41,16 @@ class CheckCommandTest {
   }
 
   @Test
-  @ExpectedToFail("Only the driver of a REVOKE looks up whether its table exists")
   void revocationOnAMissingTableIsReported() throws IOException {
     cluster.queryRows("CREATE ROLE " + database);
     try {
       writeJob("a", "REVOKE SELECT ON missing FROM ${database}");
-      checkJobs(1);
+      assertThat(checkJobs(1).toString()).contains(database + ".missing does not exist");
+      writeJob("b", "CREATE TABLE missing (n INT)");
+      checkJobs(0);
+      cluster.queryRows("CREATE TABLE " + database + ".stored (n INT)");
+      writeJob("a", "REVOKE SELECT ON stored FROM ${database}");
+      checkJobs(0);
     } finally {
       cluster.queryRows("DROP ROLE " + database);
     }

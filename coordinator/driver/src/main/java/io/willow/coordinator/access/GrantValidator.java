@@ -33,18 +33,13 @@ public record GrantValidator(
    * table can only be one of an external catalog.
    */
   public List<AccessChange> resolveChanges(List<AccessChange> changes, boolean isSecurableUnknown) {
-    List<AccessChange> resolved = resolveNames(changes);
-    checkRevokeHasEffect(
-        resolved.stream()
-            .filter(AccessChange.RemoveGrant.class::isInstance)
-            .map(change -> ((AccessChange.RemoveGrant) change).grant())
-            .toList(),
-        isSecurableUnknown);
+    List<AccessChange> resolved = resolveNames(changes, isSecurableUnknown);
+    checkRevokeHasEffect(listIneffectiveRevocations(resolved));
     return resolved;
   }
 
-  /** Like {@link #resolveChanges}, but accepts a REVOKE whatever the current grants are. */
-  public List<AccessChange> resolveNames(List<AccessChange> changes) {
+  /** Like {@link #resolveChanges}, but accepts a REVOKE of a privilege that another grant gives. */
+  public List<AccessChange> resolveNames(List<AccessChange> changes, boolean isSecurableUnknown) {
     List<AccessChange> resolved = new ArrayList<>();
     for (AccessChange change : changes) {
       switch (change) {
@@ -68,7 +63,24 @@ public record GrantValidator(
         case AccessChange.RenameTable _ -> throw new IllegalArgumentException(change.toString());
       }
     }
+    List<Grant> ineffective = listIneffectiveRevocations(resolved);
+    if (isSecurableUnknown && !ineffective.isEmpty()) {
+      checkGrantable(ineffective.getFirst().securable());
+    }
     return resolved;
+  }
+
+  /** Returns the grants that {@code changes} revoke, or none if any of those exists. */
+  private List<Grant> listIneffectiveRevocations(List<AccessChange> changes) {
+    List<Grant> revoked =
+        changes.stream()
+            .filter(AccessChange.RemoveGrant.class::isInstance)
+            .map(change -> ((AccessChange.RemoveGrant) change).grant())
+            .toList();
+    return revoked.stream()
+            .anyMatch(grant -> getControl().listGrants(grant.securable()).contains(grant))
+        ? List.of()
+        : revoked;
   }
 
   /**
@@ -172,14 +184,7 @@ public record GrantValidator(
   }
 
   /** A REVOKE that removes nothing must not suggest that the principal has lost its access. */
-  private void checkRevokeHasEffect(List<Grant> revoked, boolean isSecurableUnknown) {
-    if (revoked.stream()
-        .anyMatch(grant -> getControl().listGrants(grant.securable()).contains(grant))) {
-      return;
-    }
-    if (isSecurableUnknown && !revoked.isEmpty()) {
-      checkGrantable(revoked.getFirst().securable());
-    }
+  private void checkRevokeHasEffect(List<Grant> revoked) {
     for (Grant grant : revoked) {
       if (grant.securable().equals(new Securable(Securable.Kind.QUEUE, QueueStatus.DEFAULT_NAME))) {
         throw createInvalid("Every user may use the default queue");

@@ -68,6 +68,11 @@ final class DryRunCatalog {
         || droppedDatabases.contains(TableScope.getDatabase(name));
   }
 
+  /** Does not know the stored tables of external catalogs. */
+  boolean hasEntry(String name) {
+    return isChanged(name) ? findChangedEntry(name) != null : storedVersions.containsKey(name);
+  }
+
   @Nullable Entry findChangedEntry(String name) {
     return changedEntries.getOrDefault(name, Optional.empty()).orElse(null);
   }

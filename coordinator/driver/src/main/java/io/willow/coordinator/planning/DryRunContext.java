@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DryRunContext extends SnapshotContext {
   private final DryRunCatalog catalog;
+  private final boolean isSecurableUnknown;
   private final Map<String, Metadata> writtenFiles = new HashMap<>();
 
   /** {@code loader} gives the whole table, for its history. */
@@ -84,6 +85,11 @@ final class DryRunContext extends SnapshotContext {
       DryRunCatalog catalog) {
     super(request, catalogs, settings, catalogs.getFileConnector().restoreListings(""));
     this.catalog = catalog;
+    isSecurableUnknown = request.isSecurableUnknown();
+  }
+
+  boolean isSecurableUnknown() {
+    return isSecurableUnknown;
   }
 
   @Override

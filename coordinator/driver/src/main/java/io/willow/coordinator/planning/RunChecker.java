@@ -1,5 +1,7 @@
 package io.willow.coordinator.planning;
 
+import io.willow.sql.session.Securables;
+import io.willow.sql.access.Securable;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
@@ -51,6 +53,9 @@ public final class RunChecker {
 
   private final Map<String, Outcome> outcomesByFile = new HashMap<>();
 
+  /** By name, the number of writers in the current level and later ones. Changes between levels. */
+  private final Map<String, Integer> unfinishedWriterCounts = new HashMap<>();
+
   /** The first {@code error} of a file, or else the key of the blocked file on which it depends. */
   public record Outcome(@Nullable String error, String blockedFileKey) {}
 
@@ -76,6 +81,7 @@ public final class RunChecker {
     ExecutorService executor =
         Executors.newFixedThreadPool(
             THREAD_COUNT, action -> new CancellableThread(action, "checker"));
+    addUnfinishedWriters(orderedJobs, 1);
     try {
       for (List<JobSpec> level : groupByDepth(orderedJobs)) {
         List<CompletableFuture<Optional<WillowException>>> errors =
@@ -85,6 +91,7 @@ public final class RunChecker {
         for (int index = 0; index < level.size(); index++) {
           recordOutcome(level.get(index), errors.get(index).get().orElse(null));
         }
+        addUnfinishedWriters(level, -1);
       }
       return outcomesByFile;
     } catch (ExecutionException failure) {
@@ -93,6 +100,21 @@ public final class RunChecker {
       // Without an interrupt, which would close the channels that planners share.
       executor.shutdown();
     }
+  }
+
+  private void addUnfinishedWriters(List<JobSpec> jobs, int sign) {
+    for (JobSpec job : jobs) {
+      job.listTargets().forEach(name -> unfinishedWriterCounts.merge(name, sign, Integer::sum));
+    }
+  }
+
+  /** See {@link JobPreparer.Request#isSecurableUnknown}. */
+  private boolean isSecurableUnknown(JobSpec job) {
+    return job.target() instanceof String target
+        && Securables.parseTarget(target) instanceof Securable table
+        && table.kind() == Securable.Kind.TABLE
+        && unfinishedWriterCounts.getOrDefault(table.name(), 0) == 0
+        && !catalog.hasEntry(table.name());
   }
 
   /** Binds a query with a {@link JobSpec.Encoded} statement. */
@@ -184,7 +206,7 @@ public final class RunChecker {
             Map.of(),
             catalog.getDatabases(),
             access,
-            /* isSecurableUnknown= */ false,
+            isSecurableUnknown(spec),
             JobPreparer.LocationClaimer.UNLOGGED),
         catalogs,
         settings,

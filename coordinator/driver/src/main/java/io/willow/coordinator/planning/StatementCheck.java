@@ -94,7 +94,7 @@ record StatementCheck(JobSpec job, DryRunContext context, DryRunCatalog catalog)
 
   /** Later jobs see the changed roles, but not the changed grants. */
   private void changeAccess(List<AccessChange> changes) {
-    var _ = context.createGrantValidator().resolveNames(changes);
+    var _ = context.createGrantValidator().resolveNames(changes, context.isSecurableUnknown());
     for (AccessChange change : changes) {
       switch (change) {
         case AccessChange.Create(Securable role) -> catalog.setRoleExists(role.name(), true);

@@ -128,6 +128,12 @@ public final class JobOrdering {
       partitionLocks.addWriteLocks(nodes.stream().flatMap(node -> node.locationLocks.stream()));
       orderByName(nodes, definitions.copyDefinitions());
     }
+    // Readers listed after a hidden writer stay in place, so earlier ones that pass them can close a cycle.
+    if (nodes.stream().anyMatch(node -> node.isHiddenWriter)
+        && nodes.stream().anyMatch(node -> !node.statement.equals(node.listedStatement))) {
+      nodes.forEach(node -> node.stopsAtHiddenWriter = true);
+      orderByName(nodes, definitions.copyDefinitions());
+    }
     if (orderInsertClauses(files, run.parameters)) {
       resolveImpliedInputs(files, definitions);
       nodes.sort(Comparator.comparingInt(node -> node.index));
@@ -232,13 +238,16 @@ public final class JobOrdering {
 
   /** Replaces the edges by those of files and table names, and derives the location locks. */
   private void orderByName(List<JobNode> nodes, NameDefinitions definitions) {
+    JobNode previous = null;
     for (JobNode node : nodes) {
       node.statement = node.listedStatement;
       node.predecessors.clear();
       node.successors.clear();
-      if (node.index > 0 && nodes.get(node.index - 1).file.key().equals(node.file.key())) {
-        nodes.get(node.index - 1).addSuccessor(node);
+      if (previous != null && previous.file.key().equals(node.file.key())) {
+        previous.addSuccessor(node);
       }
+      // The hidden writers of a file have no order among themselves.
+      previous = node.isHiddenWriter ? previous : node;
     }
     for (JobNode node : nodes) {
       if (node.databaseCreator != null) {

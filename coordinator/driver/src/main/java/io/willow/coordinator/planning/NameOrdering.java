@@ -250,6 +250,13 @@ final class NameOrdering {
     if (keepsPosition(reader, writers)) {
       return reader.index;
     }
+    if (reader.stopsAtHiddenWriter) {
+      for (JobNode writer : writers.values()) {
+        if (writer.isHiddenWriter) {
+          return writer.index;
+        }
+      }
+    }
     return writers.descendingMap().values().stream()
         .filter(writer -> !writer.summary.isDrop())
         .mapToInt(writer -> writer.index)
@@ -278,7 +285,11 @@ final class NameOrdering {
     if (writers.floorEntry(position) instanceof Map.Entry<Integer, JobNode> previous) {
       previous.getValue().addSuccessor(node);
     }
-    if (writers.higherEntry(position) instanceof Map.Entry<Integer, JobNode> next) {
+    Map.Entry<Integer, JobNode> next = writers.higherEntry(position);
+    while (next != null && next.getValue().isHiddenWriter) {
+      next = writers.higherEntry(next.getKey());
+    }
+    if (next != null) {
       node.addSuccessor(next.getValue());
     }
   }

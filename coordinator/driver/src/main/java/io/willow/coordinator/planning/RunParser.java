@@ -101,10 +101,11 @@ public final class RunParser {
               !target.locations().isEmpty() || definitions.hasLocations(target.name());
           for (String name : names.isEmpty() && hasFiles ? List.of(target.name()) : names) {
             if (written.add(name)) {
-              file.nodes()
-                  .add(
-                      createInvalidWriter(
-                          node.file, new JobSpec.Invalid("", error), name, target.locations()));
+              JobNode writer =
+                  createInvalidWriter(
+                      node.file, new JobSpec.Invalid("", error), name, target.locations());
+              writer.isHiddenWriter = true;
+              file.nodes().add(writer);
             }
           }
         }

@@ -1,5 +1,8 @@
 package io.willow.coordinator.planning;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.RunRequest;
@@ -498,5 +501,41 @@ class JobOrderingTest {
                 "INSERT INTO attached SELECT 1"))
         .extracting(JobSpec::name)
         .startsWith("attached", "r");
+  }
+
+  @Test
+  void targetWithoutAValueClosesNoCycleAndPrecedesTheReadersOfOtherTables() {
+    Random random = new Random(1);
+    for (int round = 0; round < 100; round++) {
+      List<String> files = new ArrayList<>(List.of("INSERT INTO ${target} VALUES (1)"));
+      files.add("CREATE TABLE t0 AS TABLE z_source");
+      for (int index = 1; index < 6; index++) {
+        files.add(
+            "CREATE TABLE t%d AS TABLE t%d UNION TABLE t%d"
+                .formatted(index, random.nextInt(index), random.nextInt(index)));
+      }
+      Collections.shuffle(files, random);
+
+      List<JobSpec> jobs = orderFiles(files.toArray(String[]::new));
+
+      assertThat(jobs)
+          .as(files.toString())
+          .filteredOn(job -> job.statement() instanceof JobSpec.Sql)
+          .hasSize(6);
+      assertThat(jobs)
+          .extracting(job -> job.target() + " " + job.inputs())
+          .containsSubsequence("z_source []", "t0 [z_source]");
+    }
+  }
+
+  @Test
+  void readerStaysBetweenATargetWithoutAValueAndALaterOverwrite() {
+    assertThat(
+            orderFiles(
+                "INSERT INTO ${target} VALUES (1)",
+                "INSERT INTO archive TABLE t",
+                "INSERT OVERWRITE t VALUES (2)"))
+        .extracting(job -> job.target() + " " + job.statement().getClass().getSimpleName())
+        .containsSubsequence("t Invalid", "archive Sql", "t Sql");
   }
 }

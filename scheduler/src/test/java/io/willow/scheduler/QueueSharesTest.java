@@ -93,6 +93,16 @@ class QueueSharesTest {
   }
 
   @Test
+  @ExpectedToFail("A cap admits one further task, which a second long query keeps")
+  void shortJobStartsBesideTwoLongOnesInACappedQueue() {
+    addBacklog("capped");
+    startTasks(new Load("capped", 1, 1, 1));
+    sharesByName.get("capped").addTask("task of the second long query");
+
+    assertThat(shares.findJobAboveCap(_ -> true)).isEqualTo("capped");
+  }
+
+  @Test
   void coordinatorTakesItsPartOfACap() {
     addBacklog("capped");
     assertThat(startTasks(new Load("capped", 1, 3, 7))).containsExactly(2);

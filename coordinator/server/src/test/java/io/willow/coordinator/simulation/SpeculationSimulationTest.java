@@ -1,5 +1,6 @@
 package io.willow.coordinator.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.coordinator.state.JobSpec;
@@ -18,6 +19,12 @@ class SpeculationSimulationTest {
   @Test
   void onlyTaskOfAStageIsDuplicatedWithinFifteenSeconds() {
     assertThat(countAttemptsAfter(15_000, true)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("Without an earlier run, a slow worker cannot be told from a long task")
+  void onlyTaskOfANewStageIsDuplicatedWithinFifteenSeconds() {
+    assertThat(countAttemptsAfter(15_000, false)).isEqualTo(2);
   }
 
   private static long countAttemptsAfter(long durationMillis, boolean hasPreviousRun) {

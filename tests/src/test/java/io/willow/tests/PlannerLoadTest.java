@@ -167,8 +167,7 @@ class PlannerLoadTest {
     try {
       String query = "SELECT 'a' IN (" + formatKeys(100) + ")";
       assertThat(
-              CompletableFuture.supplyAsync(
-                  () -> CLUSTER.awaitRun(CLUSTER.submitUrgentJob(query)).jobs().getFirst().state()))
+              CompletableFuture.supplyAsync(() -> CLUSTER.runJobs(query).jobs().getFirst().state()))
           .succeedsWithin(Duration.ofMinutes(2))
           .isEqualTo(JobState.COMMITTED);
       CLUSTER.getClient().cancelJob("users");

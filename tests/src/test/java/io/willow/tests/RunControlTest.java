@@ -1,5 +1,8 @@
 package io.willow.tests;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.willow.api.RunReport;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +34,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Idempotency keys, retries, cancellation and time limits. */
 class RunControlTest {
+
+  /** Has more tasks than the cluster has slots. */
+  private static final String ENDLESS_SCAN = "SELECT max(hash(id)) FROM range(10000000000000)";
 
   private final TestCluster cluster = TestCluster.getShared();
 
@@ -243,6 +249,75 @@ class RunControlTest {
           .containsExactly(List.of("7"));
     } finally {
       cluster.getClient().cancelRun(endlessId);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TestCluster.ENDLESS_QUERY, ENDLESS_SCAN})
+  void ordinaryJobCommitsBesideAnEndlessJobOfAHigherPriority(String endlessQuery) {
+    String endlessId = cluster.submitUrgentJob(endlessQuery);
+    try {
+      TestCluster.waitUntil("every core has a task", () -> countWorkerTasks() >= 6);
+
+      RunReport report = cluster.runJobs("SELECT sum(id) FROM range(1000)");
+
+      assertThat(report.jobs()).allMatch(job -> job.state() == JobState.COMMITTED);
+      assertThat(cluster.getClient().getRun(endlessId, 0).finished()).isFalse();
+    } finally {
+      cluster.getClient().cancelRun(endlessId);
+    }
+  }
+
+  @Test
+  void waitReasonNamesTheCapAndEndsWithTheJob() {
+    cluster.runCommand("queue", "set", "narrow", "--max-cores", "1");
+    String runId = UUID.randomUUID().toString();
+    cluster
+        .getClient()
+        .submitRun(
+            new RunRequest(
+                runId,
+                IntStream.range(0, 8)
+                    .mapToObj(index -> new RunRequest.JobSource("scan_" + index, ENDLESS_SCAN + " WHERE id <> " + index / 2))
+                    .toList(),
+                0,
+                0,
+                Map.of(),
+                "narrow",
+                0,
+                0,
+                false,
+                Map.of(),
+                List.of()));
+    Supplier<Stream<String>> stageReasons =
+        () ->
+            cluster.getClient().getRun(runId, 0).jobs().stream()
+                .flatMap(job -> cluster.getClient().getJob(job.id()).stages().stream())
+                .flatMap(stage -> stage.waitReasons().keySet().stream());
+    try {
+      // Each coordinator runs one task, and the second job of a pair copies the first one's stage.
+      TestCluster.waitUntil(
+          "a job waits for the cap, and every job without a task has a reason",
+          () -> {
+            List<JobStatus> jobs = cluster.getClient().getRun(runId, 0).jobs();
+            return jobs.stream().allMatch(job -> job.startedTaskCount() > 0 || job.waitReason() != null)
+                && jobs.stream().anyMatch(job -> String.valueOf(job.waitReason()).contains("queue narrow"));
+          });
+      TestCluster.waitUntil(
+          "a stage waits for the cap",
+          () -> stageReasons.get().anyMatch(reason -> reason.contains("--max-cores")));
+    } finally {
+      cluster.getClient().cancelRun(runId);
+    }
+    TestCluster.waitUntil("no stage waits", () -> stageReasons.get().findAny().isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail("A run takes its queue from the request, and ignores the setting")
+  void queueSettingOfAScriptIsAppliedOrRefused() {
+    String runId = cluster.submitJobs(List.of("SET willow.queue=scripted; SELECT 1"));
+    if (cluster.awaitRun(runId).jobs().getFirst().state() == JobState.COMMITTED) {
+      assertThat(cluster.getClient().analyzeRun(runId).summary().queue()).isEqualTo("scripted");
     }
   }
 

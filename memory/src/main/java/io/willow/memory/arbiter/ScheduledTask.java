@@ -25,6 +25,9 @@ public final class ScheduledTask extends Account {
   /** The value of the task's running time at which its quantum ends. */
   long quantumEndCpuNanos;
 
+  /** Up to this value of its running time, the task is not preempted because of its rank. */
+  long guaranteeEndCpuNanos;
+
   /** Whether the task has yet to see a revocation or cancellation, and so gets the next core. */
   boolean urgent;
 

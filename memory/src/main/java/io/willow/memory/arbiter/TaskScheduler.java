@@ -43,6 +43,9 @@ public final class TaskScheduler {
   /** Below this, smaller buffers lengthen the output by more than they save. */
   private static final long MIN_FAIR_SHARE_BYTES = 12 << 20;
 
+  /** The part of a quantum that a task gets from one that would preempt it at once. */
+  private static final int GUARANTEED_QUANTUM_DIVISOR = 10;
+
   private final ArbiterSettings settings;
   private final LongSupplier clock;
   private final Arbiter arbiter;
@@ -259,7 +262,7 @@ public final class TaskScheduler {
     if (quantumEnded) {
       task.quantumEndCpuNanos =
           task.getNanosIn(RUNNING, clock.getAsLong()) + settings.quantumNanos();
-      rotateCore();
+      rotateCore(task);
     }
     assignCores();
   }
@@ -294,6 +297,7 @@ public final class TaskScheduler {
     arbiter.enforceTimeouts();
     reviewDeferredRequests();
     tasks.expireBoosts(arbiter);
+    tasks.boostStarvedTask();
     if (tasks.countTasks(PAUSED) > 0 && admission.canResumeAnotherTask()) {
       resume(tasks.getTasks(PAUSED).getFirst());
     }
@@ -350,12 +354,17 @@ public final class TaskScheduler {
   }
 
   /** Gives the core of a task whose quantum ended to a new task, or else the longest waiter. */
-  private void rotateCore() {
+  private void rotateCore(ScheduledTask previous) {
     ScheduledTask next = !hasUrgentTask() ? admitNextTask() : null;
     if (next == null) {
       next = selectRunnableTask(0);
     }
     if (next != null) {
+      if (next.rank - previous.rank > TaskSpec.PREEMPTION_RANK_GAP) {
+        next.guaranteeEndCpuNanos =
+            next.getNanosIn(RUNNING, clock.getAsLong())
+                + settings.quantumNanos() / GUARANTEED_QUANTUM_DIVISOR;
+      }
       dispatch(next);
     }
   }
@@ -396,7 +405,13 @@ public final class TaskScheduler {
   }
 
   private boolean hasPrecedence(ScheduledTask task) {
-    return task.hasLentCore || isRevoking(task);
+    return task.hasLentCore || isRevoking(task) || hasGuaranteedTime(task);
+  }
+
+  /** The guarantee outlasts waits for I/O, each of which would otherwise cost a whole quantum. */
+  private boolean hasGuaranteedTime(ScheduledTask task) {
+    return task.guaranteeEndCpuNanos > 0
+        && task.getNanosIn(RUNNING, clock.getAsLong()) < task.guaranteeEndCpuNanos;
   }
 
   /** Returns whether others wait for {@code task} to complete a recent revocation. */
@@ -491,7 +506,7 @@ public final class TaskScheduler {
       return;
     }
     for (ScheduledTask task : tasks.getTasks(RUNNING).reversed()) {
-      if (!isRevoking(task) && waitingCount-- > 0) {
+      if (!isRevoking(task) && waitingCount-- > 0 && !hasGuaranteedTime(task)) {
         requestYield(task);
       } else if (hasUrgentTask && !task.yieldRequested) {
         requestYield(task);

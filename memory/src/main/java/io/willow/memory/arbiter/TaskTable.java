@@ -14,6 +14,9 @@ final class TaskTable {
   /** Ranks that differ by less are of one priority class. */
   private static final long PRIORITY_RANK_GAP = 300_000;
 
+  /** The wait after which a queued task is boosted, and the interval between two such boosts. */
+  static final long STARVATION_NANOS = 10 * NANOS_PER_SECOND;
+
   /** Heap shares are summed as multiples of this, so that no rounding error accumulates. */
   private static final double HEAP_UNIT = 0x1p-40;
 
@@ -31,6 +34,7 @@ final class TaskTable {
   private long activeTaskSeconds;
   private long activeSeconds;
   private long lastActiveSecond = -1;
+  private long lastStarvationNanos;
 
   TaskTable(LongSupplier clock) {
     this.clock = clock;
@@ -91,6 +95,34 @@ final class TaskTable {
     TaskSet running = getTasks(TaskState.RUNNING);
     int index = running.size() - 1 - skippedCount;
     return index < 0 ? 0 : running.get(index).rank - task.rank;
+  }
+
+  /**
+   * Boosts the task that has been queued longest behind a higher priority class, whose tasks would
+   * otherwise overtake it for as long as their job lasts.
+   */
+  void boostStarvedTask() {
+    TaskSet queued = getTasks(TaskState.QUEUED);
+    long latestStartNanos = clock.getAsLong() - STARVATION_NANOS;
+    if (lastStarvationNanos > latestStartNanos) {
+      return;
+    }
+    ScheduledTask starved = null;
+    for (ScheduledTask task : queued.reversed()) {
+      if (task.isBoosted() || getRankLead(task, 0) >= -PRIORITY_RANK_GAP) {
+        break;
+      }
+      if (task.getStateStartNanos() <= latestStartNanos) {
+        starved = task;
+        latestStartNanos = task.getStateStartNanos();
+      }
+    }
+    if (starved != null) {
+      queued.removeTask(starved);
+      starved.rank -= TaskSpec.RANK_BOOST;
+      queued.addTask(starved);
+      lastStarvationNanos = clock.getAsLong();
+    }
   }
 
   /** Ends the boosts of the running tasks that have used them up. */

@@ -134,4 +134,49 @@ class VictimSchedulingTest {
     assertThat(first.getState()).isEqualTo(TaskState.RUNNABLE);
     assertThat(second.getState()).isEqualTo(TaskState.QUEUED);
   }
+
+  @Test
+  void laterTaskKeepsTheCoreForPartOfAQuantumDespiteWaits() {
+    ScheduledTask endless = startTask(0);
+    ScheduledTask later =
+        scheduler.createTask(new TaskSpec("later", 6_000_000, 0, 0, 0), new PassiveDriver());
+    scheduler.submit(later);
+    nowNanos += QUANTUM_NANOS;
+    scheduler.suspend(endless, TaskState.RUNNABLE, true);
+    assertThat(later.getState()).isEqualTo(TaskState.RUNNING);
+    assertThat(later.isYieldRequested()).isFalse();
+
+    scheduler.suspend(later, TaskState.WAITING_FOR_INPUT, true);
+    scheduler.wake(later);
+    assertThat(endless.isYieldRequested()).isTrue();
+    scheduler.suspend(endless, TaskState.RUNNABLE, true);
+    assertThat(later.getState()).isEqualTo(TaskState.RUNNING);
+
+    nowNanos += QUANTUM_NANOS / 10;
+    scheduler.tick();
+    assertThat(later.isYieldRequested()).isTrue();
+  }
+
+  @Test
+  void queuedTaskStartsAlthoughShortTasksOfAHigherPriorityNeverEnd() {
+    ScheduledTask running = startTask(0);
+    ScheduledTask later =
+        scheduler.createTask(new TaskSpec("later", 6_000_000, 0, 0, 0), new PassiveDriver());
+    scheduler.submit(later);
+    while (nowNanos < TaskTable.STARVATION_NANOS) {
+      scheduler.tick();
+      assertThat(later.getState()).isEqualTo(TaskState.QUEUED);
+      ScheduledTask next = scheduler.createTask(TaskSpec.of("task", 0), new PassiveDriver());
+      scheduler.submit(next);
+      nowNanos += QUANTUM_NANOS / 2;
+      scheduler.finish(running);
+      running = next;
+    }
+
+    scheduler.tick();
+    scheduler.finish(running);
+
+    assertThat(later.getState()).isEqualTo(TaskState.RUNNING);
+    assertThat(later.isBoosted()).isTrue();
+  }
 }

@@ -102,10 +102,7 @@ class QueryIsolationTest extends IcebergFixture {
                             && job.state() == JobState.RUNNING));
     String queryId = cluster.getClient().listJobs(1).getFirst().id();
     try {
-      String runId = cluster.submitUrgentJob(first.formatInsert() + ";" + second.formatInsert());
-      assertThat(cluster.awaitRun(runId).jobs())
-          .hasSize(2)
-          .allMatch(job -> job.state() == JobState.COMMITTED);
+      execute(first.formatInsert(), second.formatInsert());
       assertThat(cluster.getClient().getJob(queryId).status().state()).isEqualTo(JobState.RUNNING);
     } finally {
       cluster.getClient().cancelJob(queryId);

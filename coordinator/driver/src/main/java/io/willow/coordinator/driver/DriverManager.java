@@ -84,6 +84,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private final SequencedSet<JobDriver> deferredDrivers = new LinkedHashSet<>();
   private final NavigableSet<JobDriver> startedDrivers = new TreeSet<>(RANK_ORDER);
   private final Set<JobDriver> preparingDrivers = new HashSet<>();
+  private final StarvationDetector<JobDriver> starvation = new StarvationDetector<>();
   private final CoalescedAction preparationRound;
   private final CoalescedAction placementRound;
 
@@ -312,8 +313,33 @@ public final class DriverManager implements WorkerRegistry.Listener {
     }
   }
 
+  /** The jobs of one run end together, so only another run's can make a job wait without a bound. */
+  private boolean isWaitingForOtherRun(JobDriver driver) {
+    return driver.isWaitingForSlot()
+        && !startedDrivers.isEmpty()
+        && !startedDrivers.first().getRunId().equals(driver.getRunId());
+  }
+
+  /** The boost keeps the task from waiting again on its worker. */
+  private void startStarvedTask() {
+    long nowMillis = loop.getElapsedMillis();
+    if ((workers.getPlacement().hasFreeSlot() || workers.getPlacement().hasOverflowSlot())
+        && starvation.findStarvedJob(
+                candidate -> candidate.isWaitingForSlot() && !candidate.getShare().isAtCap(),
+                nowMillis)
+            instanceof JobDriver driver) {
+      starvation.recordStart(driver, nowMillis);
+      if (memoryAdmission.admitsTask(driver)) {
+        memoryAdmission.onStartingTask(driver);
+        startedDrivers.add(driver);
+        driver.startNextTask(/* overtakes= */ true, driver.getRank() - TaskSpec.RANK_BOOST);
+      }
+    }
+  }
+
   private void startTasks() {
     isWaitingForMemory = false;
+    startStarvedTask();
     long endMillis = loop.getElapsedMillis() + MAX_ROUND_MILLIS;
     for (int count = 0;
         count < MAX_STARTS_PER_ROUND && loop.getElapsedMillis() < endMillis && canStartTask();
@@ -461,6 +487,8 @@ public final class DriverManager implements WorkerRegistry.Listener {
       drivers.values().forEach(JobDriver::speculateStragglers);
       drivers.values().forEach(JobDriver::abandonStalledSources);
     }
+    starvation.updateWaitingJobs(
+        runnableDrivers, this::isWaitingForOtherRun, loop.getElapsedMillis());
     if (!runnableDrivers.isEmpty()) {
       // A worker's backoff or drain may have ended, which no driver observes.
       placementRound.request();

@@ -95,6 +95,10 @@ public final class JobDriver implements ShuffleAdmission.Job {
     return job.id();
   }
 
+  String getRunId() {
+    return job.runId();
+  }
+
   QueueShares.Share<JobDriver> getShare() {
     return share;
   }
@@ -257,6 +261,11 @@ public final class JobDriver implements ShuffleAdmission.Job {
 
   boolean hasRunnableTask() {
     return phase == Phase.RUNNING && !runnableStages.isEmpty();
+  }
+
+  /** Returns whether the job could start a task, and has none on a worker. */
+  boolean isWaitingForSlot() {
+    return hasRunnableTask() && !requireNonNull(prepared).execution().hasRunningTask();
   }
 
   /** A small stage of raised priority does not wait for the tasks of other jobs to free slots. */
@@ -484,7 +493,7 @@ public final class JobDriver implements ShuffleAdmission.Job {
     long nowMillis = loop.getElapsedMillis();
     List<StageStatus> stages =
         includeStages
-            ? prepared.getGraph().listStatuses(stage -> timing.getStatus(stage, nowMillis))
+            ? prepared.getGraph().listStatuses(stage -> timing.getStatus(stage, nowMillis, describePendingTasks()))
             : List.of();
     return new JobProgress(
         job.id(),
@@ -503,9 +512,20 @@ public final class JobDriver implements ShuffleAdmission.Job {
     }
     String reason =
         waitReason != null || prepared == null ? waitReason : prepared.execution().getWaitReason();
-    return reason == null && hasRunnableTask() && !isActive()
-        ? "Jobs that rank earlier occupy every task slot, or the memory for shuffle output"
-        : reason;
+    if (reason != null || !isWaitingForSlot()) {
+      return reason;
+    }
+    return share.isAtCap()
+        ? "The queue " + run.scheduling().queue() + " runs as many tasks as its --max-cores allows"
+        : "Jobs that rank earlier occupy every task slot, or the memory for shuffle output";
+  }
+
+  /** Returns why a task with complete inputs has not started, or null if none will start. */
+  private @Nullable String describePendingTasks() {
+    if (phase == Phase.ENDING || phase == Phase.CLOSED) {
+      return null;
+    }
+    return share.isAtCap() ? "their queue is at its --max-cores" : "no free task slot";
   }
 
   void close(boolean hasJobEnded) {

@@ -135,9 +135,19 @@ public final class JobExecution {
   }
 
   public @Nullable String getWaitReason() {
-    return isWaitingForSecondRack
-        ? "Its commit waits up to 15 s for a worker in a second rack"
+    if (isWaitingForSecondRack) {
+      return "Its commit waits up to 15 s for a worker in a second rack";
+    }
+    return launcher.getWaitReason() == null && !hasRunningTask() && isWaitingForSharedStage()
+        ? "It waits to copy an equal stage of another job of its run"
         : launcher.getWaitReason();
+  }
+
+  private boolean isWaitingForSharedStage() {
+    return graph.getStages().stream()
+        .anyMatch(
+            stage ->
+                stage.sharing.getSource() instanceof StageExecution source && !source.isComplete());
   }
 
   public boolean isWaitingForDiskSpace() {

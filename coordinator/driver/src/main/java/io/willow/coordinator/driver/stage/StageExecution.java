@@ -526,12 +526,12 @@ public final class StageExecution implements ShuffleClaim.Stage {
     return pendingTasks.size();
   }
 
-  StageStatus getStatus(StageActivity activity) {
+  StageStatus getStatus(StageActivity activity, @Nullable String pendingReason) {
     Map<String, Integer> waitReasons =
-        pendingTasks.isEmpty() || !isNeeded
+        pendingTasks.isEmpty() || !isNeeded || pendingReason == null
             ? Map.of()
             : Map.of(
-                areInputsComplete() ? "no free task slot" : "lost input is being recomputed",
+                areInputsComplete() ? pendingReason : "lost input is being recomputed",
                 pendingTasks.size());
     return new StageStatus(
         plan.id(),

@@ -1,5 +1,6 @@
 package io.willow.coordinator.driver.stage;
 
+import org.jspecify.annotations.Nullable;
 import io.willow.api.StageActivity;
 import io.willow.api.StageStatus;
 import java.util.Collection;
@@ -78,7 +79,8 @@ public final class StageTiming {
     return endMillis.getOrDefault(stage, nowMillis) - startMillis.getOrDefault(stage, nowMillis);
   }
 
-  public StageStatus getStatus(StageExecution stage, long nowMillis) {
+  /** {@code pendingReason} says why tasks have not started, and is null once the job has ended. */
+  public StageStatus getStatus(StageExecution stage, long nowMillis, @Nullable String pendingReason) {
     StageActivity.RunningTask slowest = null;
     for (Task task : stage.getRunningTasks()) {
       for (Task.Attempt attempt : task.attempts) {
@@ -97,7 +99,7 @@ public final class StageTiming {
     }
     return stage.getStatus(
         new StageActivity(
-            getElapsedMillis(stage, nowMillis) / 1e3, slowest, stage.statistics.findHotKey()));
+            getElapsedMillis(stage, nowMillis) / 1e3, slowest, stage.statistics.findHotKey()), pendingReason);
   }
 
   /** Returns the largest sum of {@code stageNanos} along a chain of producers and consumers. */

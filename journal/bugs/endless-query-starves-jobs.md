@@ -1,0 +1,19 @@
+# An endless query starves later jobs
+
+Found by a model that did not write the code (N47), in a review of two tests that had been changed to submit an urgent job.
+
+- **Symptom:** Beside a cross join of priority 10, a job of 1,000 rows used 0.04 s of CPU time in 30 s on two workers of 2 cores, and waited for a core throughout.
+- **Cause:** Three places preferred the earlier rank without a bound.
+  1. A worker rotates a core after each quantum, but the task that had just yielded preempted its successor at that one's first safe point.
+  2. A job with more tasks than the cluster has slots took each slot that became free.
+  3. A task that was queued on a worker was overtaken by each new task of that job.
+- **Fix:**
+  1. The successor keeps a tenth of a quantum, also across waits for I/O (`TaskScheduler.rotateCore`).
+  2. Every 5 s, the job that has waited longest behind another run starts one boosted task (`StarvationDetector`).
+  3. Every 10 s, a worker boosts the task that has been queued longest behind a higher priority class (`TaskTable.boostStarvedTask`).
+- **Result:** The same job commits in 6 s, including the client's start. One run, on an overloaded machine.
+- **Failed attempt:** Rule 2 first waited for a free slot. Those of long tasks free only at a checkpoint, so a job of two stages took 69 s. It now also uses the overflow slots of small stages.
+- **Rejected without a trial:** Ageing every rank. Jobs of one night wait for minutes by design, and would all hold memory at once.
+- **Test:** `QueryIsolationTest.appendLeavesAPlannedQueryRunning` and `PlannerLoadTest.fileQueryOfALongDeleteDelaysNoOtherLongStatement` submit ordinary jobs again.
+  `RunControlTest.ordinaryJobCommitsBesideAnEndlessJobOfAHigherPriority`, `StarvationDetectorTest`, and `VictimSchedulingTest.laterTaskKeepsTheCoreForPartOfAQuantumDespiteWaits` and `queuedTaskStartsAlthoughShortTasksOfAHigherPriorityNeverEnd`.
+- **Cost:** Tasks of over a second leave up to a tenth of their cores to later jobs, and an urgent task can wait 0.1 s longer for one. Not measured on a night. A starved job progresses slowly: by one task in 5 s if no slot is free.

@@ -21,6 +21,12 @@ let cluster = { nodes: [] };
 /** The current page: its address, the user's settings, and the renderer of its last data. */
 let page;
 
+/** The user's settings of each visited page, such as its filter and order. */
+const statesByHash = new Map();
+
+/** The body of the first 401. The browser then forgets the token, so later ones lack the cause. */
+let firstRejection;
+
 async function fetchJson(path, method = "GET") {
   let response;
   try {
@@ -32,6 +38,10 @@ async function fetchJson(path, method = "GET") {
     });
   } catch {
     throw new Error(`The coordinator at ${location.host} does not answer`);
+  }
+  if (response.status === 401) {
+    firstRejection ??= response.json();
+    throw new Error(`${(await firstRejection).error}. Reload the page to sign in again`);
   }
   const body = await response.json();
   if (!response.ok) throw new Error(body.error);
@@ -77,7 +87,9 @@ function renderBanner() {
   const ageMillis = Date.now() - page.loadedAtMillis;
   const isStale = page.error !== null || ageMillis > STALE_MILLIS * (getRefreshMillis() / REFRESH_MILLIS);
   const coordinators = listNodes(cluster, "coordinator");
-  const others = coordinators.filter((node) => new URL(node.url).host !== location.host);
+  const others = coordinators.filter(
+    (node) => new URL(node.url).host !== location.host && describeState(node) !== "down",
+  );
   const listIds = (state) => coordinators.filter((node) => describeState(node) === state).map((node) => node.id);
   const downIds = listIds("down");
   const waitingIds = listIds("waiting");
@@ -117,7 +129,9 @@ async function refreshPage() {
 }
 
 function openPage() {
-  page = { hash: location.hash, state: {}, render: null, error: null, loadedAtMillis: Date.now(), requestCount: 0 };
+  const state = statesByHash.get(location.hash) ?? {};
+  statesByHash.set(location.hash, state);
+  page = { hash: location.hash, state, render: null, error: null, loadedAtMillis: Date.now(), requestCount: 0 };
   renderPage();
   return refreshPage();
 }

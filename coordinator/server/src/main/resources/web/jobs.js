@@ -6,7 +6,9 @@ const STATE_ORDER = ["running", "failed", "refused", "queued", "skipped", "cance
 
 const isActive = (job) => job.state === "running" || job.state === "queued";
 
-export const createJobLink = (job) => createLink("job", job.id, job.name);
+const createWrappingText = (content) => createElement("span", { class: "text" }, content);
+
+export const createJobLink = (job) => createWrappingText(createLink("job", job.id, job.name));
 
 export const createState = (state, text = state) => createElement("span", { class: state }, text);
 
@@ -26,10 +28,7 @@ const JOB_COLUMNS = [
   createNumberColumn("CPU", "cpu_seconds", formatDuration),
   createNumberColumn("Tasks", "started_task_count", String),
   createNumberColumn("Spilled", "spilled_bytes", formatBytes),
-  {
-    title: "Wait reason or error",
-    render: (job) => createElement("span", { class: "text" }, job.error ?? job.wait_reason),
-  },
+  { title: "Wait reason or error", render: (job) => createWrappingText(job.error ?? job.wait_reason) },
 ];
 
 export function renderJobList(jobs, state) {
@@ -41,7 +40,13 @@ export function renderJobList(jobs, state) {
   return createSection(
     "jobs",
     "Jobs",
-    createElement("input", { id: "filter", type: "search", placeholder: label, "aria-label": label }),
+    createElement("input", {
+      id: "filter",
+      type: "search",
+      value: state.filter,
+      placeholder: label,
+      "aria-label": label,
+    }),
     ...createPagedTable("jobs", JOB_COLUMNS, matches, state, { sortTitle: "State" }),
   );
 }
@@ -58,7 +63,7 @@ const STAGE_COLUMNS = [
     render: (stage) =>
       stage.mean_task_seconds > 0 ? `${(stage.max_task_seconds / stage.mean_task_seconds).toFixed(1)}x` : "",
   },
-  { title: "Task peak", render: (stage) => formatBytes(stage.peak_task_bytes) },
+  { title: "Peak need of a task", render: (stage) => formatBytes(stage.peak_task_bytes) },
   { title: "Spilled", render: (stage) => formatBytes(stage.spilled_bytes) },
   { title: "Pauses", render: (stage) => stage.pause_count },
 ];

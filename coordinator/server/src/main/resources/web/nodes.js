@@ -16,6 +16,8 @@ const createNodeState = (node) => createElement("span", { class: describeState(n
 const listDiskFaults = ({ load }) =>
   (load?.disks ?? []).filter((disk) => !disk.usable).map((disk) => `${disk.data_dir}: ${disk.last_fault}`);
 
+const listProblems = (worker) => [...listDiskFaults(worker), worker.wait_reason].filter(Boolean);
+
 export function describeWorker(worker) {
   const { load } = worker;
   if (!load) return worker.state;
@@ -23,7 +25,7 @@ export function describeWorker(worker) {
     describeState(worker),
     `${formatBytes(load.granted_bytes)} of ${formatBytes(load.limit_bytes)} granted`,
     `tasks: ${load.running_task_count} running, ${load.queued_task_count} queued, ${load.paused_task_count} paused`,
-    ...listDiskFaults(worker),
+    ...listProblems(worker),
   ].join("; ");
 }
 
@@ -50,7 +52,7 @@ function createWorkerTile(worker) {
 
 export function renderNodes(cluster, state) {
   const workers = listNodes(cluster, "worker");
-  const exceptional = workers.filter((worker) => describeState(worker) !== "up" || listDiskFaults(worker).length > 0);
+  const exceptional = workers.filter((worker) => describeState(worker) !== "up" || listProblems(worker).length > 0);
   const coordinatorColumns = [
     { title: "Coordinator", render: createCoordinatorLink },
     { title: "State", render: createNodeState },
@@ -60,7 +62,7 @@ export function renderNodes(cluster, state) {
   const workerColumns = [
     { title: "Worker", render: (worker) => createLink("worker", worker.id), getSortKey: (worker) => worker.id },
     { title: "State", render: createNodeState, getSortKey: describeState },
-    { title: "", render: (worker) => listDiskFaults(worker).join("; ") },
+    { title: "", render: (worker) => listProblems(worker).join("; ") },
   ];
   return [
     createSection(

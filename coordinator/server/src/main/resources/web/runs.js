@@ -66,7 +66,7 @@ export function renderQueues(queues) {
     { title: "Queued jobs", render: (queue) => queue.queued_job_count },
   ];
   const section = createSection("queues", "Queues", createTable(columns, queues));
-  section.hidden = queues.every((queue) => queue.name === "default");
+  section.hidden = queues.every((queue) => queue.name === "default" && !queue.max_core_count);
   return section;
 }
 

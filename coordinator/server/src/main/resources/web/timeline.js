@@ -6,6 +6,9 @@ const CHART = { left: 80, right: 1030, top: 15, bottom: 270, width: 1100, height
 const PERIODS = { "10 minutes": 10, "1 hour": 60, "12 hours": 720, "2 days": 2880, "7 days": 10080 };
 const DAY_MILLIS = 86_400_000;
 
+/** A prediction is clipped at this multiple of the limit, so that the other lines stay readable. */
+const MAX_PREDICTION_FACTOR = 1.25;
+
 export const DEFAULT_MINUTES = 10;
 
 /** Divides the samples at the gaps in which the worker was not heard. */
@@ -22,12 +25,11 @@ function createChart(samples, endMillis) {
   const { left, right, top, bottom, width, height, tickCount } = CHART;
   const startMillis = samples[0].time_millis;
   const spanMillis = Math.max(1, Math.max(endMillis, samples.at(-1).time_millis) - startMillis);
-  const maxBytes = Math.max(
-    1,
-    ...samples.flatMap((sample) => [sample.limit_bytes, sample.granted_bytes, sample.predicted_bytes]),
-  );
+  const findMaxBytes = (field) => Math.max(1, ...samples.map((sample) => sample[field]));
+  const usedBytes = Math.max(findMaxBytes("limit_bytes"), findMaxBytes("granted_bytes"));
+  const maxBytes = Math.max(usedBytes, Math.min(findMaxBytes("predicted_bytes"), MAX_PREDICTION_FACTOR * usedBytes));
   const computeX = (sample) => left + ((right - left) * (sample.time_millis - startMillis)) / spanMillis;
-  const computeY = (bytes) => bottom - ((bottom - top) * bytes) / maxBytes;
+  const computeY = (bytes) => bottom - ((bottom - top) * Math.min(bytes, maxBytes)) / maxBytes;
   const formatPoints = (segment, field) =>
     segment.map((sample) => `${computeX(sample)},${computeY(sample[field])}`).join(" ");
   const segments = splitAtGaps(samples);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Statistics of one stage. The ratio of the maximum to the mean task time shows skew.
  *
  * @param plan the stage's operator tree as text
+ * @param peakTaskBytes what the largest task needs to avoid spilling, which can exceed its worker
  * @param usage null in a report of release 0.1.0
  * @param activity null in a report of an earlier release
  * @param waitReasons the number of queued or paused tasks by reason
@@ -38,7 +39,10 @@ public record StageStatus(
   public StageStatus withLiveState(
       Map<String, Integer> reasons,
       @Nullable StageActivity newActivity,
-      StageActivity.TaskUsage running) {
+      StageActivity.TaskUsage running,
+      double maxRunningCpuSeconds) {
+    // A running task counts for the skew once it is the longest.
+    boolean hasStraggler = finishedTaskCount > 0 && maxRunningCpuSeconds > maxTaskSeconds;
     return new StageStatus(
         id,
         plan,
@@ -49,9 +53,11 @@ public record StageStatus(
         outputRows,
         outputBytes,
         cpuSeconds + running.cpuSeconds(),
-        meanTaskSeconds,
-        maxTaskSeconds,
-        maxTaskCpuSeconds,
+        hasStraggler
+            ? (meanTaskSeconds * finishedTaskCount + maxRunningCpuSeconds) / (finishedTaskCount + 1)
+            : meanTaskSeconds,
+        hasStraggler ? maxRunningCpuSeconds : maxTaskSeconds,
+        Math.max(maxTaskCpuSeconds, maxRunningCpuSeconds),
         peakTaskBytes,
         meanPeakTaskBytes,
         meanPredictionErrorBytes,
@@ -69,7 +75,7 @@ public record StageStatus(
             String.format(
                 Locale.ROOT,
                 "Stage %d: %d/%d tasks finished, %d running; output %,d rows, %,d bytes%n  CPU %.2f"
-                    + " s; task time mean %.2f s, max %.2f s; task peak %,d bytes; spilled %,d"
+                    + " s; task time mean %.2f s, max %.2f s; peak need of a task %,d bytes; spilled %,d"
                     + " bytes; %d pauses%n",
                 id,
                 finishedTaskCount,

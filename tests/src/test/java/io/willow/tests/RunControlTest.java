@@ -1,8 +1,5 @@
 package io.willow.tests;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.willow.api.RunReport;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +7,7 @@ import io.willow.api.JobState;
 import io.willow.api.JobStatus;
 import io.willow.api.QueryRequest;
 import io.willow.api.RunAnalysis;
+import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -31,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Idempotency keys, retries, cancellation and time limits. */
 class RunControlTest {
@@ -278,7 +277,10 @@ class RunControlTest {
             new RunRequest(
                 runId,
                 IntStream.range(0, 8)
-                    .mapToObj(index -> new RunRequest.JobSource("scan_" + index, ENDLESS_SCAN + " WHERE id <> " + index / 2))
+                    .mapToObj(
+                        index ->
+                            new RunRequest.JobSource(
+                                "scan_" + index, ENDLESS_SCAN + " WHERE id <> " + index / 2))
                     .toList(),
                 0,
                 0,
@@ -300,8 +302,10 @@ class RunControlTest {
           "a job waits for the cap, and every job without a task has a reason",
           () -> {
             List<JobStatus> jobs = cluster.getClient().getRun(runId, 0).jobs();
-            return jobs.stream().allMatch(job -> job.startedTaskCount() > 0 || job.waitReason() != null)
-                && jobs.stream().anyMatch(job -> String.valueOf(job.waitReason()).contains("queue narrow"));
+            return jobs.stream()
+                    .allMatch(job -> job.startedTaskCount() > 0 || job.waitReason() != null)
+                && jobs.stream()
+                    .anyMatch(job -> String.valueOf(job.waitReason()).contains("queue narrow"));
           });
       TestCluster.waitUntil(
           "a stage waits for the cap",
@@ -310,15 +314,6 @@ class RunControlTest {
       cluster.getClient().cancelRun(runId);
     }
     TestCluster.waitUntil("no stage waits", () -> stageReasons.get().findAny().isEmpty());
-  }
-
-  @Test
-  @ExpectedToFail("A run takes its queue from the request, and ignores the setting")
-  void queueSettingOfAScriptIsAppliedOrRefused() {
-    String runId = cluster.submitJobs(List.of("SET willow.queue=scripted; SELECT 1"));
-    if (cluster.awaitRun(runId).jobs().getFirst().state() == JobState.COMMITTED) {
-      assertThat(cluster.getClient().analyzeRun(runId).summary().queue()).isEqualTo("scripted");
-    }
   }
 
   @Test

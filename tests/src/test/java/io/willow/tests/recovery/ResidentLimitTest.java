@@ -1,16 +1,16 @@
 package io.willow.tests.recovery;
 
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AutoClose;
-import io.willow.api.JobStatus;
-import io.willow.api.JobState;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.willow.tests.recovery.SmallClusters.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.api.JobState;
+import io.willow.api.JobStatus;
 import io.willow.tests.TestCluster;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResidentLimitTest {
   @AutoClose static TestCluster cluster;

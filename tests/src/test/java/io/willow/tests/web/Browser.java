@@ -23,7 +23,6 @@ import org.openqa.selenium.chrome.ChromeOptions;
 final class Browser implements AutoCloseable {
   final ChromeDriver driver;
   final AtomicInteger promptCount = new AtomicInteger();
-  volatile boolean cancelsPrompts;
 
   Browser(String token, String... arguments) {
     ChromeOptions options =
@@ -57,10 +56,6 @@ final class Browser implements AutoCloseable {
     network.onAuthRequired(
         prompt -> {
           promptCount.incrementAndGet();
-          if (cancelsPrompts) {
-            network.cancelAuth(prompt.getRequest().getRequestId());
-            return;
-          }
           network.continueWithAuth(
               prompt.getRequest().getRequestId(), new UsernameAndPassword("operator", token));
         });

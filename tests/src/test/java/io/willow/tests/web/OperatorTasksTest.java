@@ -3,10 +3,12 @@ package io.willow.tests.web;
 import static io.willow.tests.web.Browser.getSection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.api.JobDetail;
 import io.willow.api.JobStatus;
 import io.willow.api.MemoryBudget;
 import io.willow.api.NodeStatus;
 import io.willow.api.RunRequest;
+import io.willow.api.StageStatus;
 import io.willow.client.ClusterAddress;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
@@ -99,6 +101,54 @@ class OperatorTasksTest {
   }
 
   @Test
+  @Order(1)
+  void keepsTheFilterAndOrderAfterGoingBack() {
+    openPage(findCoordinator(true), "");
+    browser.clickControl("jobs", "CPU");
+    browser.driver.findElement(By.id("filter")).sendKeys("totals");
+    browser.clickControl("jobs", "totals");
+    browser.waitForText("main", "Stage 0");
+
+    browser.driver.executeScript("history.back()");
+
+    browser.waitForText(getSection("jobs"), "CPU ▼");
+    assertThat(browser.getText(getSection("jobs"))).contains("1 to 2 of 2");
+    assertThat(browser.driver.findElement(By.id("filter")).getDomProperty("value"))
+        .isEqualTo("totals");
+  }
+
+  @Test
+  @Order(1)
+  void showsErrorsBesideALongNameAndTheCapOfTheDefaultQueue() {
+    submitRun("long", 0, List.of("CREATE TABLE " + "n".repeat(120) + " AS TABLE absent"));
+    cluster.awaitRun("long");
+    openPage(findCoordinator(true), "");
+    browser.waitForText(getSection("jobs"), "n".repeat(120));
+    assertThat(
+            browser.driver.executeScript(
+                "const jobs = document.querySelector(arguments[0]); return jobs.scrollWidth - jobs.clientWidth",
+                getSection("jobs")))
+        .isEqualTo(0L);
+
+    cluster.runCommand("queue", "set", "default", "--max-cores=64");
+    browser.waitForScript("document.querySelector('[data-key=queues]')?.hidden === false");
+    cluster.runCommand("queue", "set", "default", "--max-cores=0");
+  }
+
+  @Test
+  @Order(1)
+  void clipsAPredictionFarAboveTheLimit() {
+    openPage(findCoordinator(true), "");
+    String script =
+        """
+        const sample = { time_millis: 0, limit_bytes: 1024, granted_bytes: 512, predicted_bytes: 1e6 };
+        return import('/timeline.js').then(({ renderWorker }) =>
+            renderWorker({ id: 'worker', state: 'up' }, [sample], 1000, {}).textContent);
+        """;
+    assertThat(browser.driver.executeScript(script)).asString().contains("1.3 KB");
+  }
+
+  @Test
   @Order(2)
   void findsAStragglerAndCancelsJobsOfAFullCluster() throws IOException {
     submitRun("slow", 0, List.of(STRAGGLER));
@@ -109,6 +159,9 @@ class OperatorTasksTest {
     assertThat(browser.getText("main"))
         .containsPattern("Hot key from stage \\d: 777, in about [78]\\d% of the rows");
     browser.saveScreenshot("straggler");
+    JobDetail detail = cluster.getClient().getJob("straggler");
+    assertThat(detail.status().cpuSeconds())
+        .isGreaterThan(detail.stages().stream().mapToDouble(StageStatus::cpuSeconds).sum() - 0.001);
     cluster.getClient().cancelRun("slow");
 
     submitRun(
@@ -193,6 +246,8 @@ class OperatorTasksTest {
                 .output()
                 .matches("(?s).*" + survivor.id() + " +waiting.*"));
     browser.waitForText("#banner", "s old");
+    browser.waitForScript(
+        "/s old/.test(banner.innerText) && !banner.innerText.includes('Other coordinators')");
     assertThat(
             browser.driver.executeScript(
                 "return fetch('/metrics').then(response => response.text())"))

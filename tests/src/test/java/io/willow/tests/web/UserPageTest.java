@@ -21,9 +21,12 @@ class UserPageTest {
         browser.waitForText(getSection("jobs"), "a.visible");
         assertThat(browser.getText("body")).contains(user.name()).doesNotContain("secret");
 
-        browser.cancelsPrompts = true;
+        int promptCount = browser.promptCount.get();
         cluster.getClient().dropUser(user.name());
         browser.waitForText("#banner", "has been revoked");
+        browser.waitForScript("/is ([5-9]|\\d\\d).* s old/.test(banner.innerText)");
+        assertThat(browser.getText("#banner")).contains("has been revoked");
+        assertThat(browser.promptCount).hasValue(promptCount);
       }
     }
   }

@@ -313,7 +313,9 @@ public final class DriverManager implements WorkerRegistry.Listener {
     }
   }
 
-  /** The jobs of one run end together, so only another run's can make a job wait without a bound. */
+  /**
+   * The jobs of one run end together, so only another run's can make a job wait without a bound.
+   */
   private boolean isWaitingForOtherRun(JobDriver driver) {
     return driver.isWaitingForSlot()
         && !startedDrivers.isEmpty()

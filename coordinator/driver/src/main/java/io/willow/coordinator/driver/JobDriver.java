@@ -493,7 +493,9 @@ public final class JobDriver implements ShuffleAdmission.Job {
     long nowMillis = loop.getElapsedMillis();
     List<StageStatus> stages =
         includeStages
-            ? prepared.getGraph().listStatuses(stage -> timing.getStatus(stage, nowMillis, describePendingTasks()))
+            ? prepared
+                .getGraph()
+                .listStatuses(stage -> timing.getStatus(stage, nowMillis, describePendingTasks()))
             : List.of();
     return new JobProgress(
         job.id(),

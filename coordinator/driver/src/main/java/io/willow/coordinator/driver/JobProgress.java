@@ -21,4 +21,31 @@ public record JobProgress(
     @Nullable String waitReason,
     List<StageStatus> stages,
     List<String> busyWorkerIds,
-    String statement) {}
+    String statement) {
+  /** Adds to the counters what {@code liveStages} have used beyond {@link #stages}. */
+  public JobProgress addRunningUsage(List<StageStatus> liveStages) {
+    double cpuSeconds =
+        liveStages.stream().mapToDouble(StageStatus::cpuSeconds).sum()
+            - stages.stream().mapToDouble(StageStatus::cpuSeconds).sum();
+    long spilledBytes =
+        liveStages.stream().mapToLong(StageStatus::spilledBytes).sum()
+            - stages.stream().mapToLong(StageStatus::spilledBytes).sum();
+    return new JobProgress(
+        jobId,
+        fraction,
+        remainingPathSeconds,
+        new JobOutcome.Counters(
+            counters.startedTaskCount(),
+            counters.taskRetryCount(),
+            counters.speculativeTaskCount(),
+            counters.spilledBytes() + spilledBytes,
+            counters.shrinkCount(),
+            counters.pauseCount(),
+            counters.cpuNanos() + (long) (cpuSeconds * 1e9),
+            counters.criticalPathNanos()),
+        waitReason,
+        liveStages,
+        busyWorkerIds,
+        statement);
+  }
+}

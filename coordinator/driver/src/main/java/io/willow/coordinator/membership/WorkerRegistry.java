@@ -641,7 +641,18 @@ public final class WorkerRegistry {
       LOG.warn(
           "{} has failed repeatedly, and gets no tasks for {} ms", worker.getId(), durationMillis);
       suspendPlacement(worker, durationMillis);
+      worker.flapSuspensionEndMillis = loop.getElapsedMillis() + durationMillis;
     }
+  }
+
+  /** Returns why an available worker gets no tasks for minutes, or null. */
+  public @Nullable String findSuspensionReason(WorkerSession worker) {
+    long nowMillis = loop.getElapsedMillis();
+    if (nowMillis < worker.flapSuspensionEndMillis) {
+      return "It has failed repeatedly, and gets no tasks for another %d s"
+          .formatted(Math.ceilDiv(worker.flapSuspensionEndMillis - nowMillis, 1_000));
+    }
+    return worker.isSlow ? "It gets no tasks while transfers with its host are slow" : null;
   }
 
   private void updateAccepting(WorkerSession worker) {

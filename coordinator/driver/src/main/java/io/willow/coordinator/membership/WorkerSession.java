@@ -47,6 +47,7 @@ public final class WorkerSession {
   long lastEventMillis;
   long diskFaultMillis = Long.MIN_VALUE;
   int backoffCount;
+  long flapSuspensionEndMillis = Long.MIN_VALUE;
   int heartbeatMillis = WorkerCommand.SetHeartbeatInterval.INITIAL_MILLIS;
 
   WorkerSession(WorkerInfo info, WorkerChannel channel, long nowMillis) {

@@ -59,7 +59,9 @@ final class JobNode extends DependencyGraph.Vertex<JobNode> {
   /** An earlier attempt has committed the job, so the loaded definitions include its changes. */
   boolean isCommitted;
 
-  /** See {@link RunParser#addHiddenWriters}. Such a job never writes, so no reader must precede it. */
+  /**
+   * See {@link RunParser#addHiddenWriters}. Such a job never writes, so no reader must precede it.
+   */
   boolean isHiddenWriter;
 
   /** As a reader, the job moves no further than behind a hidden writer, and so is skipped. */

@@ -128,7 +128,8 @@ public final class JobOrdering {
       partitionLocks.addWriteLocks(nodes.stream().flatMap(node -> node.locationLocks.stream()));
       orderByName(nodes, definitions.copyDefinitions());
     }
-    // Readers listed after a hidden writer stay in place, so earlier ones that pass them can close a cycle.
+    // Readers listed after a hidden writer stay in place, so earlier ones that pass them can close
+    // a cycle.
     if (nodes.stream().anyMatch(node -> node.isHiddenWriter)
         && nodes.stream().anyMatch(node -> !node.statement.equals(node.listedStatement))) {
       nodes.forEach(node -> node.stopsAtHiddenWriter = true);

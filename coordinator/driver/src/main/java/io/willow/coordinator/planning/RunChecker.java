@@ -1,7 +1,5 @@
 package io.willow.coordinator.planning;
 
-import io.willow.sql.session.Securables;
-import io.willow.sql.access.Securable;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
@@ -18,8 +16,10 @@ import io.willow.coordinator.state.TableVersion;
 import io.willow.plan.CancellableThread;
 import io.willow.spi.RowScope;
 import io.willow.sql.DatabaseTargets;
+import io.willow.sql.access.Securable;
 import io.willow.sql.session.CacheOwner;
 import io.willow.sql.session.FunctionNames;
+import io.willow.sql.session.Securables;
 import io.willow.sql.statement.SqlPlanner;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

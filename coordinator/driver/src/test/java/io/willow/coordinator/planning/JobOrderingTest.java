@@ -1,8 +1,5 @@
 package io.willow.coordinator.planning;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.RunRequest;
@@ -13,9 +10,12 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.WorkCounters;
 import io.willow.sql.script.CacheScope;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

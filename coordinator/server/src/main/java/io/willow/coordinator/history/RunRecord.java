@@ -4,12 +4,16 @@ import io.willow.api.JobStatus;
 import io.willow.api.RunAnalysis;
 import io.willow.api.RunReport;
 import io.willow.api.RunSummary;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,18 +29,45 @@ public record RunRecord(RunSummary summary, RunReport report, List<String> criti
     Map<String, Integer> occurrenceCounts = new HashMap<>();
     List<String> keys = new ArrayList<>(jobs.size());
     for (JobStatus job : jobs) {
-      String name = DATE.matcher(job.name()).replaceAll("");
+      String name = removeDates(job.name());
       keys.add(name + " " + occurrenceCounts.merge(name, 1, Integer::sum));
     }
     return keys;
   }
 
-  /** Returns the jobs, in their order, by the keys of {@link #listJobKeys}. */
-  public Map<String, JobStatus> indexJobs() {
-    Map<String, JobStatus> jobsByKey = new LinkedHashMap<>();
-    Iterator<JobStatus> jobs = report.jobs().iterator();
-    listJobKeys(report.jobs()).forEach(key -> jobsByKey.put(key, jobs.next()));
-    return jobsByKey;
+  /**
+   * Returns this run's counterparts of {@code laterJobs}, by the {@link #listJobKeys} of those.
+   * Jobs of equal name are paired first, and the others in their order if only their dates differ.
+   */
+  public Map<String, JobStatus> matchJobs(List<JobStatus> laterJobs) {
+    List<String> keys = listJobKeys(laterJobs);
+    Map<String, JobStatus> matches = new HashMap<>();
+    Set<String> matchedIds = new HashSet<>();
+    for (UnaryOperator<String> normalizer :
+        List.<UnaryOperator<String>>of(name -> name, RunRecord::removeDates)) {
+      Map<String, Queue<JobStatus>> unmatchedJobs =
+          report.jobs().stream()
+              .filter(job -> !matchedIds.contains(job.id()))
+              .collect(
+                  Collectors.groupingBy(
+                      job -> normalizer.apply(job.name()),
+                      Collectors.toCollection(ArrayDeque::new)));
+      for (int index = 0; index < keys.size(); index++) {
+        Queue<JobStatus> candidates =
+            unmatchedJobs.get(normalizer.apply(laterJobs.get(index).name()));
+        if (candidates != null
+            && !matches.containsKey(keys.get(index))
+            && candidates.poll() instanceof JobStatus match) {
+          matches.put(keys.get(index), match);
+          matchedIds.add(match.id());
+        }
+      }
+    }
+    return matches;
+  }
+
+  private static String removeDates(String jobName) {
+    return DATE.matcher(jobName).replaceAll("");
   }
 
   /** A catalog that was restored from a backup assigns attempt numbers again, hence the times. */
@@ -49,11 +80,15 @@ public record RunRecord(RunSummary summary, RunReport report, List<String> criti
   public RunAnalysis compareWith(@Nullable RunRecord previous) {
     List<RunAnalysis.JobChange> changes = new ArrayList<>();
     if (previous != null) {
-      Map<String, JobStatus> previousJobs = previous.indexJobs();
-      indexJobs()
-          .forEach(
-              (key, job) -> changes.add(new RunAnalysis.JobChange(job, previousJobs.remove(key))));
-      previousJobs.values().forEach(job -> changes.add(new RunAnalysis.JobChange(null, job)));
+      Map<String, JobStatus> matches = previous.matchJobs(report.jobs());
+      Iterator<String> keys = listJobKeys(report.jobs()).iterator();
+      report
+          .jobs()
+          .forEach(job -> changes.add(new RunAnalysis.JobChange(job, matches.get(keys.next()))));
+      Set<JobStatus> matchedJobs = new HashSet<>(matches.values());
+      previous.report.jobs().stream()
+          .filter(job -> !matchedJobs.contains(job))
+          .forEach(job -> changes.add(new RunAnalysis.JobChange(null, job)));
     }
     Map<String, JobStatus> jobsById =
         report.jobs().stream().collect(Collectors.toMap(JobStatus::id, job -> job));

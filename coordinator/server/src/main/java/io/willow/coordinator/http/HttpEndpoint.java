@@ -217,7 +217,9 @@ public final class HttpEndpoint implements AutoCloseable {
         throw new IOException(failure);
       }
       ApiException error = toApiException(failure);
-      if (error.getKind() == Kind.UNAUTHENTICATED) {
+      // A challenge would make the browser prompt, and keep the error from the web UI's script.
+      if (error.getKind() == Kind.UNAUTHENTICATED
+          && !call.request().getHeaders().contains(SAME_ORIGIN_HEADER)) {
         call.response().getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Basic realm=\"Willow\"");
       }
       call.sendJson(error.getKind().getHttpStatus(), error.toBody());

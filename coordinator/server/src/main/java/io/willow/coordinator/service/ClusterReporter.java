@@ -166,8 +166,14 @@ public final class ClusterReporter {
                 .filter(refusal -> refusal.worker().id().equals(info.id()))
                 .map(refusal -> NodeStatus.formatRefusal(refusal.worker().pid()) + refusal.reason())
                 .reduce((first, second) -> first + ". " + second)
-                .orElse(session == null ? null : findDrainWaitReason(session, census)))
+                .orElse(session == null ? null : findWaitReason(session, census)))
         .withRack(info.rack());
+  }
+
+  private @Nullable String findWaitReason(WorkerSession worker, UnderReplicatedFiles census) {
+    return findDrainWaitReason(worker, census) instanceof String reason
+        ? reason
+        : workers.findSuspensionReason(worker);
   }
 
   private @Nullable String findDrainWaitReason(WorkerSession worker, UnderReplicatedFiles census) {

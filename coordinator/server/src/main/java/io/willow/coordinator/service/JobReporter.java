@@ -151,10 +151,9 @@ final class JobReporter {
     JobProgress progress =
         view.job().startedAtMillis() == 0 ? null : collector.findProgress(jobId).orElse(null);
     if (progress != null) {
+      List<StageStatus> stages = inspector.addWorkerState(progress);
       return createDetail(
-          view,
-          collector.createStatus(Map.of(jobId, progress)),
-          inspector.addWorkerState(progress));
+          view, collector.createStatus(Map.of(jobId, progress.addRunningUsage(stages))), stages);
     }
     return (hasEnded && view.job().startedAtMillis() > 0
             ? findStoredJob(jobId).filter(isSameJob)

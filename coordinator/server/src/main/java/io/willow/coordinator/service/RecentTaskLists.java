@@ -64,6 +64,7 @@ final class RecentTaskLists {
       return stage;
     }
     StageActivity.TaskUsage total = StageActivity.TaskUsage.ZERO;
+    double maxCpuSeconds = 0;
     for (String workerId : workerIds) {
       Reply reply = repliesByWorkerId.get(workerId);
       if (reply == null) {
@@ -77,6 +78,7 @@ final class RecentTaskLists {
                   task.getValue().grantedBytes(),
                   task.getValue().spilledBytes());
           total = total.add(usage);
+          maxCpuSeconds = Math.max(maxCpuSeconds, usage.cpuSeconds());
           if (task.getKey().taskIndex() == slowest.index() && workerId.equals(slowest.workerId())) {
             slowest = slowest.withUsage(usage);
           }
@@ -86,7 +88,10 @@ final class RecentTaskLists {
     Map<String, Integer> reasons = new TreeMap<>(stage.waitReasons());
     reasons.putAll(countWaitReasons(workerIds, jobId).getOrDefault(stage.id(), Map.of()));
     return stage.withLiveState(
-        reasons, new StageActivity(activity.elapsedSeconds(), slowest, activity.hotKey()), total);
+        reasons,
+        new StageActivity(activity.elapsedSeconds(), slowest, activity.hotKey()),
+        total,
+        maxCpuSeconds);
   }
 
   private static @Nullable String describeWait(TaskState state) {

@@ -213,7 +213,7 @@ final class RunReporter {
       previous =
           history
               .findPreviousRun(run.spec().id(), run.getFirstSubmissionMillis(), jobs)
-              .map(RunRecord::indexJobs)
+              .map(record -> record.matchJobs(jobs))
               .orElse(Map.of());
       previousJobs.put(run.firstJobId(), previous);
       cachedJobCount += previous.size() + 1;

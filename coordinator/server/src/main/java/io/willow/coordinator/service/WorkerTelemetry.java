@@ -240,7 +240,10 @@ public final class WorkerTelemetry {
   public void onRunSubmitted(Run run) {
     String runId = run.spec().id();
     unfinishedRunIds.add(runId);
-    finishedRuns.remove(runId);
+    // A retried run's totals cover all its attempts.
+    if (finishedRuns.remove(runId) instanceof RunUsage earlier && run.attempt() > 1) {
+      exclusiveCounters.put(runId, earlier.exclusive());
+    }
     if (!run.spec().isInteractive()) {
       Map<String, Counters> baseline = new HashMap<>();
       workers.forEach((id, history) -> baseline.put(id, history.total));

@@ -1,6 +1,7 @@
 package io.willow.coordinator.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.willow.api.JobState;
 import io.willow.api.JobStatus;
@@ -13,12 +14,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -149,7 +152,30 @@ class HistoryTest {
             .toList();
     return new RunRecord(
         new RunSummary(id, "default", 1, timeMillis, true, 1, Map.of(), 1, 0, null, "admin"),
-        new RunReport(id, true, 1, jobs, List.of(), 0, 0, 0, 0, 0, null),
+        new RunReport(id, true, 1, new ArrayList<>(jobs), List.of(), 0, 0, 0, 0, 0, null),
         List.of());
+  }
+
+  @Test
+  void missingDateIsTheRemovedJob() {
+    RunRecord previous = createRun("first", 1, "_20270301", 0, 1);
+    RunRecord current = createRun("second", 2, "_20270301", 0, 1);
+    previous.report().jobs().addAll(listDatedJobs("first", "_20270302", "_20270303"));
+    current.report().jobs().addAll(listDatedJobs("second", "_20270303"));
+
+    assertThat(current.compareWith(previous).changes())
+        .extracting(
+            change -> change.current() == null ? "removed" : change.current().name(),
+            change -> change.previous().name())
+        .containsExactly(
+            tuple("table_0_20270301", "table_0_20270301"),
+            tuple("table_0_20270303", "table_0_20270303"),
+            tuple("removed", "table_0_20270302"));
+  }
+
+  private static List<JobStatus> listDatedJobs(String runId, String... suffixes) {
+    return Stream.of(suffixes)
+        .map(suffix -> createRun(runId + suffix, 1, suffix, 0, 1).report().jobs().getFirst())
+        .toList();
   }
 }

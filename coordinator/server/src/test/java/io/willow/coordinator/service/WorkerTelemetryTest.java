@@ -103,8 +103,12 @@ class WorkerTelemetryTest {
   }
 
   private static Run createRun(String id) {
+    return createRun(id, 1);
+  }
+
+  private static Run createRun(String id, int attempt) {
     return new Run(
-        RunSpec.createDefault(id), 1, 1, 1, 0, 0, 1, List.of(), List.of(), List.of(), false);
+        RunSpec.createDefault(id), 1, 1, 1, 0, 0, attempt, List.of(), List.of(), List.of(), false);
   }
 
   private void sendSpill(long spilledBytes) {
@@ -162,5 +166,19 @@ class WorkerTelemetryTest {
     public void execute(Runnable action) {
       throw new UnsupportedOperationException();
     }
+  }
+
+  @Test
+  void retriedRunKeepsTheSpillOfItsEarlierAttempt() {
+    sendSpill(0);
+    telemetry.onRunSubmitted(createRun("night"));
+    sendSpill(700);
+    telemetry.onRunFinished(createRun("night"));
+    sendSpill(700);
+
+    telemetry.onRunSubmitted(createRun("night", 2));
+    sendSpill(750);
+
+    assertThat(telemetry.getUsage("night").exclusive().spilledBytes()).isEqualTo(750);
   }
 }

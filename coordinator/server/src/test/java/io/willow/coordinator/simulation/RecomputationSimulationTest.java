@@ -2,6 +2,7 @@ package io.willow.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.coordinator.membership.WorkerRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.logging.Level;
@@ -80,6 +81,24 @@ class RecomputationSimulationTest {
 
     assertThat(new ShuffleChainScenario(SEED, HOST_COUNT, 0.05).runJob(20_000, fault::inject))
         .isLessThanOrEqualTo(baseMillis * 11 / 10);
+  }
+
+  @Test
+  void suspensionOfAFlappingWorkerHasAReason() {
+    SimulatedCluster cluster = SimulatedCluster.createLarge(SEED, 10);
+    SimulatedWorker worker = cluster.workers.getFirst();
+    WorkerRegistry registry = cluster.coordinators.getFirst().controlPlane.getWorkers();
+    for (int lossCount = 0; lossCount < 2; lossCount++) {
+      cluster.time.runFor(10_000);
+      assertThat(registry.findSuspensionReason(registry.findAvailable(worker.id))).isNull();
+      worker.crash(3_000);
+      cluster.time.runFor(20_000);
+    }
+    assertThat(registry.findSuspensionReason(registry.findAvailable(worker.id)))
+        .contains("failed repeatedly");
+
+    cluster.time.runFor(120_000);
+    assertThat(registry.findSuspensionReason(registry.findAvailable(worker.id))).isNull();
   }
 
   @Test

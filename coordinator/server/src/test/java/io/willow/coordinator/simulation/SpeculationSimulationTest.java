@@ -1,12 +1,12 @@
 package io.willow.coordinator.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.coordinator.state.JobSpec;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delays the only task of a stage. It was quick in the job's previous run, if there was one. */
 class SpeculationSimulationTest {

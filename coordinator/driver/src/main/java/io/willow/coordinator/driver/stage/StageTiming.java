@@ -1,6 +1,5 @@
 package io.willow.coordinator.driver.stage;
 
-import org.jspecify.annotations.Nullable;
 import io.willow.api.StageActivity;
 import io.willow.api.StageStatus;
 import java.util.Collection;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** When the stages of a job started and ended, and the progress that follows from that. */
 public final class StageTiming {
@@ -80,7 +80,8 @@ public final class StageTiming {
   }
 
   /** {@code pendingReason} says why tasks have not started, and is null once the job has ended. */
-  public StageStatus getStatus(StageExecution stage, long nowMillis, @Nullable String pendingReason) {
+  public StageStatus getStatus(
+      StageExecution stage, long nowMillis, @Nullable String pendingReason) {
     StageActivity.RunningTask slowest = null;
     for (Task task : stage.getRunningTasks()) {
       for (Task.Attempt attempt : task.attempts) {
@@ -99,7 +100,8 @@ public final class StageTiming {
     }
     return stage.getStatus(
         new StageActivity(
-            getElapsedMillis(stage, nowMillis) / 1e3, slowest, stage.statistics.findHotKey()), pendingReason);
+            getElapsedMillis(stage, nowMillis) / 1e3, slowest, stage.statistics.findHotKey()),
+        pendingReason);
   }
 
   /** Returns the largest sum of {@code stageNanos} along a chain of producers and consumers. */

@@ -20,12 +20,15 @@ public final class BlockLocator {
     this.workers = workers;
   }
 
-  /** Returns the available workers that have a copy of the block. */
+  /** Returns the available workers with a copy. Slow ones count only if there is no other. */
   public List<WorkerSession> findReplicas(BlockId blockId) {
-    return state.getCatalog().getReplicas(blockId).stream()
-        .map(workers::findAvailable)
-        .filter(Objects::nonNull)
-        .toList();
+    List<WorkerSession> replicas =
+        state.getCatalog().getReplicas(blockId).stream()
+            .map(workers::findAvailable)
+            .filter(Objects::nonNull)
+            .toList();
+    boolean areAllSlow = replicas.stream().allMatch(WorkerSession::isSlow);
+    return replicas.stream().filter(worker -> areAllSlow || !worker.isSlow()).toList();
   }
 
   /** Throws if waiting for the block is futile, because not even a worker that is down has it. */
@@ -39,13 +42,8 @@ public final class BlockLocator {
     }
   }
 
-  /** Returns the workers from which a task may read. Slow ones count only if there is no other. */
+  /** Returns the workers from which a task may read. */
   public List<WorkerAddress> locateBlock(BlockId blockId) {
-    List<WorkerSession> replicas = findReplicas(blockId);
-    boolean areAllSlow = replicas.stream().allMatch(WorkerSession::isSlow);
-    return replicas.stream()
-        .filter(worker -> areAllSlow || !worker.isSlow())
-        .map(worker -> worker.getInfo().address())
-        .toList();
+    return findReplicas(blockId).stream().map(worker -> worker.getInfo().address()).toList();
   }
 }

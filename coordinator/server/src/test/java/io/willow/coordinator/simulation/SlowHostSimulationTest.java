@@ -2,6 +2,9 @@ package io.willow.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.coordinator.membership.BlockLocator;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.rpc.BlockId;
 import io.willow.scheduler.PushMergePolicy;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +39,32 @@ class SlowHostSimulationTest {
       cluster.checkConvergence();
       assertThat(slow.disk.keySet()).anyMatch(blockId -> !earlierBlockIds.contains(blockId));
     }
+  }
+
+  @Test
+  void repairsAndBackupsReadASlowHostOnlyForTheLastCopy() {
+    SimulatedCluster cluster = SimulatedCluster.createLarge(1, 6);
+    submitJobs(cluster, "a");
+    cluster.checkConvergence();
+    SimulatedWorker slow = cluster.workers.getFirst();
+    BlockId blockId = slow.disk.keySet().iterator().next();
+    BlockLocator locator =
+        new BlockLocator(
+            cluster.checker.state, cluster.coordinators.getFirst().controlPlane.getWorkers());
+    reportStalls(cluster, slow);
+    cluster.time.runFor(5_000);
+
+    assertThat(locator.findReplicas(blockId)).isNotEmpty().noneMatch(WorkerSession::isSlow);
+
+    cluster.workers.stream()
+        .filter(worker -> worker != slow && worker.disk.containsKey(blockId))
+        .forEach(worker -> worker.crash(60_000));
+    cluster.waitUntil(
+        () ->
+            locator.findReplicas(blockId).stream()
+                .allMatch(worker -> worker.getId().equals(slow.id)),
+        "the other holders stay available");
+    assertThat(locator.findReplicas(blockId)).map(WorkerSession::getId).containsExactly(slow.id);
   }
 
   @Test

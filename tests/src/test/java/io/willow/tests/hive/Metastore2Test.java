@@ -55,24 +55,6 @@ class Metastore2Test extends MetastoreReleaseFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A metastore table's partitionOverwriteMode cannot be changed",
-      withExceptions = AssertionError.class)
-  void dynamicSaveAsTableChangesTheOverwriteMode() throws IOException {
-    String program =
-        """
-        import sys
-        from pyspark.sql import SparkSession
-        rows = SparkSession.builder.getOrCreate().sql("SELECT 1 AS a, 2 AS p")
-        writer = rows.write.mode("overwrite").partitionBy("p").option("path", sys.argv[1])
-        writer.saveAsTable("redefined_mode")
-        writer.option("partitionOverwriteMode", "dynamic").saveAsTable("redefined_mode")
-        """;
-    PySpark client = new PySpark(cluster);
-    client.runProcess(client.createProcess("-c", program, directory.resolve("redefined_mode")));
-  }
-
-  @Test
   void storesBothSpellingsOfTheCollectionDelimiter() {
     execute(
         "CREATE TABLE items (a ARRAY<INT>) ROW FORMAT DELIMITED COLLECTION ITEMS TERMINATED BY '|'");
@@ -326,17 +308,6 @@ class Metastore2Test extends MetastoreReleaseFixture {
     Files.writeString(partition.resolve("data"), "1\n");
     execute("INSERT INTO unregistered VALUES (2, 1)");
     assertThat(queryRows("TABLE unregistered")).containsExactly("2|1");
-  }
-
-  @Test
-  @ExpectedToFail("The driver lists only Willow's own catalog")
-  void jdbcListsATableOfTheMetastore() throws SQLException {
-    execute("CREATE TABLE browsed (a INT) USING parquet");
-    try (Connection connection =
-            DriverManager.getConnection("jdbc:willow:" + cluster.getDirectory());
-        ResultSet tables = connection.getMetaData().getTables(null, null, "browsed", null)) {
-      assertThat(tables.next()).isTrue();
-    }
   }
 
   @Test

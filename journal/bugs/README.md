@@ -4,7 +4,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 
 ## Open
 
-- [Seven open cases of caches, row order, locks and the catalog's limit](caches-and-locks-open-cases.md)
 - [A worker whose restored disk was full never joined](copied-full-disk-blocks-worker.md)
 - [CSV tables that were read correctly are refused as ambiguous](csv-dialect-refusals.md)
 - [A commit never ends once a directory's log is full](directory-log-never-pruned.md)
@@ -24,7 +23,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A join read partitions that its job had not locked](scan-outside-read-lock.md)
 - [A worker's heap limits how much it can spill](spill-limited-by-heap.md)
 - [A transient read error made intact copies unavailable for good](transient-read-error.md)
-- [UPDATE and MERGE copy their condition for each assigned column](update-copies-condition.md)
 - [The web UI shows false states and figures](web-ui-figures.md)
 
 ## No bug, or no possible fix
@@ -45,6 +43,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [aggregate failed for a result of 60 KB](aggregate-string-state.md)
 - [A column was NULL in subtotals if its alias preceded ROLLUP](alias-beside-grouping-sets.md)
 - [An alias changed a GROUP BY expression that was bound again](alias-in-grouping-key.md)
+- [An alias was expanded inside its own select item](alias-inside-its-own-item.md)
 - [An append of another run kept a failed writer's readers from being skipped](append-hides-failed-writer.md)
 - [Appends kept a reader of a directory from finishing](appends-starve-directory-reader.md)
 - [asinh of an invalid string was -Infinity](asinh-of-invalid-string.md)
@@ -71,14 +70,18 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A user cancelled or blocked the run of another](cancellation-reaches-other-user.md)
 - [A cancelled CREATE TABLE AS committed without its files](cancelled-create-commits.md)
 - [A job that was cancelled during a failover left its files](cancelled-job-leaks-files.md)
+- [Two memory bounds that do not hold](catalog-buffer-and-jvm-replacement.md)
 - [One error of a catalog, or an upper-case name, left a table's files unprotected](catalog-error-unprotects-table.md)
 - [The catalog's limit lost a table that a script dropped and created again](catalog-limit-lost-a-dropped-table.md)
+- [Renames and histories bypassed the catalog's limit](catalog-limit-was-bypassed.md)
 - [A catalog's 405 or 406 hung DROP TABLE](catalog-refusal-status.md)
 - [`check` reports a `GRANT` on a missing table or to a missing user as ready](check-accepts-invalid-grant.md)
+- [`willow check` accepts a REVOKE on a missing table](check-accepts-revoke-on-missing-table.md)
 - [A privilege check and its use saw different objects](check-and-use-see-different-tables.md)
 - [A chunked request waited for room for the largest body](chunked-request-waits.md)
 - [With one coordinator down, a clean restart of another still stops the cluster](clean-restart-loses-marker.md)
 - [SQL read the cluster's secrets and deleted its data](cluster-files-reachable.md)
+- [A cold JVM's first rows made a task look long](cold-start-divides-tasks.md)
 - [Garbage collection obeyed any catalog](collection-obeys-any-catalog.md)
 - [Files on one disk counted as replicated just after their commit](colocated-commit-reported-late.md)
 - [An INSERT with a column list swapped struct fields](column-list-struct-fields.md)
@@ -133,6 +136,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [decode without a default had another type than in Spark](decode-default-type.md)
 - [A stage of 140 windows disconnected a worker for good](deep-stage-disconnects-worker.md)
 - [A deeply nested type wrote a log entry that no coordinator could decode](deep-type-in-log.md)
+- [A denial named a table by whichever catalog had indexed it](denial-names-another-catalog.md)
 - [A leader that was paused or partitioned cancelled every coordinator's queries](deposed-leader-cancels-queries.md)
 - [A location that a catalog chose, or that a running job was filling, had no owner](derived-locations-not-authorized.md)
 - [A descending percentile took NaN as the least value](descending-percentile-nan.md)
@@ -154,6 +158,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Empty partition values turned into NULL after an upgrade](empty-partition-value-rewritten.md)
 - [A full disk published an empty snapshot that prevented every start](empty-snapshot.md)
 - [An election on a full disk discarded every intact log](empty-vote-discards-log.md)
+- [An endless query starves later jobs](endless-query-starves-jobs.md)
 - [An old view with two equal constant keys was refused needlessly](equal-constant-keys-refused.md)
 - [Two columns of equal value counted as one in ROLLUP and PIVOT](equal-grouping-keys.md)
 - [Jobs that started together generated the same uuid() values](equal-job-seeds.md)
@@ -242,6 +247,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [One malformed byte made a whole JSON document NULL](json-malformed-byte.md)
 - [An expression that repeats a key of grouping sets read that key](key-by-position-repeated.md)
 - [The lake checks accepted or omitted too much](lake-checks-too-lenient.md)
+- [Dropping many files crashed a worker at every start](large-drop-crashes-worker.md)
 - [Large plans were admitted, and then failed with an internal error](large-plan-internal-error.md)
 - [A large run overtook an earlier job](large-run-overtakes-earlier-job.md)
 - [A late deletion removed a later export's file](late-deletion-hits-export.md)
@@ -255,8 +261,10 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A date after the year 9999 had a sign under the legacy parser policy](legacy-date-sign.md)
 - [The legacy time parser wrote wrong fractions](legacy-fraction.md)
 - [Names from release 0b763326 stopped working](level-8-name-regressions.md)
+- [No snapshot could be written at feature level 8](level-8-snapshot-had-a-null-list.md)
 - [A JSON table LIKE a copy with an inherited DEFAULT refused its own rows](like-copy-refuses-own-rows.md)
 - [CREATE TABLE LIKE reordered the columns of an Iceberg table](like-reorders-columns.md)
+- [LIMIT ignored the order of its input](limit-ignores-input-order.md)
 - [A job that never started has no lineage event](lineage-omits-unstarted-jobs.md)
 - [A reader did not wait for the writer behind a linked partition](linked-partition-unordered.md)
 - [`run` omitted a file that is a link to another of its files](linked-script-omitted.md)
@@ -369,6 +377,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A rename with both names taken never ended](rename-with-both-names-taken.md)
 - [A renamed CSV header emptied a table](renamed-csv-header.md)
 - [A key of grouping sets was not recognized with reordered operands](reordered-grouping-key.md)
+- [The repair read from a host that was avoided as slow](repair-reads-slow-host.md)
 - [A repeated DROP hid the next table](repeated-drop.md)
 - [Two timestamps shared one partition directory](repeated-hour-partition.md)
 - [A replaced table's files and definition changed separately](replace-definition-not-atomic.md)
@@ -414,10 +423,12 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A resumed script used two time zones](script-mixes-defaults.md)
 - [Splitting a script took memory quadratic in its length](script-padding.md)
 - [A script that was repeated after an upgrade committed twice](script-renumbered-by-upgrade.md)
+- [A script's SET willow.queue was ignored](script-sets-queue.md)
 - [Two calls of rand(7) in one row differed](seeded-calls-differ.md)
 - [A semi join saw -0.0 as 0.0](semi-join-negative-zero.md)
 - [A session gap of '1 day' was 24 hours](session-gap-days.md)
 - [session_window beside ROLLUP did not merge sessions in subtotals](session-window-rollup.md)
+- [One user's Spark Connect sessions closed another user's](sessions-of-one-user-closed-another.md)
 - [Sharing a deep chain of CTEs changed the rows of other CTEs](shared-definition-changes-rows.md)
 - [Workers on one file system each counted all of its free space](shared-free-space.md)
 - [A cut result looked complete](short-result.md)
@@ -430,6 +441,8 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Coordinators with slow disks elected no leader](slow-sync-prevents-election.md)
 - [Small wrong results and refusals of single functions](small-function-results.md)
 - [A snapshot of a small catalog did not fit the heap](snapshot-exceeds-heap.md)
+- ["Cannot take a snapshot" was logged without a failure](snapshot-request-timed-out.md)
+- [A snapshot's restore stalled the event loop and held two states](snapshot-restore-stalled-the-loop.md)
 - [sort_array put a struct with -0.0 before one with 0.0](sort-array-negative-zero.md)
 - [A LIMIT in sort_order deleted rows](sort-order-drops-rows.md)
 - [A worker that started on a full disk could never spill](spill-budget-fixed-at-start.md)
@@ -477,12 +490,14 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [DROP was unfenced if the catalog refused renames](unfenced-drop.md)
 - [Unfinished jobs took the cluster's new SQL defaults](unfinished-job-takes-new-defaults.md)
 - [A join after a UNION lost rows](union-distribution.md)
+- [A target without a value causes false dependency cycles](unknown-target-false-cycle.md)
 - [An unmounted disk was reported as healthy](unmounted-disk-at-start.md)
 - [Two scans of one job saw different files](unpinned-listing.md)
 - [Committed files were invisible to their own table](unreadable-committed-files.md)
 - [A column that only unsampled Parquet files had was dropped](unsampled-column-dropped.md)
 - [The log was purged before a received snapshot was synced](unsynced-received-snapshot.md)
 - [Only the first queue got the cores that another left](unused-queue-share.md)
+- [UPDATE and MERGE copy their condition for each assigned column](update-copies-condition.md)
 - [An UPDATE undid a concurrent equality delete](update-undoes-equality-delete.md)
 - [Jobs that an earlier release left unfinished committed other rows after an upgrade](upgrade-changes-queued-jobs.md)
 - [An upgrade in place ran classes of the earlier release](upgrade-keeps-old-classes.md)
@@ -496,6 +511,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A view over a join swapped columns after ALTER COLUMN FIRST](view-with-repeated-names.md)
 - [A waiting coordinator wrote its abandoned epoch to the workers' disks](waiting-coordinator-marks-disks.md)
 - [The watchdog missed a task that polled beside working ones](watchdog-misses-polling-task.md)
+- [The web UI and the status mislead the operator](web-ui-false-figures.md)
 - [Appends to more than 512 partitions were never compacted](wide-appends-never-compacted.md)
 - [to_csv of a wide struct exhausted the heap](wide-to-csv.md)
 - [Two max_by calls over one window chose different rows](window-max-by-rows.md)

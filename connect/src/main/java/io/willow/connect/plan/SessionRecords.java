@@ -26,7 +26,13 @@ public enum SessionRecords {
   ANNOTATIONS("annotations", 128 << 10),
 
   /** The cached views before and after the effect of each recent write, by its job's id. */
-  WRITE_EFFECTS("writeEffects", 16 << 10);
+  WRITE_EFFECTS("writeEffects", 16 << 10),
+
+  /** The tags of each unfinished write, by its operation's id. */
+  WRITE_TAGS("writeTags", 64 << 10),
+
+  /** The observed metrics of each recent write that has any, by its operation's id. */
+  WRITE_METRICS("writeMetrics", 64 << 10);
 
   private static final String KEY_PREFIX = "willow.session.records.";
 

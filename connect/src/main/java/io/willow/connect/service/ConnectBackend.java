@@ -89,6 +89,9 @@ public interface ConnectBackend {
   /** Returns whether any coordinator has logged a write of the request. */
   boolean isWriteSubmitted(String requestId);
 
+  /** Returns whether this coordinator knows that the request's write has ended. */
+  boolean isWriteFinished(String requestId);
+
   /** Returns whether the request's write has ended, and certainly without a commit. */
   boolean isWriteUncommitted(String requestId);
 

@@ -132,6 +132,8 @@ public final class ConnectService implements AutoCloseable {
 
   private Message interruptOperations(InterruptRequest request) {
     ConnectSession session = getSession(request.getSessionId());
+    // The client of a write may not have reattached yet.
+    session.resumeWrites();
     List<String> interruptedIds =
         session.listOperations().stream()
             .filter(
@@ -153,6 +155,7 @@ public final class ConnectService implements AutoCloseable {
 
   private Message releaseSession(ReleaseSessionRequest request) {
     ConnectSession session = getSession(request.getSessionId());
+    session.resumeWrites();
     session.listOperations().forEach(operation -> session.releaseOperation(operation.id));
     session.deleteLog();
     sessions.remove(session.id);

@@ -1,4 +1,5 @@
 package io.willow.connect.service;
+import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -404,27 +405,69 @@ final class ConnectSession {
     if (operations.get(checkUuid(operationId)) instanceof Operation operation) {
       return operation;
     }
+    if (!backend.isWriteSubmitted(Operation.formatRequestId(operationId))) {
+      throw RpcException.createWithCondition(
+          "INVALID_HANDLE.OPERATION_NOT_FOUND",
+          "Operation " + operationId + " is not running here");
+    }
+    return resumeWrite(operationId, readWriteRecords());
+  }
+
+  /** Adds the unfinished writes that another coordinator, or an earlier process, has submitted. */
+  void resumeWrites() {
+    WriteRecords writes = readWriteRecords();
+    for (String operationId : writes.listOperationIds()) {
+      String requestId = Operation.formatRequestId(operationId);
+      if (!operations.containsKey(operationId)
+          && !backend.isWriteFinished(requestId)
+          && backend.isWriteSubmitted(requestId)) {
+        resumeWrite(operationId, writes);
+      }
+    }
+  }
+
+  private Operation resumeWrite(String operationId, WriteRecords writes) {
     Operation resumed =
         new Operation(
             operationId,
             this,
             backend,
-            List.of(),
+            writes.getTags(operationId),
             /* isReattachable= */ true,
             /* isQuery= */ false);
-    if (!backend.isWriteSubmitted(resumed.requestId)) {
-      throw RpcException.createWithCondition(
-          "INVALID_HANDLE.OPERATION_NOT_FOUND",
-          "Operation " + operationId + " is not running here");
-    }
     return operations.computeIfAbsent(
         operationId,
         _ ->
             resumed.start(
                 () -> {
                   backend.awaitWrite(resumed.requestId);
-                  resumed.addResponse(PlanExecutor.createEmptyCommandResult());
+                  resumed.addResponse(
+                      PlanExecutor.createEmptyCommandResult()
+                          .addAllObservedMetrics(writes.getMetrics(operationId)));
                 }));
+  }
+
+  private WriteRecords readWriteRecords() {
+    return new WriteRecords(
+        backend.readSession(id).state() instanceof String state
+            ? decodeState(state)
+            : new SessionLog(List.of()));
+  }
+
+  /**
+   * Call before the write of {@code operation} is submitted. Returns the metrics to send, which are
+   * those of an earlier copy of the request if that has submitted the write.
+   */
+  List<ObservedMetrics> recordWrite(
+      ClientCall call, Operation operation, List<ObservedMetrics> metrics) {
+    AtomicReference<SessionLog> saved = new AtomicReference<>();
+    updateLog(
+        call.createInnerCall(),
+        log -> {
+          saved.set(new WriteRecords(log).addWrite(operation, metrics, backend));
+          return new Update(saved.get(), "");
+        });
+    return new WriteRecords(requireNonNull(saved.get())).getMetrics(operation.id);
   }
 
   Optional<Operation> findOperation(String operationId) {

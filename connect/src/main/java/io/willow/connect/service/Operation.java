@@ -96,7 +96,11 @@ final class Operation {
     this.tags = tags;
     this.isReattachable = isReattachable;
     responseIdPrefix = isQuery ? UUID.randomUUID() + "/" : "";
-    requestId = RunIds.formatGeneratedId("connect-" + id);
+    requestId = formatRequestId(id);
+  }
+
+  static String formatRequestId(String operationId) {
+    return RunIds.formatGeneratedId("connect-" + operationId);
   }
 
   Operation start(Action action) {

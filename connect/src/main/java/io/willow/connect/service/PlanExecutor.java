@@ -207,7 +207,7 @@ final class PlanExecutor {
         }
       }
       case WRITE_OPERATION, WRITE_OPERATION_V2, MERGE_INTO_TABLE_COMMAND -> {
-        queries.executeWrite(
+        executeWrite(
             new WriteResolver(queries, settings.resolveSettings()).resolveWrite(plan));
         if (!metrics.isEmpty()) {
           operation.addResponse(ExecutePlanResponse.newBuilder().addAllObservedMetrics(metrics));
@@ -355,8 +355,13 @@ final class PlanExecutor {
     if (statement.target() == null) {
       return createCommandResult(queries.collectRows(sql));
     }
-    queries.executeWrite(plan);
+    executeWrite(plan);
     return createEmptyCommandResult();
+  }
+
+  private void executeWrite(Plan write) {
+    metrics = session.recordWrite(call, operation, metrics);
+    queries.executeWrite(write);
   }
 
   /** The client sends the result back in each plan that contains the query. */

@@ -1,4 +1,6 @@
 package io.willow.connect.service;
+import java.util.stream.Stream;
+import java.util.Objects;
 
 import com.google.protobuf.Any;
 import com.google.rpc.Code;
@@ -63,7 +65,13 @@ final class RpcException extends RuntimeException {
               error.getKind() == ApiException.Kind.UNAVAILABLE ? Code.UNAVAILABLE : Code.INTERNAL,
               message);
       case StackOverflowError _ -> new RpcException(Code.INTERNAL, "The plan is nested too deeply");
-      case IOException _, UncheckedIOException _ -> new RpcException(Code.INTERNAL, message);
+      // The stream of a result wraps the failure of its query.
+      case IOException _, UncheckedIOException _ ->
+          Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+              .filter(ApiException.class::isInstance)
+              .findFirst()
+              .map(RpcException::fromFailure)
+              .orElseGet(() -> new RpcException(Code.INTERNAL, message));
       default -> {
         LOG.error("A Spark Connect call failed", failure);
         yield new RpcException(Code.INTERNAL, "internal error: " + failure);

@@ -1,4 +1,9 @@
 package io.willow.connect.service;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.io.InputStream;
+import java.io.IOException;
+import io.willow.columnar.Schema;
+import io.willow.api.ApiException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,6 +46,7 @@ class ConnectSessionTest {
                   case "readSession" -> stored;
                   case "storesCaches" -> storesCaches;
                   case "isWriteSubmitted" -> false;
+                  case "executeQuery" -> createUnavailableResult();
                   case "findViewText" -> null;
                   case "executeWrite" -> {
                     holdsLockInJob = Thread.holdsLock(current.cacheStorageLock);
@@ -50,6 +56,23 @@ class ConnectSessionTest {
                   case "trySaveSession" -> trySave((long) arguments[1], (String) arguments[2]);
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
+  }
+
+  private static ConnectBackend.Result createUnavailableResult() {
+    return new ConnectBackend.Result(
+        Schema.of(),
+        new InputStream() {
+          @Override
+          public int read() throws IOException {
+            throw new IOException(
+                new ApiException(ApiException.Kind.UNAVAILABLE, "The coordinator was unreachable"));
+          }
+
+          @Override
+          public int read(byte[] target, int offset, int length) throws IOException {
+            return read();
+          }
+        });
   }
 
   private boolean trySave(long version, String state) {
@@ -87,6 +110,20 @@ class ConnectSessionTest {
       action.run();
       return true;
     };
+  }
+
+  @Test
+  void queryWhoseResultBecomesUnavailableIsRetried() {
+    SessionQueries queries =
+        SessionQueries.create(current, createBackend(), createCall(), "request");
+    Relation query = SessionQueries.createSql("SELECT 1");
+
+    assertThat(
+            List.of(
+                catchThrowable(() -> new JsonRows(queries.executeQuery(query)).readRow()),
+                catchThrowable(() -> queries.collectRows(query))))
+        .map(RpcException::fromFailure)
+        .allMatch(RpcException::isUnavailable);
   }
 
   @Test

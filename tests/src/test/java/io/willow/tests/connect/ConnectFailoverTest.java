@@ -1,4 +1,6 @@
 package io.willow.tests.connect;
+import io.willow.api.RunRequest.JobSource;
+import io.willow.api.RunRequest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -86,6 +88,54 @@ class ConnectFailoverTest {
   private static int countRows(TestCluster cluster) {
     return Integer.parseInt(
         cluster.queryRows("SELECT count(*) FROM appended").getFirst().getFirst());
+  }
+
+  @Test
+  void resumedWritesKeepTheirMetricsAndTags() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start("--workers=1", "--worker-cores=2", "--worker-memory=256m")) {
+      cluster.runCommand("sql", "CREATE TABLE resumed (id BIGINT)");
+      String blocker =
+          "INSERT OVERWRITE resumed SELECT max(hash(a.id, b.id)) FROM range(3000000) a, range(3000000) b";
+      cluster
+          .getClient()
+          .submitRun(
+              new RunRequest(
+                  "blocker", List.of(new JobSource("blocker", blocker)), 0, 0, Map.of()));
+      PySpark client = new PySpark(cluster);
+      Path restartFile = cluster.getFilesDirectory().resolve("restarted");
+      List<NodeStatus> coordinators = client.listCoordinators();
+      ProcessBuilder process =
+          client.createProcess(
+              PySpark.getScript("resume_writes.py"),
+              restartFile,
+              coordinators.getFirst().connectUrl() + "/;token=" + client.readToken());
+      CompletableFuture<String> output =
+          CompletableFuture.supplyAsync(() -> client.runProcess(process));
+      TestCluster.waitUntil(
+          "the three writes are queued",
+          () ->
+              output.isDone()
+                  || cluster.getClient().listJobs(20).stream()
+                          .filter(job -> job.name().equals("resumed"))
+                          .filter(job -> !job.runId().equals("blocker") && !job.state().isTerminal())
+                          .count()
+                      == 3);
+
+      cluster.sendSignal("KILL", coordinators.getLast().pid());
+      TestCluster.waitUntil(
+          "the coordinator has exited",
+          () -> ProcessHandle.of(coordinators.getLast().pid()).isEmpty());
+      cluster.runCommand("cluster", "up");
+      Files.createFile(restartFile);
+      TestCluster.waitUntil(
+          "the interrupts have returned", () -> output.isDone() || !Files.exists(restartFile));
+      cluster.getClient().cancelRun("blocker");
+
+      assertThat(output.get())
+          .isEqualTo("[1, 1] ['committed', 'cancelled', 'cancelled'] {'invalid': 3}\n");
+      assertThat(cluster.queryRows("TABLE resumed")).hasSize(10);
+    }
   }
 
   @Test

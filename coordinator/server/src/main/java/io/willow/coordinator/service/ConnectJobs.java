@@ -215,6 +215,16 @@ record ConnectJobs(
   }
 
   @Override
+  public boolean isWriteFinished(String requestId) {
+    return access.callOnLoop(
+        () ->
+            state.getJobs().findRun(requestId) instanceof Run run
+                ? !(state.getJobs().findJob(run.firstJobId()) instanceof Job job)
+                    || job.outcome() != null
+                : state.getJobs().getRetention().isExpired(requestId));
+  }
+
+  @Override
   public boolean isWriteUncommitted(String requestId) {
     return access.callOnLoop(
         () ->

@@ -22,3 +22,14 @@ Three ordinary restrictions passed the checks before that point, and then refuse
 | Compare owners in a sticky directory | Chosen, at one more request for each directory that loses files. Names alone would refuse a superuser, so a `setOwner` to the present owner lets the NameNode decide |
 | Fall back to a plain `DELETE` | Rejected: a delayed one can hit a later upload |
 | Delete a probe by version before the attempt | Chosen, at four more requests for a commit that replaces remote files |
+
+## A deletion at a full space quota
+
+Found by a model that did not write the code.
+
+- **Symptom:** With less than one block of quota left, `DROP PARTITION` retried its commit until the quota was raised, and delayed queries by 33 s.
+- **Cause:** The probes were empty files, which need no block. The record and each fence have content, and the job had no staged file whose deletion frees quota.
+- **Fix:** A commit without new files first writes one byte, so it fails with `LIMIT_EXCEEDED` before its attempt is logged.
+- **Test:** `HdfsRestrictionsTest.commitWithoutNewFilesEndsAtAFullSpaceQuota`.
+- **Cost:** One more small file and its deletion for such a commit.
+- **Open:** Unlike in Spark, the statement cannot free a full quota (`HdfsRestrictionsTest.deletionFreesAFullSpaceQuota`). Its record must precede the deletion, and must be in the directory, where each reader looks for it.

@@ -1,4 +1,5 @@
 package io.willow.tests.hdfs;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static io.willow.filesystem.minicluster.HdfsTestCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,6 +76,55 @@ class HdfsRestrictionsTest {
       }
       assertThat(failure).hasMessageContaining("quota");
     }
+  }
+
+  private static void createTableAtItsSpaceQuota(String name) {
+    createTable(name);
+    cluster.queryRows("INSERT INTO " + name + " VALUES (1)");
+    hdfs.setSpaceQuota(ROOT + "/" + name, 1);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void commitWithoutNewFilesEndsAtAFullSpaceQuota() {
+    createTableAtItsSpaceQuota("full_space");
+
+    assertThatThrownBy(
+            () -> cluster.queryRows("INSERT OVERWRITE full_space SELECT id FROM range(0)"))
+        .hasMessageContaining("quota");
+    assertThat(queryIds("full_space")).containsExactly("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The record of a commit is a file in the table's directory",
+      withExceptions = AssertionError.class)
+  void deletionFreesAFullSpaceQuota() {
+    createTableAtItsSpaceQuota("freed_space");
+
+    assertThat(
+            catchThrowable(
+                () -> cluster.queryRows("INSERT OVERWRITE freed_space SELECT id FROM range(0)")))
+        .isNull();
+  }
+
+  @Test
+  void partitionWithoutPermissionFailsOnlyItsReaders() throws IOException {
+    cluster.queryRows(
+        "CREATE TABLE denied (id INT, p INT) USING csv PARTITIONED BY (p) LOCATION 'hdfs:///denied'");
+    cluster.queryRows("INSERT INTO denied VALUES (1, 1)");
+    HdfsStorages.writeText(superuserStorage, ROOT + "/denied/p=0/a.csv", "0\n");
+    hdfs.setPermission(ROOT + "/denied/p=0", "700");
+
+    cluster.queryRows("INSERT OVERWRITE denied PARTITION (p = 2) VALUES (2)");
+
+    assertThat(queryIds("denied WHERE p > 0")).containsExactly("1", "2");
+    for (String statement :
+        List.of("SELECT count(*) FROM denied", "INSERT OVERWRITE denied PARTITION (p = 0) VALUES (3)")) {
+      assertThatThrownBy(() -> cluster.queryRows(statement))
+          .hasMessageContainingAll("Permission denied", "/denied/p=0");
+    }
+    assertThat(queryIds("denied WHERE p > 0")).containsExactly("1", "2");
   }
 
   @Test

@@ -1,4 +1,5 @@
 package io.willow.connector.directory;
+import java.io.ByteArrayInputStream;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -66,6 +67,9 @@ record CommitValidation(FileStore store, String directory, String stagingDirecto
     if (!removed.isEmpty()) {
       probeVersionedDeletion();
     }
+    if (addedPaths.isEmpty()) {
+      probeFreeSpace();
+    }
     parents.addAll(listParents(addedPaths.stream().map(path -> directory + "/" + path)));
     ConcurrentIo.forEach(parents.stream(), this::probeDirectory);
   }
@@ -89,6 +93,16 @@ record CommitValidation(FileStore store, String directory, String stagingDirecto
               .formatted(parent, directory, requireNonNullElse(e.getReason(), e.toString())),
           e);
     }
+  }
+
+  /**
+   * A commit's record and a fence have content, for which HDFS needs quota for a whole block.
+   * Without a staged file to delete, {@link DirectoryLog#fenceAttempts} could not free any.
+   */
+  private void probeFreeSpace() throws IOException {
+    String location = stagingDirectory + "/.probe-" + UUID.randomUUID();
+    store.writeFile(location, new ByteArrayInputStream(new byte[1]));
+    store.deleteFile(location);
   }
 
   /** An object store may refuse this request although it allows a plain deletion. */

@@ -1,4 +1,6 @@
 package io.willow.connector.directory;
+import io.willow.columnar.WillowException;
+import io.willow.columnar.ErrorCode;
 
 import io.willow.connector.directory.DirectoryWalker.Node;
 import io.willow.filesystem.ConcurrentIo;
@@ -26,16 +28,18 @@ final class TableSample {
    * @param directoryCount up to this many directories of a level are listed; of more, an eighth as
    *     many
    * @param entryCount the entries that are read from each directory
+   * @param skipsDeniedPartitions whether a partition that cannot be listed for lack of a permission
+   *     counts as not sampled, so that it fails only the statements that use it
    */
-  record Budget(int directoryCount, int entryCount, int fileCount) {
+  record Budget(int directoryCount, int entryCount, int fileCount, boolean skipsDeniedPartitions) {
     /** For attaching or importing, which happens once. */
-    static final Budget THOROUGH = new Budget(16_384, Integer.MAX_VALUE, 1024);
+    static final Budget THOROUGH = new Budget(16_384, Integer.MAX_VALUE, 1024, false);
 
     /** For a query that names a path. */
-    static final Budget QUERY = new Budget(128, 10_000, 256);
+    static final Budget QUERY = new Budget(128, 10_000, 256, false);
 
     /** For finding the size and new columns of a known table. */
-    static final Budget REFRESH = new Budget(32, 4096, 32);
+    static final Budget REFRESH = new Budget(32, 4096, 32, true);
   }
 
   /** Listings of at most this many entries in all are kept for the job's scans. */
@@ -113,7 +117,7 @@ final class TableSample {
     int maxFileCount =
         Math.max(level.size() > budget.fileCount ? 1 : 8, budget.fileCount / level.size());
     List<Node> next = new ArrayList<>();
-    ConcurrentIo.map(level.stream(), directory -> summarizeDirectory(directory, maxFileCount))
+    ConcurrentIo.map(level.stream(), directory -> trySummarizeDirectory(directory, maxFileCount))
         .forEachOrdered(
             summary -> {
               next.addAll(summary.directories);
@@ -126,6 +130,21 @@ final class TableSample {
               isTruncated |= summary.isTruncated;
             });
     return next;
+  }
+
+  private Summary trySummarizeDirectory(Node directory, int maxFileCount) throws IOException {
+    try {
+      return summarizeDirectory(directory, maxFileCount);
+    } catch (WillowException e) {
+      if (e.code() != ErrorCode.PERMISSION_DENIED
+          || !budget.skipsDeniedPartitions
+          || directory.segments().isEmpty()) {
+        throw e;
+      }
+      Summary skipped = new Summary();
+      skipped.isTruncated = true;
+      return skipped;
+    }
   }
 
   private Summary summarizeDirectory(Node directory, int maxFileCount) throws IOException {

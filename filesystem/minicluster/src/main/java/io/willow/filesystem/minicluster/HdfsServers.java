@@ -190,6 +190,7 @@ public final class HdfsServers {
         return cluster.getNameNodeRpc(activeIndex).createSnapshot(words.get(1), "snapshot");
       }
       case "quota" -> limitNewEntries(words.get(1), Integer.parseInt(words.get(2)));
+      case "space-quota" -> setSpaceQuota(words.get(1), Long.parseLong(words.get(2)));
       case "write-open" -> writeOpenFile(words.get(1), HexFormat.of().parseHex(words.get(2)));
       default -> throw new IllegalArgumentException("Unknown command " + words);
     }
@@ -207,6 +208,12 @@ public final class HdfsServers {
         nameNode.getQuotaUsage(path).getFileAndDirectoryCount() + count,
         HdfsConstants.QUOTA_DONT_SET,
         /* type= */ null);
+  }
+
+  private void setSpaceQuota(String path, long sizeBytes) throws IOException {
+    cluster
+        .getNameNodeRpc(activeIndex)
+        .setQuota(path, HdfsConstants.QUOTA_DONT_SET, sizeBytes, /* type= */ null);
   }
 
   private void writeOpenFile(String path, byte[] content) throws IOException {

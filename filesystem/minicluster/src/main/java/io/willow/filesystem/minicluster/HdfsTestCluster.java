@@ -156,6 +156,10 @@ public final class HdfsTestCluster implements AutoCloseable {
     executeCommand("quota " + location.replace(ROOT, "") + " " + count);
   }
 
+  public void setSpaceQuota(String location, long sizeBytes) {
+    executeCommand("space-quota " + location.replace(ROOT, "") + " " + sizeBytes);
+  }
+
   /** Creates a file, flushes {@code text} and leaves it open, as a log collector does. */
   public void writeOpenFile(String location, String text) {
     executeCommand(

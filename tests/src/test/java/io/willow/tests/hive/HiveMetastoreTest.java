@@ -728,6 +728,26 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
   }
 
   @Test
+  void renameReplacesOnlyTheDirectoryOfASupersededTask() throws IOException {
+    execute("CREATE TABLE swap_source AS SELECT 1 AS a");
+    Path target = directory.resolve("warehouse/swap_target");
+    Path stagedFile =
+        Files.createFile(Files.createDirectories(target.resolve(".willow/staged/id")).resolve("a"));
+    String rename = "ALTER TABLE swap_source RENAME TO swap_target";
+    for (String path : List.of("_foreign", ".willow/log")) {
+      Files.createDirectory(target.resolve(path));
+      assertFails(rename, "already exists");
+      assertThat(stagedFile).exists();
+      Files.delete(target.resolve(path));
+    }
+
+    execute(rename);
+
+    assertBothRead("SELECT * FROM swap_target", "1");
+    execute("DROP TABLE swap_target");
+  }
+
+  @Test
   void refusesWhatItWouldMisreadOrCorrupt() {
     executeInSpark(
         "CREATE TABLE bucketed USING parquet CLUSTERED BY (a) INTO 2 BUCKETS AS SELECT 1 AS a",

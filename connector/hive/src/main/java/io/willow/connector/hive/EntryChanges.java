@@ -1,4 +1,8 @@
 package io.willow.connector.hive;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.io.IOException;
+import io.willow.connector.directory.OrphanedStaging;
 
 import static java.util.Objects.requireNonNull;
 
@@ -33,6 +37,7 @@ record EntryChanges(Metastore metastore, JobContext job) {
   /** The start of the name that a table has during its removal. */
   static final String DROPPED_PREFIX = "willow_dropped_";
 
+  private static final Logger LOG = LoggerFactory.getLogger(EntryChanges.class);
   private static final String VERSION = "metastore.version";
 
   Transaction beginCreate(Table table) {
@@ -71,8 +76,23 @@ record EntryChanges(Metastore metastore, JobContext job) {
           change.accept(changed);
           changed.setDbName(newKey.database());
           changed.setTableName(newKey.table());
+          if (!newKey.equals(key)
+              && FileOwnership.ownsFiles(metastore, current)
+              && metastore.findTable(newKey) == null) {
+            deleteOrphanedStaging(metastore.getDefaultLocation(newKey));
+          }
           updates.alterTable(current, changed, job.id());
         });
+  }
+
+  /** The metastore refuses to move a table to {@code uri} if that exists. */
+  private void deleteOrphanedStaging(String uri) {
+    try {
+      OrphanedStaging.deleteIfOrphaned(metastore.store(), metastore.toStoreLocation(uri));
+    } catch (IOException | UncheckedIOException | WillowException e) {
+      // A rename needs no access to the files, and the metastore reports a remaining directory.
+      LOG.info("Cannot delete orphaned staging directories of {}: {}", uri, e.toString());
+    }
   }
 
   /** The metastore is about to move or delete files that running jobs may have listed. */

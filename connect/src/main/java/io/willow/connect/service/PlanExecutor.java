@@ -207,8 +207,7 @@ final class PlanExecutor {
         }
       }
       case WRITE_OPERATION, WRITE_OPERATION_V2, MERGE_INTO_TABLE_COMMAND -> {
-        executeWrite(
-            new WriteResolver(queries, settings.resolveSettings()).resolveWrite(plan));
+        executeWrite(new WriteResolver(queries, settings.resolveSettings()).resolveWrite(plan));
         if (!metrics.isEmpty()) {
           operation.addResponse(ExecutePlanResponse.newBuilder().addAllObservedMetrics(metrics));
         }

@@ -1,6 +1,4 @@
 package io.willow.connect.service;
-import java.util.stream.Stream;
-import java.util.Objects;
 
 import com.google.protobuf.Any;
 import com.google.rpc.Code;
@@ -11,6 +9,8 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

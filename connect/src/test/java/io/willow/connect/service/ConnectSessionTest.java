@@ -1,18 +1,18 @@
 package io.willow.connect.service;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.io.InputStream;
-import java.io.IOException;
-import io.willow.columnar.Schema;
-import io.willow.api.ApiException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.willow.api.ApiException;
+import io.willow.columnar.Schema;
 import io.willow.connect.plan.Checkpoint;
 import io.willow.connect.plan.SessionLog;
 import io.willow.sql.script.CacheScope;
 import io.willow.sql.session.CacheOwner;
 import io.willow.sql.session.CachedViews;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.willow.tests.connect;
-import io.willow.api.RunRequest.JobSource;
-import io.willow.api.RunRequest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
 import io.willow.api.NodeStatus;
+import io.willow.api.RunRequest;
+import io.willow.api.RunRequest.JobSource;
 import io.willow.client.ClusterAddress;
 import io.willow.tests.TestCluster;
 import java.net.URI;
@@ -118,7 +118,8 @@ class ConnectFailoverTest {
               output.isDone()
                   || cluster.getClient().listJobs(20).stream()
                           .filter(job -> job.name().equals("resumed"))
-                          .filter(job -> !job.runId().equals("blocker") && !job.state().isTerminal())
+                          .filter(
+                              job -> !job.runId().equals("blocker") && !job.state().isTerminal())
                           .count()
                       == 3);
 

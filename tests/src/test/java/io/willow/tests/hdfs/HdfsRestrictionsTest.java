@@ -1,5 +1,4 @@
 package io.willow.tests.hdfs;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static io.willow.filesystem.minicluster.HdfsTestCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs jobs as an ordinary user among quotas, permissions and the files of other writers. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -120,7 +120,9 @@ class HdfsRestrictionsTest {
 
     assertThat(queryIds("denied WHERE p > 0")).containsExactly("1", "2");
     for (String statement :
-        List.of("SELECT count(*) FROM denied", "INSERT OVERWRITE denied PARTITION (p = 0) VALUES (3)")) {
+        List.of(
+            "SELECT count(*) FROM denied",
+            "INSERT OVERWRITE denied PARTITION (p = 0) VALUES (3)")) {
       assertThatThrownBy(() -> cluster.queryRows(statement))
           .hasMessageContainingAll("Permission denied", "/denied/p=0");
     }

@@ -1,5 +1,4 @@
 package io.willow.connector.directory;
-import java.io.ByteArrayInputStream;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,6 +9,7 @@ import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.filesystem.FileStores;
 import io.willow.plan.file.DataFile;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileSystemException;

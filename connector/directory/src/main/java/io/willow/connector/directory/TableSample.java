@@ -1,7 +1,7 @@
 package io.willow.connector.directory;
-import io.willow.columnar.WillowException;
-import io.willow.columnar.ErrorCode;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.connector.directory.DirectoryWalker.Node;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.plan.file.DataFile;

@@ -1,8 +1,4 @@
 package io.willow.connector.hive;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.io.IOException;
-import io.willow.connector.directory.OrphanedStaging;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,11 +10,13 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.connector.directory.OrphanedStaging;
 import io.willow.spi.ExternalEntry.Ownership;
 import io.willow.spi.JobContext;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableChange;
 import io.willow.spi.Transaction;
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -31,6 +29,8 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Plans one job's creation, change or removal of a metastore's entry. No file is written. */
 record EntryChanges(Metastore metastore, JobContext job) {

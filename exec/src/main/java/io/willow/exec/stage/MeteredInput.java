@@ -240,6 +240,9 @@ public final class MeteredInput implements StageInput {
       if (stepNanos < MIN_MEASURED_NANOS || nanosPerRow < MIN_DIVIDED_NANOS_PER_ROW) {
         return false;
       }
+      if (monitor.isUnconditional()) {
+        return remainingNanos > 2.0 * runNanos;
+      }
       return monitor.appliesTo(timer)
           && remainingNanos > monitor.getMinRemainingNanos() + 4.0 * runNanos - 2.0 * stepNanos;
     }

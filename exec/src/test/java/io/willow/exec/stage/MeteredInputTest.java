@@ -59,7 +59,7 @@ class MeteredInputTest {
     }
   }
 
-  private void runTask(Duration checkpointInterval) {
+  private void runTask(Duration checkpointInterval, boolean isDrained) {
     TaskStatistics statistics =
         new TaskStatistics(
             "task",
@@ -76,13 +76,17 @@ class MeteredInputTest {
             0,
             0,
             0);
+    AttemptMonitor monitor = new AttemptMonitor(() -> statistics);
+    if (isDrained) {
+      monitor.requestEnd(0);
+    }
     MeteredInput input =
         new MeteredInput(
             new Stage(1, new PlanNode.Exchange(0, 0, TYPES, false), new StageOutput.Result()),
             createSources(),
             Map.of(0, new ExchangeSize(1_000_000, 8_000_000)),
             new InputCursor.Policy(checkpointInterval.toNanos(), false),
-            new AttemptMonitor(() -> statistics));
+            monitor);
     TaskHarness.ample()
         .run(
             task ->
@@ -99,14 +103,20 @@ class MeteredInputTest {
 
   @Test
   void coldStartDiscardsNoTask() {
-    runTask(Duration.ofSeconds(30));
+    runTask(Duration.ofSeconds(30), /* isDrained= */ false);
 
     assertThat(receivedRowCount).isEqualTo(ROW_COUNT);
   }
 
   @Test
+  void drainDividesSlowRowsWithoutThatMeasurement() {
+    assertThatThrownBy(() -> runTask(Duration.ofSeconds(30), /* isDrained= */ true))
+        .isInstanceOf(DivisionRequiredException.class);
+  }
+
+  @Test
   void rateCountsAfterAFifteenthOfTheCheckpointInterval() {
-    assertThatThrownBy(() -> runTask(Duration.ofSeconds(3)))
+    assertThatThrownBy(() -> runTask(Duration.ofSeconds(3), /* isDrained= */ false))
         .isInstanceOf(DivisionRequiredException.class);
   }
 }

@@ -76,7 +76,7 @@ public final class AttemptMonitor {
     return setupNanos.get();
   }
 
-  boolean isUnconditional() {
+  public boolean isUnconditional() {
     return isUnconditional;
   }
 

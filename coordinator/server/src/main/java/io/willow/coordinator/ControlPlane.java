@@ -640,7 +640,8 @@ public final class ControlPlane {
       runIfLeader(
           role -> {
             if (isPresent) {
-              role.inventory().onReplicaAdded(blockId, workerId);
+              role.inventory()
+                  .onReplicaAdded(blockId, workerId, role.repairer().isCopying(blockId, workerId));
             }
             role.repairer().checkBlock(blockId);
           });

@@ -160,12 +160,15 @@ public final class BlockInventory {
     }
   }
 
-  public void onReplicaAdded(BlockId blockId, String workerId) {
+  /** {@code isTrusted} if the worker has received the copy since it last became available. */
+  public void onReplicaAdded(BlockId blockId, String workerId, boolean isTrusted) {
     if (listings.get(workerId) instanceof Listing listing
         && catalog.getBlocks().findEntry(blockId) instanceof BlockCatalog.Entry entry) {
       listing.markSeen(entry.manifest(), entry.index(), entry.index() + 1);
     }
-    verifyIfUntrusted(workerId, blockId.getJobId());
+    if (!isTrusted) {
+      verifyIfUntrusted(workerId, blockId.getJobId());
+    }
   }
 
   /** A copy that was synced before its worker last connected may have been lost with the disk. */

@@ -40,6 +40,7 @@ public final class BlockRepairer {
   private static final long GRACE_MILLIS = 10_000;
 
   private static final long COPY_TIMEOUT_MILLIS = 300_000;
+  private static final long FAILURE_EXPIRY_MILLIS = 60_000;
   private static final int MAX_COPIES_PER_WORKER = 2;
 
   /** Bounds the heap. Each higher {@link Urgency} may extend the queue by this length again. */
@@ -67,6 +68,7 @@ public final class BlockRepairer {
   private final RepairQueue queue = new RepairQueue();
   private final Map<BlockId, Copy> copies = new LinkedHashMap<>();
   private final Map<String, Integer> copyCounts = new HashMap<>();
+  private final Map<String, Long> failureMillisBySource = new HashMap<>();
   private final Map<String, Long> graceDeadlines = new LinkedHashMap<>();
   private Target scannedTarget = new Target(0, false);
 
@@ -201,6 +203,7 @@ public final class BlockRepairer {
             .map(Map.Entry::getKey)
             .toList();
     expired.forEach(graceDeadlines::remove);
+    failureMillisBySource.values().removeIf(millis -> nowMillis - millis > FAILURE_EXPIRY_MILLIS);
     if (expired.stream()
         .anyMatch(workerId -> catalog.getBlocks().findWorkerIndex(workerId) != null)) {
       checkAllBlocks();
@@ -276,7 +279,15 @@ public final class BlockRepairer {
     List<WorkerSession> replicas = locator.findReplicas(blockId);
     List<WorkerSession> remaining =
         replicas.stream().filter(worker -> !members.isDraining(worker.getId())).toList();
-    return members.isSingleHost() && !remaining.isEmpty() ? remaining : replicas;
+    List<WorkerSession> sources =
+        members.isSingleHost() && !remaining.isEmpty() ? remaining : replicas;
+    // The holders whose copies have failed take turns, and only if there is no other.
+    long earliestMillis = sources.stream().mapToLong(this::getFailureMillis).min().orElse(0);
+    return sources.stream().filter(worker -> getFailureMillis(worker) == earliestMillis).toList();
+  }
+
+  private long getFailureMillis(WorkerSession worker) {
+    return failureMillisBySource.getOrDefault(worker.getId(), Long.MIN_VALUE);
   }
 
   private @Nullable WorkerSession findBelowLimit(List<WorkerSession> workers) {
@@ -284,6 +295,11 @@ public final class BlockRepairer {
         .filter(worker -> copyCounts.getOrDefault(worker.getId(), 0) < MAX_COPIES_PER_WORKER)
         .findFirst()
         .orElse(null);
+  }
+
+  /** If so, the worker has been available since before it received that copy. */
+  public boolean isCopying(BlockId blockId, String workerId) {
+    return copies.get(blockId) instanceof Copy copy && copy.targetId().equals(workerId);
   }
 
   public void onBlockReplicated(WorkerEvent.BlockReplicated event) {
@@ -297,6 +313,7 @@ public final class BlockRepairer {
           new Command.UpdateReplicas(copy.targetId(), List.of(blockId), List.of()),
           () -> endCopy(blockId, copy));
     } else {
+      failureMillisBySource.put(copy.sourceId(), loop.getElapsedMillis());
       // The delay keeps a persistent error from becoming a busy loop.
       loop.schedule(1_000, () -> endCopy(blockId, copy));
     }

@@ -50,6 +50,44 @@ class RepairScaleTest {
   }
 
   @Test
+  void repairOfOldFilesRequestsNoFurtherListings() {
+    SimulatedCluster cluster = SimulatedCluster.createLarge(1, 4);
+    cluster.copyMillis = 1_000;
+    commitFiles(cluster, 200);
+    cluster.workers.forEach(worker -> worker.crash(1_000));
+    cluster.time.runFor(20_000);
+    cluster.workers.getFirst().crash(Integer.MAX_VALUE);
+    cluster.workers.forEach(worker -> worker.listingCount = 0);
+
+    cluster.time.runFor(120_000);
+
+    assertThat(countCopies(cluster)).isEqualTo(3 * 200);
+    assertThat(cluster.workers).allMatch(worker -> worker.listingCount <= 5);
+  }
+
+  @Test
+  void drainOfAWorkerThatReachesNoOtherUsesTheOtherCopies() {
+    SimulatedCluster cluster = SimulatedCluster.createLarge(1, 5);
+    List<BlockId> blockIds = commitFiles(cluster, 100);
+    SimulatedWorker drained = cluster.workers.getFirst();
+    cluster.workers.stream()
+        .skip(1)
+        .forEach(other -> cluster.blockRoute(drained, other, 1_000_000));
+
+    cluster.propose(new Command.SetDraining(drained.id, true), () -> {});
+    cluster.time.runFor(120_000);
+
+    assertThat(blockIds)
+        .allMatch(
+            blockId ->
+                cluster.workers.stream()
+                        .skip(1)
+                        .filter(other -> other.disk.containsKey(blockId))
+                        .count()
+                    >= 3);
+  }
+
+  @Test
   void reportListsOnlyTheRangesOfJobsThatDiffer() {
     SimulatedCluster cluster = SimulatedCluster.createLarge(1, 4);
     SimulatedWorker worker = cluster.workers.getFirst();

@@ -92,6 +92,7 @@ final class SimulatedWorker extends SimulatedNode {
   long diskBytes = 1L << 40;
   long storedBytes;
   long listedBlockCount;
+  int listingCount;
   long maxPoolBytes = Long.MAX_VALUE;
   long maxMinimumBytes = Long.MAX_VALUE;
 
@@ -282,6 +283,7 @@ final class SimulatedWorker extends SimulatedNode {
   }
 
   private WorkerEvent listBlocks(WorkerCommand.ListBlocks request) {
+    listingCount++;
     List<BlockId> blockIds = isQuarantined ? List.of() : List.copyOf(disk.keySet());
     BlockDigests digests = new BlockDigests(request.expectedDigests().length);
     blockIds.forEach(digests::addIfInRange);

@@ -44,13 +44,11 @@ public sealed interface TableChange {
   }
 
   /**
-   * Makes a directory table's partitions agree with its directories.
+   * Adds each partition that has a directory beneath a directory table's location.
    *
-   * @param addsPartitions whether each directory beneath the table's location is registered
-   * @param dropsPartitions whether a registered partition without a directory is dropped
+   * @param isSync whether no partition without a directory may stay registered
    */
-  record RecoverPartitions(boolean addsPartitions, boolean dropsPartitions)
-      implements TableChange {}
+  record RecoverPartitions(boolean isSync) implements TableChange {}
 
   /** The effect of ADD PARTITION, ADD IF NOT EXISTS PARTITION and SET LOCATION, respectively. */
   enum ExistingPartition {

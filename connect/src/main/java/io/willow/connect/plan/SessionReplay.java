@@ -235,8 +235,7 @@ public final class SessionReplay {
       case RECOVER_PARTITIONS ->
           new Statement.RecoverPartitions(
               writes.resolveTarget(call.getRecoverPartitions().getTableName()),
-              /* addsPartitions= */ true,
-              /* dropsPartitions= */ false);
+              /* isSync= */ false);
       case CREATE_TABLE -> writes.translateCreateTable(call.getCreateTable());
       default -> throw PlanErrors.createUnsupported(call.getCatTypeCase());
     };

@@ -41,6 +41,7 @@ record SessionStatements(ParseContext context, Session session) {
       // The grammar takes any text as the path, including a further statement.
       case ManageResourceContext resource ->
           getText(resource).matches("(?i)ADD\\s+JARS?\\s+(\\S+|'[^']*'|\"[^\"]*\")");
+      case RepairTableContext repair -> repair.DROP() != null;
       // GrammarExtensions lets this statement stand in for WRITE ORDERED BY.
       case RecoverPartitionsContext recover ->
           recover.RECOVER().getText().equalsIgnoreCase("write");

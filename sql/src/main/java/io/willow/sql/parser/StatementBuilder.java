@@ -52,13 +52,9 @@ record StatementBuilder(ParseContext context, Session session) {
       case SetTableLocationContext set when set.partitionSpec() != null ->
           partitions.buildSetLocation(readTarget(tree), set);
       case RepairTableContext repair ->
-          new Statement.RecoverPartitions(
-              readTarget(tree),
-              repair.DROP() == null,
-              repair.SYNC() != null || repair.DROP() != null);
+          new Statement.RecoverPartitions(readTarget(tree), repair.SYNC() != null);
       case RecoverPartitionsContext _ ->
-          new Statement.RecoverPartitions(
-              readTarget(tree), /* addsPartitions= */ true, /* dropsPartitions= */ false);
+          new Statement.RecoverPartitions(readTarget(tree), /* isSync= */ false);
       case CreateNamespaceContext create -> buildCreateDatabase(create);
       case DropNamespaceContext drop -> buildDropDatabase(drop);
       case FailNativeCommandContext command -> {

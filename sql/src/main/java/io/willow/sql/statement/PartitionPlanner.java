@@ -119,7 +119,6 @@ record PartitionPlanner(PlanningContext context, ParsedQuery session) {
   PlannedStatement planRecovery(Statement.RecoverPartitions recover) {
     return context.getMetadata(recover.target()).directoryFormat() == null
         ? new PlannedStatement.NoEffect()
-        : new PlannedStatement.ChangeTable(
-            new TableChange.RecoverPartitions(recover.addsPartitions(), recover.dropsPartitions()));
+        : new PlannedStatement.ChangeTable(new TableChange.RecoverPartitions(recover.isSync()));
   }
 }

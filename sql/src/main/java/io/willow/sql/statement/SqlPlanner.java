@@ -61,13 +61,6 @@ public final class SqlPlanner {
         });
   }
 
-  /** Returns whether {@code sql} is MSCK REPAIR TABLE with DROP PARTITIONS. */
-  public static boolean isDroppingRepair(String sql, Map<String, String> parameters) {
-    return limitRecursion(() -> StatementParser.parseStatement(sql, parameters)).statement()
-            instanceof Statement.RecoverPartitions recover
-        && !recover.addsPartitions();
-  }
-
   /** Summarizes a statement that no text stands behind. */
   public static StatementSummary summarizeStatement(ParsedStatement parsed) {
     return limitRecursion(

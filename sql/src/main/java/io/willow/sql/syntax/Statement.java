@@ -96,9 +96,8 @@ public sealed interface Statement {
   /** {@code operator} is a comparison; {@code =} is IS_NOT_DISTINCT_FROM, since it matches NULL. */
   record PartitionCondition(String column, Operator operator, Expression value) {}
 
-  /** MSCK REPAIR TABLE or RECOVER PARTITIONS; see {@link TableChange.RecoverPartitions}. */
-  record RecoverPartitions(String target, boolean addsPartitions, boolean dropsPartitions)
-      implements Statement {}
+  /** MSCK REPAIR TABLE or RECOVER PARTITIONS. {@code isSync} stands for SYNC PARTITIONS. */
+  record RecoverPartitions(String target, boolean isSync) implements Statement {}
 
   /** Adds partitions, which the maps name completely. An empty location is the default one. */
   record AddPartitions(

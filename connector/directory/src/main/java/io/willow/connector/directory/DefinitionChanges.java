@@ -45,8 +45,7 @@ final class DefinitionChanges {
         DroppedPartitions dropped = new DroppedPartitions(addPartitions(store, table, add, zone));
         yield dropped.restorePaths(dropped.selectPaths(add.locations().keySet().stream(), zone));
       }
-      case TableChange.RecoverPartitions recover ->
-          recover.addsPartitions() ? new DroppedPartitions(table).restoreAll() : table;
+      case TableChange.RecoverPartitions _ -> new DroppedPartitions(table).restoreAll();
       case TableChange.SetLocation(String location) -> {
         var _ = ConcurrentIo.callUnchecked(() -> store.listDirectory(location));
         if (!table.partitionColumns().isEmpty()) {

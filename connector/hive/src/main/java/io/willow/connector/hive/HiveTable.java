@@ -334,7 +334,8 @@ final class HiveTable implements TableSnapshot {
     return switch (change) {
       case TableChange.AddPartitions add -> createWriter().beginAddPartitions(add);
       case TableChange.DropPartitions drop -> createWriter().beginDropPartitions(drop);
-      case TableChange.RecoverPartitions recover -> createWriter().beginRecoverPartitions(recover);
+      case TableChange.RecoverPartitions recover ->
+          createWriter().beginRecoverPartitions(recover.isSync());
       default -> new EntryChanges(metastore, job).beginChange(layout, change);
     };
   }

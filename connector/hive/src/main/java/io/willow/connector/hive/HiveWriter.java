@@ -20,13 +20,11 @@ import io.willow.spi.TableChange;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -352,40 +350,28 @@ record HiveWriter(
     return beginAdditions(uris, add.ifExists() == TableChange.ExistingPartition.FAIL);
   }
 
-  Transaction beginRecoverPartitions(TableChange.RecoverPartitions recover) {
-    if (recover.addsPartitions()) {
-      checkRegisteredPartitions();
-    } else if (!layout.hasRegisteredPartitions()) {
-      return beginAdditions(Map.of(), /* mustBeNew= */ false);
-    }
+  Transaction beginRecoverPartitions(boolean isSync) {
+    checkRegisteredPartitions();
     Map<String, String> uris = new TreeMap<>();
-    if (recover.addsPartitions()) {
-      files
-          .discoverPartitions(spec)
-          .forEach(path -> uris.put(getPartitions().toName(path), layout.uri() + "/" + path));
-      getPartitions().listNames().forEach(uris::remove);
+    files
+        .discoverPartitions(spec)
+        .forEach(path -> uris.put(getPartitions().toName(path), layout.uri() + "/" + path));
+    List<String> names = getPartitions().listNames();
+    if (isSync) {
+      getPartitions()
+          .findPartitions(names.stream().filter(name -> !uris.containsKey(name)).toList())
+          .forEach(this::checkHasDirectory);
     }
-    return recover.dropsPartitions()
-        ? createCommit(null, (_, _) -> new PartitionChanges(uris, listNamesWithoutDirectories()))
-        : beginAdditions(uris, /* mustBeNew= */ false);
+    names.forEach(uris::remove);
+    return beginAdditions(uris, /* mustBeNew= */ false);
   }
 
-  private List<String> listNamesWithoutDirectories() {
-    return ConcurrentIo.callUnchecked(
-        () ->
-            ConcurrentIo.map(
-                    getPartitions().findPartitions(getPartitions().listNames()),
-                    partition ->
-                        hasDirectory(partition)
-                            ? Optional.<String>empty()
-                            : Optional.of(getPartitions().formatName(partition.getValues())))
-                .flatMap(Optional::stream)
-                .toList());
-  }
-
-  private boolean hasDirectory(Partition partition) throws IOException {
-    return metastore.store().findEntry(metastore.toStoreLocation(partition.getSd().getLocation()))
-        != null;
+  private void checkHasDirectory(Partition partition) {
+    String location = metastore.toStoreLocation(partition.getSd().getLocation());
+    if (ConcurrentIo.callUnchecked(() -> metastore.store().findEntry(location) == null)) {
+      throw createPartitionError(
+          partition, "has no directory, and SYNC PARTITIONS does not drop it. Use DROP PARTITION");
+    }
   }
 
   /** Adding is idempotent, so a later driver simply repeats it. */

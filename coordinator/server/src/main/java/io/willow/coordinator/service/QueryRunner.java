@@ -157,17 +157,11 @@ final class QueryRunner {
               Script.inheritStartTime(jobFormatter.apply(index), index, writes));
       StatementSummary summary = summarizeStatement(sql, request.parameters());
       JobSpec job = QuerySubmitter.createJob(sql, summary);
-      // Such a repair had no write number before feature level 9, so it must not shift later ones.
-      boolean isUnnumberedRepair =
-          !isLast && summary.isRefresh() && SqlPlanner.isDroppingRepair(sql, request.parameters());
-      if (isUnnumberedRepair
-          || (CacheOwner.isCacheTable(job.target())
-              && statements.get(index).getCachedViews().findTarget() != null)) {
+      if (CacheOwner.isCacheTable(job.target())
+          && statements.get(index).getCachedViews().findTarget() != null) {
         submitter.executeJob(
             fence,
-            isUnnumberedRepair
-                ? RunIds.deriveCacheId(request.id(), index)
-                : SessionResolver.deriveCacheId(request, statements.get(index)),
+            SessionResolver.deriveCacheId(request, statements.get(index)),
             request.sql(),
             job,
             summary.targetFiles(),

@@ -35,6 +35,12 @@ public interface CommitLog {
   String VISIBLE_STEPS = "visible-steps";
 
   /**
+   * The key of an intent whose commit removes no file, so that its exclusion covers only the
+   * readers of the written rows. Other partitions may share files with those, but see one step.
+   */
+  String KEEPS_FILES = "keeps-files";
+
+  /**
    * The key of an intent with the UUID of an outside catalog's table, with which its pinned
    * versions start.
    */

@@ -3,7 +3,6 @@ package io.willow.tests.hive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trino.hive.thrift.metastore.Partition;
-import io.willow.api.QueryRequest;
 import io.willow.tests.connect.PySpark;
 import io.willow.tests.hive.MetastoreProxy.Message;
 import java.io.IOException;
@@ -15,7 +14,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -223,6 +221,25 @@ class Metastore2Test extends MetastoreReleaseFixture {
         });
     execute("INSERT INTO stalled VALUES (2, 1), (3, 2)");
     assertThat(rows.join()).isIn(List.of("1"), List.of("1", "2", "3"));
+  }
+
+  @Test
+  void queryOfAnotherPartitionDoesNotWaitForAnAppend() {
+    execute(
+        "CREATE TABLE hourly (a INT, d INT, h INT) USING parquet PARTITIONED BY (d, h)",
+        "INSERT INTO hourly VALUES (1, 0, 0), (2, 1, 0)");
+    CompletableFuture<List<String>> rows = new CompletableFuture<>();
+    interceptNext(
+        "add_partitions",
+        request -> {
+          // An excluded query would wait for 30 s.
+          var _ = rows.completeAsync(() -> queryRows("SELECT a FROM hourly WHERE d = 0"))
+              .completeOnTimeout(List.of("timeout"), 29, TimeUnit.SECONDS)
+              .join();
+          return proxy.forwardRequest(request);
+        });
+    execute("INSERT INTO hourly PARTITION (d=1, h) VALUES (3, 0), (4, 1)");
+    assertThat(rows.join()).containsExactly("1");
   }
 
   @Test

@@ -235,6 +235,9 @@ record FileCommit(
     /** Whether queries wait from before the files' commit until the job has ended. */
     private boolean excludesQueries;
 
+    /** An exclusion outlasts an attempt that loses its version, so the next one awaits no query. */
+    private boolean isExclusive;
+
     IntentLog(CommitLog delegate, Map<String, String> intent) {
       super(delegate);
       this.intent = new TreeMap<>(intent);
@@ -243,9 +246,14 @@ record FileCommit(
     @Override
     public void beginAttempt(String connector, Map<String, String> directoryIntent) {
       intent.putAll(directoryIntent);
+      if (isExclusive) {
+        extendExclusion();
+        return;
+      }
       intent.remove(EXCLUSION_MILLIS);
       if (excludesQueries) {
         intent.put(VISIBLE_STEPS, "true");
+        intent.put(KEEPS_FILES, "true");
       }
       saveIntent();
       if (excludesQueries) {
@@ -267,13 +275,16 @@ record FileCommit(
 
     @Override
     public boolean mayWaitForReaders(boolean removesFiles) {
-      return delegate.mayWaitForReaders(removesFiles || excludesQueries);
+      // A query that starts before the exclusion may wait for a job that needs the commit lease.
+      return (excludesQueries && !isExclusive) || delegate.mayWaitForReaders(removesFiles);
     }
 
     /** The queries that this job has delayed must run before it waits for them. */
     private void admitQueries() {
       intent.remove(EXCLUSION_MILLIS);
       intent.remove(VISIBLE_STEPS);
+      intent.remove(KEEPS_FILES);
+      isExclusive = false;
       saveIntent();
     }
 
@@ -286,6 +297,7 @@ record FileCommit(
       intent.put(EXCLUSION_MILLIS, Long.toString(MAX_QUERY_WAIT_MILLIS));
       intent.put(VISIBLE_STEPS, "true");
       saveIntent();
+      isExclusive = true;
     }
 
     private void saveIntent() {

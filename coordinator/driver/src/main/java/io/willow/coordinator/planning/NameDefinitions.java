@@ -58,6 +58,9 @@ public final class NameDefinitions {
    */
   private final Map<String, List<RelocatedPartition>> addedPartitions = new HashMap<>();
 
+  /** Those of a table's {@link #locations} that it has only for partitions that this run adds. */
+  private final Map<String, Set<String>> partitionOnlyLocations = new HashMap<>();
+
   /** The {@link DatabaseTargets#findCreateTarget targets} of the databases that do not exist. */
   private final Set<String> missingDatabases = new HashSet<>();
 
@@ -97,6 +100,7 @@ public final class NameDefinitions {
     copy.purgedLocations.addAll(purgedLocations);
     copy.partitionFinders.putAll(partitionFinders);
     copy.addedPartitions.putAll(addedPartitions);
+    copy.partitionOnlyLocations.putAll(partitionOnlyLocations);
     copy.warehouseLocations.putAll(warehouseLocations);
     copy.missingDatabases.addAll(missingDatabases);
     copy.partitionLocks = partitionLocks;
@@ -277,6 +281,8 @@ public final class NameDefinitions {
                     streamAddedLocations(job.target()))
                 .toList()
             : listTargetLocations(job, files);
+    Set<String> partitionOnly = findPartitionOnlyLocations(job, files);
+    job.listTargets().forEach(target -> partitionOnlyLocations.put(target, partitionOnly));
     job.listTargets().forEach(target -> locations.put(target, targetLocations));
     List<RelocatedPartition> partitions =
         files.keepsLocations() && job.target() != null
@@ -300,6 +306,46 @@ public final class NameDefinitions {
       // CREATE DATABASE IF NOT EXISTS does not move a database that exists.
       locateDatabase(target, files.locations().stream().findFirst().orElse(null));
     }
+  }
+
+  /** Returns the {@link #partitionOnlyLocations} of the target after {@code job}. */
+  private Set<String> findPartitionOnlyLocations(JobSpec job, TargetFiles files) {
+    if (!files.keepsLocations()) {
+      return Set.of();
+    }
+    Set<String> result = new HashSet<>(partitionOnlyLocations.getOrDefault(job.target(), Set.of()));
+    List<String> earlierLocations = locations.getOrDefault(job.target(), List.of());
+    for (String location : files.locations()) {
+      if (files.addedPartitions().isEmpty()) {
+        result.remove(location);
+      } else if (FileStores.isLocation(location) && !earlierLocations.contains(location)) {
+        result.add(location);
+      }
+    }
+    return result;
+  }
+
+  /**
+   * Returns {@code candidates} without the locations of added partitions that {@code isUsed}
+   * rejects. Otherwise the locks of a backfill would be quadratic in its partitions.
+   */
+  private List<String> selectUsedLocations(
+      String table, List<String> candidates, Predicate<RelocatedPartition> isUsed) {
+    Set<String> partitionOnly = partitionOnlyLocations.getOrDefault(table, Set.of());
+    if (partitionOnly.isEmpty()) {
+      return candidates;
+    }
+    Set<String> usedLocations =
+        addedPartitions.getOrDefault(table, List.of()).stream()
+            .filter(isUsed)
+            .map(RelocatedPartition::location)
+            .collect(Collectors.toSet());
+    return candidates.stream()
+        .filter(
+            location ->
+                !partitionOnly.contains(location)
+                    || usedLocations.contains(resolveLocation(location)))
+        .toList();
   }
 
   /** A null {@code directory} means the default one in the warehouse. */
@@ -355,7 +401,9 @@ public final class NameDefinitions {
     for (String input : expanded.inputs()) {
       RowScope rows = expanded.locks().readScopes().getOrDefault(input, RowScope.ALL);
       // No table name has a slash.
-      (input.contains("/") ? List.of(input) : locations.getOrDefault(input, List.of()))
+      List<String> inputLocations =
+          input.contains("/") ? List.of(input) : locations.getOrDefault(input, List.of());
+      selectUsedLocations(input, inputLocations, partition -> partition.rows().mayOverlap(rows))
           .forEach(location -> locks.addAll(createLocks(input, location, rows, false)));
       locks.addAll(addAliasLocks(input, createPartitionLocks(input, rows, false).exactLocks()));
     }
@@ -363,7 +411,7 @@ public final class NameDefinitions {
     boolean changesManagedFiles = changesManagedFiles(job, files);
     for (String target : job.listTargets()) {
       for (String location :
-          changesManagedFiles ? listManagedLocation(target) : listTargetLocations(job, files)) {
+          changesManagedFiles ? listManagedLocation(target) : listUsedTargetLocations(job, files)) {
         locks.addAll(
             createLocks(target, location, writtenRows, changesManagedFiles || files.isWrite()));
       }
@@ -454,6 +502,25 @@ public final class NameDefinitions {
             addedPartitions.getOrDefault(table, List.of()).stream()
                 .filter(partition -> LocationLock.mayOverlap(partition.location(), location)))
         .toList();
+  }
+
+  /** ADD PARTITION uses none of the earlier partitions, unless it repeats their location. */
+  private List<String> listUsedTargetLocations(JobSpec job, TargetFiles files) {
+    List<String> candidates = listTargetLocations(job, files);
+    if (!(job.target() instanceof String target)) {
+      return candidates;
+    }
+    Set<String> declaredLocations =
+        files.addedPartitions().stream()
+            .map(partition -> resolveLocation(partition.location()))
+            .collect(Collectors.toSet());
+    return selectUsedLocations(
+        target,
+        candidates,
+        partition ->
+            declaredLocations.isEmpty()
+                ? partition.rows().mayOverlap(job.locks().writeScope())
+                : declaredLocations.contains(partition.location()));
   }
 
   private List<String> listTargetLocations(JobSpec job, TargetFiles files) {

@@ -6,6 +6,7 @@ import io.willow.api.RunRequest;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.coordinator.dependency.LocationLock;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.WorkCounters;
@@ -426,6 +427,45 @@ class JobOrderingTest {
   void readersOfDifferentGlobsAreOrderedWithLinearWork() {
     WorkCounters.assertLinearGrowth(
         20, count -> measureOrdering("WRITE | CREATE TABLE r# AS TABLE parquet.`/d/*/q=#`", count));
+  }
+
+  @Test
+  void backfillLocksOnlyTheLocationsOfEachJobsPartition() {
+    String script =
+        """
+        ALTER TABLE declared ADD PARTITION (p = #) LOCATION '/landing/#';
+        INSERT OVERWRITE declared PARTITION (p = #) SELECT 1;
+        CREATE TABLE r# AS SELECT * FROM declared WHERE p = #
+        """;
+    List<JobSpec> jobs =
+        orderFiles(script.replace("#", "1"), script.replace("#", "2"), "CREATE TABLE r AS TABLE declared");
+    assertThat(jobs)
+        .filteredOn(job -> job.describeStatement().contains("p = 2"))
+        .hasSize(3)
+        .allSatisfy(
+            job ->
+                assertThat(job.locks().locations())
+                    .extracting(LocationLock::location)
+                    .containsOnly("/declared", "/landing/2"));
+    assertThat(jobs.getLast().locks().locations())
+        .extracting(LocationLock::location)
+        .containsOnly("/declared", "/landing/1", "/landing/2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE declared ADD PARTITION (p = 1) LOCATION '/declared'",
+        "ALTER TABLE declared ADD PARTITION (p = 1) LOCATION '/moved'; ALTER TABLE declared SET LOCATION '/moved'"
+      })
+  void tableLocationStaysLockedIfAPartitionHasItToo(String definitions) {
+    assertThat(
+            orderFiles(definitions + "; INSERT INTO declared PARTITION (p = 2) SELECT 1")
+                .getLast()
+                .locks()
+                .locations())
+        .extracting(LocationLock::location)
+        .contains(definitions.contains("/moved") ? "/moved" : "/declared");
   }
 
   private static long measureOrdering(String statements, int partitionCount) {

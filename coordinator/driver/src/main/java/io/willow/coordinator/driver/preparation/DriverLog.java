@@ -296,7 +296,7 @@ public final class DriverLog {
       if (state.getCatalog().findPendingCommit(writer.id()) instanceof PendingCommit commit
           && commit.intent().get(EXCLUSION_MILLIS) instanceof String maxMillis
           && Long.parseLong(commit.intent().getOrDefault(LAST_READER_ID, "0")) < job.id()
-          && new DriverLog(loop, state, proposer, writer).usesTarget(job)) {
+          && new DriverLog(loop, state, proposer, writer).excludesJob(job)) {
         boolean hasVisibleSteps = commit.intent().containsKey(CommitLog.VISIBLE_STEPS);
         if (waitMillis < Long.parseLong(maxMillis)) {
           isExcluded |= hasVisibleSteps || writer.id() < job.id();
@@ -315,6 +315,14 @@ public final class DriverLog {
     } else {
       action.run();
     }
+  }
+
+  /** Both sides of an exclusion use this, so a commit delays only the jobs that it would await. */
+  private boolean excludesJob(Job other) {
+    boolean keepsFiles =
+        findPendingCommit() instanceof PendingCommit commit
+            && commit.intent().containsKey(CommitLog.KEEPS_FILES);
+    return usesTarget(other) && (!keepsFiles || readsWrittenRows(other, job));
   }
 
   private static boolean readsWrittenRows(Job reader, Job writer) {
@@ -358,7 +366,7 @@ public final class DriverLog {
                   new Command.SetPendingCommit(
                       job.id(), epoch, new PendingCommit(commit.connector(), intent, false)),
                   () ->
-                      state.getJobs().listRunningJobs().stream().filter(this::usesTarget).toList());
+                      state.getJobs().listRunningJobs().stream().filter(this::excludesJob).toList());
             });
   }
 

@@ -12,6 +12,8 @@ import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.StateListener;
+import io.willow.spi.CommitLog;
+import io.willow.spi.RowScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DriverLogTest {
   private static final long SESSION_ID = 1;
@@ -54,6 +58,34 @@ class DriverLogTest {
     assertThat(laterAdmission).succeedsWithin(TIMEOUT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitThatKeepsFilesExcludesOnlyTheReadersOfItsRows(boolean keepsFiles) {
+    startJob("earlier-writer", "t", List.of(), selectDay(2));
+    DriverLog writer = startJob("writer", "t", List.of(), selectDay(1));
+    startJob("earlier-query", null, List.of("t"), selectDay(0));
+    Map<String, String> intent = keepsFiles ? Map.of(CommitLog.KEEPS_FILES, "true") : Map.of();
+    commitCommand(new Command.SetPendingCommit(2, 1, new PendingCommit("hive", intent, false)));
+
+    CompletableFuture<Boolean> delay = writer.delayQueries(Duration.ofHours(1).toMillis());
+    for (int count = 0; count < 4; count++) {
+      commitCommand(new Command.Barrier());
+    }
+    CompletableFuture<Boolean> sameDayAdmission =
+        requestAdmission(startJob("same-day", null, List.of("t"), selectDay(1)));
+    CompletableFuture<Boolean> otherDayAdmission =
+        requestAdmission(startJob("other-day", null, List.of("t"), selectDay(0)));
+    commitCommand(new Command.Barrier());
+
+    assertThat(sameDayAdmission).isNotDone();
+    assertThat(otherDayAdmission.isDone()).isEqualTo(keepsFiles);
+    assertThat(delay.isDone()).isEqualTo(keepsFiles);
+  }
+
+  private static RowScope selectDay(int day) {
+    return RowScope.parseDirectoryNames(List.of("day=" + day));
+  }
+
   private CompletableFuture<Boolean> requestAdmission(DriverLog query) {
     CompletableFuture<Boolean> admission = new CompletableFuture<>();
     loop.execute(
@@ -64,6 +96,15 @@ class DriverLogTest {
   }
 
   private DriverLog startJob(String runId, @Nullable String target, List<String> inputs) {
+    return startJob(runId, target, inputs, RowScope.ALL);
+  }
+
+  private DriverLog startJob(
+      String runId, @Nullable String target, List<String> inputs, RowScope rows) {
+    JobSpec.Locks locks =
+        target == null
+            ? new JobSpec.Locks(Map.of("t", rows), RowScope.ALL, null, List.of())
+            : new JobSpec.Locks(Map.of(), rows, null, List.of());
     long jobId = loop.call(state.getJobs()::getNextJobId);
     RunSpec run =
         new RunSpec(
@@ -76,7 +117,7 @@ class DriverLogTest {
             RunSpec.Scheduling.DEFAULT);
     commitCommand(
         new Command.SubmitRun(
-            run, List.of(new JobSpec(runId, new JobSpec.Sql(""), target, inputs, 0))));
+            run, List.of(new JobSpec(runId, new JobSpec.Sql(""), target, inputs, 0, locks))));
     commitCommand(new Command.AssignDriver(jobId, 1, SESSION_ID));
     return loop.call(() -> new DriverLog(loop, state, proposer, state.getJobs().getJob(jobId)));
   }

@@ -65,3 +65,25 @@ Read from the classes of metastores 2.3.10 and 3.1.3.
 The manual said that an unanswered `DROP PARTITION` deletes no file. In a managed table the files are deleted first, as the statement asks; the other order would let the dropped rows return after a failure. The manual now says so.
 
 **Test:** `MetastoreReleaseFixture` and its subclasses, and `MetastoreUpdatesTest`. `MetastoreFaultFixture` now also delivers delayed locks.
+
+## Appends to different partitions waited for each other
+
+Found by a model that did not write the code (v4-lake-4).
+
+- **Symptom:** Eight clients each inserted into an existing and a new hour of their own day, while one read another day. In 30 s they committed 14 inserts, against 156 before commits excluded queries.
+- **Cause:** The exclusion covered every job of the table. A query waited for one writer, that one for an earlier writer, and that one for the query, until the timeout of 5 s. All but one writer then lost the directory's version and waited again.
+- **Fix:** The intent of a commit that removes no file has `keeps-files`, and both sides of its exclusion then cover only the readers of the written rows. A partition that shares their directory sees one step, as with any append. The exclusion outlasts a lost version, and the commit lease is never held during the first wait.
+- **Tests:** `DriverLogTest.commitThatKeepsFilesExcludesOnlyTheReadersOfItsRows` and `Metastore2Test.queryOfAnotherPartitionDoesNotWaitForAnAppend`.
+- **Result:** 114 inserts, with a median of 2.1 s, on a loaded machine. With a reader of all days there were 66, and it saw no partial commit. Each figure is from one run.
+- **Cost:** Concurrent first attempts race for a version, so the losers take a second one.
+
+## A cancelled commit showed only its existing partitions
+
+Found by a model that did not write the code (v4-lake-6).
+
+- **Symptom:** An HDFS quota blocked an insert after its record, and the job was cancelled. Once the quota was raised, a query showed its rows in an existing partition but not in a new one.
+- **Cause:** The cancellation left the record to the directory's next user, which knows nothing of the metastore's steps.
+- **Fix:** A commit with such steps is not abandoned.
+- **Rejected:** Applying the steps first. If the files were then rolled back, an overwrite would have dropped partitions for nothing.
+- **Test:** `MetastoreUpdatesTest.cancellationAbandonsNoFileCommitThatAddsPartitions`.
+- **Cost:** Such a job ends only once the quota has room, even if it is cancelled.

@@ -34,3 +34,13 @@ Found by a model that did not write the code.
 - **Rejected:** Locking the whole table once any directory is shared. It brings back the false cycle above, and a run that adds each day before it writes it would be serial.
 - **Tests:** `ordersAPartitionThatItsRunAddsToADefaultDirectory`, `ordersAPartitionThatAQueuedJobAddsToAPlainSubdirectory`, `ordersAPartitionThatAQueuedJobAddsToADefaultDirectory` and `additionOfAnotherPartitionKeepsTheOrderInASharedDirectory`. `backfillThatAddsItsPartitionsHasIndependentDays` guards the ordinary case.
 - **Cost:** If the writer of a shared directory fails, the later jobs of its whole table are skipped, since the log compares locations without rows. A submission parses the queued jobs of its tables that have the word `ADD`. A write of a relocated partition that an unfinished job also names lists the table's partitions once.
+
+## A backfill with locations had quadratic locks
+
+Found by a model that did not write the code (v4-lake-5).
+
+- **Symptom:** Submitting 800 files, each with `ADD PARTITION ... LOCATION` and an insert of that day, took 37 to 51 s and stalled the coordinator.
+- **Cause:** An added partition's location became one of its table's, which every later job locked.
+- **Fix:** A location that a table has only through partitions that the run adds is locked by the jobs that may use their rows, and by the `ADD PARTITION` that names it. The submission takes 6.4 s.
+- **Tests:** `JobOrderingTest.backfillLocksOnlyTheLocationsOfEachJobsPartition` and `tableLocationStaysLockedIfAPartitionHasItToo`.
+- **Open:** Every job still locks the locations of earlier runs' unfinished jobs, since their locks do not tell a partition's location from the table's. A statement on the whole table, such as `MSCK REPAIR` or `DROP PARTITION`, locks all that were added before it.

@@ -233,9 +233,10 @@ class Metastore2Test extends MetastoreReleaseFixture {
         "add_partitions",
         request -> {
           // An excluded query would wait for 30 s.
-          var _ = rows.completeAsync(() -> queryRows("SELECT a FROM hourly WHERE d = 0"))
-              .completeOnTimeout(List.of("timeout"), 29, TimeUnit.SECONDS)
-              .join();
+          var _ =
+              rows.completeAsync(() -> queryRows("SELECT a FROM hourly WHERE d = 0"))
+                  .completeOnTimeout(List.of("timeout"), 29, TimeUnit.SECONDS)
+                  .join();
           return proxy.forwardRequest(request);
         });
     execute("INSERT INTO hourly PARTITION (d=1, h) VALUES (3, 0), (4, 1)");

@@ -60,7 +60,11 @@ record FileCommit(
       @Nullable String createdTable,
       PartitionChanges partitions,
       boolean hasNewFiles,
-      @Nullable List<String> emptiedLocations) {}
+      @Nullable List<String> emptiedLocations) {
+    boolean changesEntries() {
+      return createdTable != null || !partitions.equals(PartitionChanges.NONE);
+    }
+  }
 
   @Override
   public TableTarget getTarget() {
@@ -120,10 +124,11 @@ record FileCommit(
     IntentLog intentLog = new IntentLog(log, intent);
     boolean hasFiles = Boolean.parseBoolean(intent.get(HAS_FILES));
     boolean isDropSent = intent.containsKey(DROP_SENT);
+    Plan plan = GSON.fromJson(intent.get(PLAN), Plan.class);
+    intentLog.defersCancellation = plan.changesEntries();
     if (!isDropSent && !(hasFiles && directories.recoverCommit(intent, job, intentLog))) {
       return false;
     }
-    Plan plan = GSON.fromJson(intent.get(PLAN), Plan.class);
     try {
       applyPlan(metastore, plan, intentLog, job);
       return true;
@@ -154,7 +159,7 @@ record FileCommit(
             return true;
           });
     }
-    if (plan.createdTable == null && plan.partitions.equals(PartitionChanges.NONE)) {
+    if (!plan.changesEntries()) {
       return;
     }
     MetastoreUpdates updates = new MetastoreUpdates(metastore, log.delegate);
@@ -238,6 +243,12 @@ record FileCommit(
     /** An exclusion outlasts an attempt that loses its version, so the next one awaits no query. */
     private boolean isExclusive;
 
+    /**
+     * Keeps the directory connector from abandoning a pending commit. The directory's next user
+     * would complete its files, but not the metastore's steps.
+     */
+    private boolean defersCancellation;
+
     IntentLog(CommitLog delegate, Map<String, String> intent) {
       super(delegate);
       this.intent = new TreeMap<>(intent);
@@ -277,6 +288,11 @@ record FileCommit(
     public boolean mayWaitForReaders(boolean removesFiles) {
       // A query that starts before the exclusion may wait for a job that needs the commit lease.
       return (excludesQueries && !isExclusive) || delegate.mayWaitForReaders(removesFiles);
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return !defersCancellation && delegate.isCancelled();
     }
 
     /** The queries that this job has delayed must run before it waits for them. */

@@ -3,12 +3,15 @@ package io.willow.connector.hive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.gson.Gson;
 import io.trino.hive.thrift.metastore.GetTableResult;
 import io.trino.hive.thrift.metastore.MetaException;
 import io.trino.hive.thrift.metastore.Table;
 import io.trino.hive.thrift.metastore.ThriftHiveMetastore;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.spi.CommitLog;
+import io.willow.spi.Connector;
 import io.willow.spi.ExternalTransaction;
 import io.willow.spi.JobContext;
 import java.io.UncheckedIOException;
@@ -30,6 +33,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults whose timing a cluster cannot reproduce, against a fake metastore with one view. */
 class MetastoreUpdatesTest {
@@ -92,6 +97,38 @@ class MetastoreUpdatesTest {
     assertThatThrownBy(() -> change.commit(List.of(), log))
         .isInstanceOf(CancellationException.class);
     assertThat(requestNames).containsOnly("setUgi", "getTableReq");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cancellationAbandonsNoFileCommitThatAddsPartitions(boolean addsPartition) {
+    PartitionChanges changes =
+        addsPartition
+            ? new PartitionChanges(Map.of("p=1", "/t/p=1"), List.of())
+            : PartitionChanges.NONE;
+    Map<String, String> intent =
+        Map.of(
+            FileCommit.PLAN,
+            new Gson().toJson(new FileCommit.Plan("default.t", null, null, changes, true, null)),
+            "metastore.has-files",
+            "true");
+    CommitLog cancelledLog = createFake(CommitLog.class, (_, _, _) -> true);
+    // Like the directory connector at a full quota, it gives up only if the job is cancelled.
+    Connector directories =
+        createFake(
+            Connector.class,
+            (_, _, arguments) -> {
+              throw new WillowException(
+                  ((CommitLog) arguments[2]).isCancelled()
+                      ? ErrorCode.COMMIT_OUTCOME_UNKNOWN
+                      : ErrorCode.LIMIT_EXCEEDED,
+                  "The quota is full");
+            });
+
+    assertThatThrownBy(
+            () -> FileCommit.recoverCommit(metastore, directories, intent, job, cancelledLog))
+        .hasFieldOrPropertyWithValue(
+            "code", addsPartition ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.COMMIT_OUTCOME_UNKNOWN);
   }
 
   @Test

@@ -438,7 +438,8 @@ class JobOrderingTest {
         CREATE TABLE r# AS SELECT * FROM declared WHERE p = #
         """;
     List<JobSpec> jobs =
-        orderFiles(script.replace("#", "1"), script.replace("#", "2"), "CREATE TABLE r AS TABLE declared");
+        orderFiles(
+            script.replace("#", "1"), script.replace("#", "2"), "CREATE TABLE r AS TABLE declared");
     assertThat(jobs)
         .filteredOn(job -> job.describeStatement().contains("p = 2"))
         .hasSize(3)

@@ -366,7 +366,9 @@ public final class DriverLog {
                   new Command.SetPendingCommit(
                       job.id(), epoch, new PendingCommit(commit.connector(), intent, false)),
                   () ->
-                      state.getJobs().listRunningJobs().stream().filter(this::excludesJob).toList());
+                      state.getJobs().listRunningJobs().stream()
+                          .filter(this::excludesJob)
+                          .toList());
             });
   }
 

@@ -329,6 +329,12 @@ final class CompositeCodecs {
 
     @Override
     public Object read(ByteReader input) {
+      if (!isSet
+          && elementCodec instanceof ComponentsCodec records
+          && input.sharedRecords.findListBuilder(records.type)
+              instanceof SharedRecords.ListBuilder builder) {
+        return builder.buildList(input.readCount(), () -> elementCodec.readNullable(input));
+      }
       List<@Nullable Object> elements = new ArrayList<>();
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
         elements.add(elementCodec.readNullable(input));

@@ -1,5 +1,6 @@
 package io.willow.rpc.codec;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,33 +16,46 @@ import java.util.function.UnaryOperator;
  * <pre>record = 0 | components, or the position of an earlier record, counted from 1</pre>
  */
 public final class SharedRecords {
+  /** Builds an immutable list that takes less heap than its decoded elements together. */
+  public interface ListBuilder {
+    /** Must call {@code elementReader} exactly {@code size} times. */
+    List<?> buildList(int size, Supplier<@Nullable Object> elementReader);
+  }
+
   static final SharedRecords NONE = new SharedRecords(Set.of(), false);
 
   private final Set<Class<?>> types;
   private final boolean hasReferences;
   private final Set<Class<?>> compactedTypes;
   private final UnaryOperator<Object> compactor;
+  private final Map<Class<?>, ListBuilder> listBuilders;
   private final Map<Object, Integer> positions = new HashMap<>();
   private final List<Object> records = new ArrayList<>();
 
   /** Unless {@code hasReferences}, the bytes have every record in full. */
   public SharedRecords(Set<Class<?>> types, boolean hasReferences) {
-    this(types, hasReferences, Set.of(), UnaryOperator.identity());
+    this(types, hasReferences, Set.of(), UnaryOperator.identity(), Map.of());
   }
 
   /**
    * For decoding only. {@code compactor} replaces each record of {@code compactedTypes} by an equal
-   * one.
+   * one. {@code listBuilders} are keyed by the record type of the elements.
    */
   public SharedRecords(
       Set<Class<?>> types,
       boolean hasReferences,
       Set<Class<?>> compactedTypes,
-      UnaryOperator<Object> compactor) {
+      UnaryOperator<Object> compactor,
+      Map<Class<?>, ListBuilder> listBuilders) {
+    this.listBuilders = listBuilders;
     this.compactedTypes = compactedTypes;
     this.compactor = compactor;
     this.types = types;
     this.hasReferences = hasReferences;
+  }
+
+  @Nullable ListBuilder findListBuilder(Class<?> elementType) {
+    return listBuilders.get(elementType);
   }
 
   boolean isShared(Class<?> type) {

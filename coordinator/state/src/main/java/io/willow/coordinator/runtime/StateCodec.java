@@ -1,5 +1,6 @@
 package io.willow.coordinator.runtime;
 
+import java.util.Map;
 import io.willow.columnar.Schema;
 import io.willow.coordinator.state.BackupPart;
 import io.willow.coordinator.state.ClusterState;
@@ -88,7 +89,8 @@ public final class StateCodec<T> {
               sharedTypes,
               version >= FIRST_VERSION_WITH_REFERENCES,
               sharedTypes.isEmpty() ? Set.of() : SnapshotCompactor.TYPES,
-              compactor));
+              compactor,
+              sharedTypes.isEmpty() ? Map.of() : SnapshotCompactor.LIST_BUILDERS));
     } catch (IOException e) {
       throw new UncheckedIOException("The replicated state is corrupt", e);
     }

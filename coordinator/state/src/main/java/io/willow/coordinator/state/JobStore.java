@@ -36,6 +36,14 @@ final class JobStore {
     }
   }
 
+  /** An ended job that was compressed while a snapshot was decoded. */
+  private record DecodedJob(long id, int nameHash, Supplier<Job> loader) implements Supplier<Job> {
+    @Override
+    public Job get() {
+      return loader.get();
+    }
+  }
+
   private final NavigableMap<Long, StoredJob> jobs = new TreeMap<>();
   private final NavigableSet<Long> unfinishedIds = new TreeSet<>();
   private final NavigableSet<Long> runningIds = new TreeSet<>();
@@ -176,6 +184,21 @@ final class JobStore {
             compressors
                 .computeIfAbsent(category, _ -> new RecordCompressor<>(Job.class))
                 .addRecord(job)));
+  }
+
+  static Supplier<Job> compressIfEnded(Job job, RecordCompressor<Job> compressor) {
+    return job.outcome() == null
+        ? () -> job
+        : new DecodedJob(job.id(), hashName(job.spec().name()), compressor.addRecord(job));
+  }
+
+  /** Returns false unless {@link #compressIfEnded} has compressed {@code job}. */
+  boolean tryPutDecodedJob(Supplier<Job> job) {
+    if (job instanceof DecodedJob decoded) {
+      jobs.put(decoded.id(), new StoredJob(decoded.nameHash(), decoded.loader()));
+      return true;
+    }
+    return false;
   }
 
   /** The job must have ended. */

@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import java.util.function.Supplier;
 import io.willow.api.JobState;
 import io.willow.columnar.Schema;
 import io.willow.columnar.Since;
@@ -480,7 +481,11 @@ public final class JobTable {
     sealedJobCount = 0;
     jobs.clearJobs(snapshot.nextJobId());
     runs.restoreRuns(snapshot.runs(), snapshot.retention());
-    snapshot.jobs().forEach(this::addRecord);
+    for (Supplier<Job> job : LazyList.listSuppliers(snapshot.jobs())) {
+      if (!jobs.tryPutDecodedJob(job)) {
+        addRecord(job.get());
+      }
+    }
     steps.deferForEach(
         snapshot.retention().finishedRunIds().iterator(),
         runId -> runs.retainRun(runs.getRun(runId)));

@@ -13,6 +13,13 @@ final class LazyList<T> extends AbstractList<T> {
     this.records = List.copyOf(records);
   }
 
+  /** Returns a supplier of each element, and decompresses none. */
+  static <T> List<Supplier<T>> listSuppliers(List<T> elements) {
+    return elements instanceof LazyList<T> lazy
+        ? lazy.records
+        : elements.stream().<Supplier<T>>map(element -> () -> element).toList();
+  }
+
   @Override
   public T get(int index) {
     return records.get(index).get();

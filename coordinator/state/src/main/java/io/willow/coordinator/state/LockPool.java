@@ -12,7 +12,10 @@ import java.util.stream.Stream;
  * those and of their entries in {@link TableLocks}. No command's effect depends on the estimate.
  */
 public final class LockPool {
-  /** An entry in the queue of a name or a location, and its share of the queue's indexes. */
+  /**
+   * An entry in the queue of a name or a location takes about 14 bytes. The rest is for the indexes
+   * that a job's failure builds, which cannot be refused.
+   */
   private static final int QUEUE_ENTRY_BYTES = 64;
 
   private final InstancePool<String> names = new InstancePool<>(name -> 160 + name.length());

@@ -79,6 +79,8 @@ final class RunStore {
     Run run = finished.withSpec(finished.spec().shrinkParameters());
     if (run.getTotalJobCount() == 1 && run.spec().isInteractive()) {
       putRun(run);
+      // After a restore, the job shares a compressed batch with jobs that expire earlier.
+      run.getJobIds().forEach(jobId -> jobs.putJob(jobs.getJob(jobId)));
       retention.addFinishedRun(run, RunRetention.Category.INTERACTIVE);
     } else if (run.isSealed() && run.getTotalJobCount() >= MIN_LARGE_RUN_JOB_COUNT) {
       retainCompressedRun(run, RunRetention.Category.LARGE);
@@ -137,6 +139,13 @@ final class RunStore {
     unfinishedRunIds.clear();
     unfinishedCharacterCount = 0;
     retention.restoreExpiredIds(retained);
-    restored.forEach(this::putRun);
+    for (Supplier<Run> stored : LazyList.listSuppliers(restored)) {
+      Run run = stored.get();
+      if (run.isFinished()) {
+        runs.put(run.spec().id(), stored);
+      } else {
+        putRun(run);
+      }
+    }
   }
 }

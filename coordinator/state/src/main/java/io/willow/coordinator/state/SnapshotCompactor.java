@@ -1,5 +1,11 @@
 package io.willow.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.Supplier;
+import java.util.function.BiFunction;
+import java.util.ArrayList;
+import io.willow.rpc.codec.SharedRecords;
 import io.willow.columnar.Schema;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,6 +28,15 @@ public final class SnapshotCompactor implements UnaryOperator<Object> {
   public static final Set<Class<?>> TYPES =
       Set.of(TableVersion.Snapshot.class, Schema.class, Job.class, Job.Execution.class);
 
+  /** Finished jobs and runs are compressed as they are decoded. */
+  public static final Map<Class<?>, SharedRecords.ListBuilder> LIST_BUILDERS =
+      Map.of(
+          Job.class, createListBuilder(Job.class, JobStore::compressIfEnded),
+          Run.class,
+              createListBuilder(
+                  Run.class,
+                  (run, compressor) -> run.isFinished() ? compressor.addRecord(run) : () -> run));
+
   private record LiveRecords(List<TableVersion> tables, List<Job> jobs) {}
 
   private final Map<Long, TableVersion.Snapshot> versions = new HashMap<>();
@@ -37,6 +52,18 @@ public final class SnapshotCompactor implements UnaryOperator<Object> {
    */
   void addLiveRecords(List<TableVersion> tables, List<Job> jobs) {
     unindexedRecords.set(new LiveRecords(tables, jobs));
+  }
+
+  private static <T> SharedRecords.ListBuilder createListBuilder(
+      Class<T> type, BiFunction<T, RecordCompressor<T>, Supplier<T>> storer) {
+    return (size, elementReader) -> {
+      RecordCompressor<T> compressor = new RecordCompressor<>(type);
+      List<Supplier<T>> records = new ArrayList<>();
+      while (records.size() < size) {
+        records.add(storer.apply(type.cast(requireNonNull(elementReader.get())), compressor));
+      }
+      return new LazyList<>(records);
+    };
   }
 
   private void indexRecords(LiveRecords records) {
@@ -58,7 +85,7 @@ public final class SnapshotCompactor implements UnaryOperator<Object> {
     return switch (record) {
       case TableVersion.Snapshot version -> compactVersion(version);
       case Schema schema -> liveSchemas.getOrDefault(schema, schema);
-      case Job job ->
+      case Job job when job.outcome() == null ->
           job.withSpec(
               liveSpecs.get(job.id()) instanceof JobSpec live && live.equals(job.spec())
                   ? live

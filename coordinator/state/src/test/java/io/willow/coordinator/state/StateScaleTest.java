@@ -134,18 +134,30 @@ class StateScaleTest {
     long heapBytes =
         WorkCounters.measureRetainedBytes(
             () -> {
+              // The estimate has room for the indexes of a third of the shared queues. A failed
+              // writer of other rows makes its table's queues build them, and skips no reader.
+              RowScope otherRows = RowScope.parseDirectoryNames(List.of("tenant=500"));
+              List<Long> writerIds = new ArrayList<>();
+              for (String name : createReader(0, 0).inputs().subList(0, 33)) {
+                List<LocationLock> locations =
+                    List.of(new LocationLock(name, "/warehouse/" + name, true));
+                JobSpec.Locks locks = new JobSpec.Locks(Map.of(), otherRows, null, locations);
+                JobSpec writer = new JobSpec("job", new JobSpec.Sql(""), name, List.of(), 0, locks);
+                writerIds.add(builder.submitRun(List.of(writer)));
+              }
               for (int tenant = 0; tenant < 500; tenant++) {
                 builder.submitRun(List.of(createReader(sharesTables ? 0 : tenant, tenant)));
               }
+              writerIds.forEach(id -> builder.applyCommand(new Command.CancelJob(id, "cancelled")));
               return builder;
             });
     JobTable jobs = builder.getState().getJobs();
-
+    assertThat(jobs.getUnfinishedJobCount()).isEqualTo(500);
     assertThat(jobs.estimateLockBytes())
         .isEqualTo(restoreState(builder).getJobs().estimateLockBytes())
-        .isBetween(heapBytes * 7 / 10, heapBytes * 5 / 2);
+        .isCloseTo(heapBytes, withinPercentage(30));
 
-    builder.applyCommand(new Command.AssignDriver(1, 1, 1));
+    builder.applyCommand(new Command.AssignDriver(34, 1, 1));
     jobs.listUnfinishedJobs()
         .forEach(job -> builder.applyCommand(new Command.CancelJob(job.id(), "cancelled")));
     assertThat(jobs.estimateLockBytes()).isZero();
@@ -186,6 +198,40 @@ class StateScaleTest {
             () -> List.of(StateCodec.SNAPSHOT.decode(bytes, compactor), compactor, state, bytes));
 
     assertThat(addedBytes).isLessThan(state.getCatalog().estimateTableBytes() / 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000})
+  void finishedJobsAreRestoredInTheHeapThatTheyTook(int jobsPerRun) {
+    StateBuilder builder = new StateBuilder();
+    JobSpec job = new JobSpec("job", new JobSpec.Sql("x".repeat(500)), null, List.of("a", "b"), 0);
+    long runningBytes =
+        WorkCounters.measureRetainedBytes(
+            () -> {
+              for (int index = 0; index < 20_000 / jobsPerRun; index++) {
+                long jobId = builder.submitRun(Collections.nCopies(jobsPerRun, job));
+                builder.applyCommand(new Command.CancelRun("run-" + jobId, 1, "y".repeat(1_000)));
+              }
+              return builder;
+            });
+    byte[] bytes = StateCodec.SNAPSHOT.encode(builder.getState().createSnapshot());
+    ClusterState restored = new ClusterState(new StateListener() {});
+
+    long peakBytes =
+        WorkCounters.measureRetainedBytes(
+            () -> {
+              ClusterState.Snapshot snapshot = StateCodec.SNAPSHOT.decode(bytes);
+              restored.restoreSnapshot(snapshot);
+              return List.of(snapshot, restored, bytes);
+            });
+
+    assertThat(peakBytes).isLessThan(runningBytes * 2);
+    while (restored.hasSteps()) {
+      restored.runStep();
+    }
+    JobTable expected = builder.getState().getJobs();
+    assertThat(restored.getJobs().getJobs()).hasSize(20_000).isEqualTo(expected.getJobs());
+    assertThat(restored.getJobs().getRuns()).isEqualTo(expected.getRuns());
   }
 
   @Test

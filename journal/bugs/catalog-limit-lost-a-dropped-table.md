@@ -23,7 +23,7 @@ the refusal through a job, and `HttpEndpointTest.tableListIsSentBeforeItsLastTab
 
 ## Costs and what remains
 
-[A later fix](catalog-limit-was-bypassed.md) counts declared histories again, and bounds the exemption of removed names.
+[A later fix](catalog-limit-was-bypassed.md) bounds the exemption of removed names, and [another](catalog-limit-forgot-drops-at-a-restart.md) replaces the margin after a restore.
 
 - Writes are never refused, so histories can grow beyond the limit, as in 353a5cc7: by up to 48 KB for each table with 100 versions.
 - Above the limit, each restore of a snapshot admits 1/32 of the limit more.

@@ -9,6 +9,7 @@ Found by a model that did not write the code.
   A renamed name may exceed the limit by 1/16, and a dropped one by 1/8, so neither new tables nor a loop of renames can take the bytes that `DROP` and `CREATE` need.
 - **Upgrade:** Counting declared histories once lost a table, because a catalog of 353a5cc7 was far above the limit. Now the limit is at least the catalog's size
   at the last start of a coordinator or restore of a snapshot, plus 1/32. Only drivers read that size; no format and no command's effect has changed.
+- **Undone:** Counting declared histories [refused dropped tables again](catalog-limit-forgot-drops-at-a-restart.md), so only the reserves remain.
 - **Tests:** `CatalogLimitTest.repeatedRenamesDoNotBypassTheLimit`, `largerDefinitionsOfDroppedNamesDoNotBypassTheLimit`, `historiesOfAnEarlierReleaseLeaveRoomForNewAndDroppedTables`.
   `historyCountsWhenItIsDeclaredAndNotWhenItGrows` replaces `onlyExistingVersionsCount`, which required the bug.
 - **Rejected:** Refusing writes, or expiring versions, at the limit: nightly jobs would fail, or lose history that was promised. Refusing the rename: swaps of a staging table need it.

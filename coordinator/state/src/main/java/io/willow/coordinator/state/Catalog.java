@@ -3,6 +3,7 @@ package io.willow.coordinator.state;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.willow.api.JobState;
 import io.willow.columnar.Since;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WrittenBlock;
@@ -80,11 +81,10 @@ public final class Catalog {
 
   /**
    * The latest names that were dropped or renamed, and not created again. Only drivers read them,
-   * and a snapshot omits them.
+   * and a snapshot omits them, so a restore infers them from the finished jobs.
    */
   private final SequencedMap<String, Removal> removedNames = new LinkedHashMap<>();
 
-  private long initialTableBytes;
   private TableLocations locations = new TableLocations();
   private DefinitionPool definitions = new DefinitionPool();
 
@@ -241,24 +241,33 @@ public final class Catalog {
     return history;
   }
 
-  /** Returns the estimated heap of the tables and views, with all versions that they may keep. */
+  /** Returns the estimated heap of the tables and views, with their retained versions. */
   public long estimateTableBytes() {
     return definitions.getSizeBytes();
   }
 
   /**
-   * Returns {@link #estimateTableBytes} as of the last restored snapshot or start of a coordinator.
-   * An earlier release, or a larger heap, may have admitted those tables.
+   * Call with each job of a restored snapshot, oldest first. A name that a job has committed to,
+   * and that has no table, may have lost it.
    */
-  public long getInitialTableBytes() {
-    return initialTableBytes;
+  void inferRemoval(Job job) {
+    if (job.spec().target() instanceof String name && findTable(name) == null) {
+      if (job.getState() == JobState.COMMITTED) {
+        addRemoval(name, job.spec().locks().secondTarget() == null ? Removal.DROP : Removal.RENAME);
+      } else if (job.getState() == JobState.REFUSED) {
+        removedNames.remove(name);
+      }
+    }
   }
 
-  void recordInitialTableBytes() {
-    initialTableBytes = estimateTableBytes();
+  private void addRemoval(String name, Removal removal) {
+    removedNames.putLast(name, removal);
+    if (removedNames.size() > MAX_REMOVED_NAME_COUNT) {
+      removedNames.pollFirstEntry();
+    }
   }
 
-  /** May return null for a removal that precedes the last restored snapshot. */
+  /** After a restore, returns null for a name that no retained job has as its target. */
   public @Nullable Removal findRecentRemoval(String name) {
     return removedNames.get(name);
   }
@@ -372,11 +381,7 @@ public final class Catalog {
     if (!currentVersionIds.containsKey(name)) {
       locations.setRecord(name, null);
       if (previous != null) {
-        removedNames.put(
-            name, change instanceof CatalogChange.Rename ? Removal.RENAME : Removal.DROP);
-      }
-      if (removedNames.size() > MAX_REMOVED_NAME_COUNT) {
-        removedNames.pollFirstEntry();
+        addRemoval(name, change instanceof CatalogChange.Rename ? Removal.RENAME : Removal.DROP);
       }
     }
     if (previous != null) {
@@ -478,7 +483,6 @@ public final class Catalog {
       locations.setRecord(table.name(), table.definition().findRecord());
       definitions.countTable(table, 1);
     }
-    recordInitialTableBytes();
   }
 
   private List<Segment> restoreSegments(List<Segment.Snapshot> segments) {

@@ -237,7 +237,6 @@ public final class ClusterState {
       }
       case Command.StartEpoch(long epochId) -> {
         members.addEpoch(new CatalogHistory.Epoch(epochId, jobs.getNextJobId()));
-        catalog.recordInitialTableBytes();
         listener.onEpochStarted();
       }
       case Command.SubmitRun submit -> jobs.getSubmissions().submitRun(submit, timeMillis);

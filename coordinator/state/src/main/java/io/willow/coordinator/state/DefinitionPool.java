@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets table versions share their equal schemas, and estimates the heap of the catalog's tables and
- * their versions. A history counts with its declared length, so writing rows never raises the
- * estimate. No command's effect depends on it.
+ * their retained versions. No command's effect depends on the estimate.
  */
 final class DefinitionPool {
   /** A version with one page of files, and its entries in the catalog's maps. */
@@ -73,9 +72,7 @@ final class DefinitionPool {
 
   /** Call when a version becomes its table's current one, and with -1 when it is replaced. */
   void countTable(TableVersion current, int sign) {
-    // retainDefinition has counted the versions that exist.
-    long historyBytes = (long) VERSION_BYTES * current.history().size();
-    tableBytes += sign * (estimateTableBytes(current.name(), current.definition()) - historyBytes);
+    tableBytes += sign * estimateTableBytes(current.name(), current.definition());
   }
 
   long getSizeBytes() {
@@ -94,8 +91,7 @@ final class DefinitionPool {
     long ownBytes =
         switch (definition) {
           case TableDefinition.Managed table ->
-              (long) VERSION_BYTES * table.getHistoryLength()
-                  + estimateTextBytes(table.partitionColumns())
+              estimateTextBytes(table.partitionColumns())
                   + estimateMappingBytes(table.fields())
                   + estimatePropertyBytes(table.properties());
           case TableDefinition.View view ->

@@ -486,6 +486,7 @@ public final class JobTable {
         addRecord(job.get());
       }
     }
+    steps.deferForEach(jobs.listJobs(0).iterator(), catalog::inferRemoval);
     steps.deferForEach(
         snapshot.retention().finishedRunIds().iterator(),
         runId -> runs.retainRun(runs.getRun(runId)));

@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import io.willow.coordinator.runtime.StateCodec;
 import io.willow.api.JobState;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
@@ -41,6 +42,15 @@ public final class StateBuilder {
 
   public void applyCommand(Command command) {
     state.applyEntry(new LogEntry(Long.MAX_VALUE, ++sequence, 1, List.of(command)));
+  }
+
+  /** Replaces the state by its stored snapshot, as a restart does. */
+  public void restoreState() {
+    state.restoreSnapshot(
+        StateCodec.SNAPSHOT.decode(StateCodec.SNAPSHOT.encode(state.createSnapshot())));
+    while (state.hasSteps()) {
+      state.runStep();
+    }
   }
 
   /** Returns the id of the first job. The run's id is "run-" and that id. */

@@ -2,6 +2,12 @@ package io.willow.coordinator.driver.preparation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import io.willow.coordinator.state.JobOutcome;
+import io.willow.api.JobState;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
@@ -22,7 +28,7 @@ class CatalogLimitTest {
   private final StateBuilder builder = new StateBuilder();
   private final CatalogLimit limit =
       new CatalogLimit(
-          builder.getState().getCatalog(), 20_000, 10_000, name -> name.startsWith("lake."));
+          builder.getState().getCatalog(), 20_000, 20_000, 2_000, name -> name.startsWith("lake."));
 
   @BeforeEach
   void fillCatalog() {
@@ -47,18 +53,33 @@ class CatalogLimitTest {
   }
 
   @Test
-  void historyCountsWhenItIsDeclaredAndNotWhenItGrows() {
+  void onlyExistingVersionsCount() {
     builder.commitChange("b", new CatalogChange.Drop(), 0);
-    assertThat(findRefusal("a", new CatalogChange.Alter(createTableWithHistory(100).definition())))
-        .contains("limit of 20,000");
-    assertThat(findRefusal("a", createTableWithHistory(10))).isNull();
-    builder.commitChange("a", createTableWithHistory(10), 0);
-    long initialBytes = builder.getState().getCatalog().estimateTableBytes();
+    builder.commitChange("a", createTableWithHistory(100), 0);
+    assertThat(findRefusal("c", StateBuilder.CREATE)).isNull();
 
     for (int index = 0; index < 20; index++) {
       builder.commitChange("a", new CatalogChange.Append(), 0);
-      assertThat(builder.getState().getCatalog().estimateTableBytes()).isEqualTo(initialBytes);
     }
+
+    assertThat(findRefusal("c", StateBuilder.CREATE)).contains("limit of 20,000");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Writes are never refused, so histories can grow beyond the limit",
+      withExceptions = AssertionError.class)
+  void historiesStayWithinTheLimit() {
+    builder.commitChange("b", new CatalogChange.Drop(), 0);
+    builder.commitChange("a", createTableWithHistory(100), 0);
+
+    for (int index = 0;
+        index < 100 && findRefusal("a", new CatalogChange.Append()) == null;
+        index++) {
+      builder.commitChange("a", new CatalogChange.Append(), 0);
+    }
+
+    assertThat(builder.getState().getCatalog().estimateTableBytes()).isLessThan(40_000);
   }
 
   @Test
@@ -98,39 +119,44 @@ class CatalogLimitTest {
   void largerDefinitionsOfDroppedNamesDoNotBypassTheLimit() {
     builder.commitChange("a", new CatalogChange.Drop(), 0);
 
-    assertThat(findRefusal("a", createTableWithHistory(50))).isNull();
-    assertThat(findRefusal("a", createTableWithHistory(100))).contains("limit of 20,000");
+    assertThat(findRefusal("a", createTableWithNote(25_000))).isNull();
+    assertThat(findRefusal("a", createTableWithNote(50_000))).contains("limit of 20,000");
   }
 
-  @Test
-  void historiesOfAnEarlierReleaseLeaveRoomForNewAndDroppedTables() {
-    for (int index = 0; index < 10; index++) {
-      builder.commitChange("t_" + index, createTableWithHistory(100), 0);
-    }
+  /** The limits are above the tables' existing versions, and far below them. */
+  @ParameterizedTest
+  @ValueSource(longs = {300_000, 20_000})
+  void droppedTablesAreCreatedAgainAfterAnEpochAndARestore(long maxBytes) {
+    List<String> names = IntStream.range(0, 100).mapToObj("t_%d"::formatted).toList();
+    names.forEach(name -> builder.commitChange(name, createTableWithHistory(100), 0));
     builder.applyCommand(new Command.StartEpoch(1));
-    assertThat(findRefusal("c", StateBuilder.CREATE)).isNull();
+    List<String> droppedNames = names.subList(0, 50);
+    droppedNames.forEach(name -> builder.commitChange(name, new CatalogChange.Drop(), 0));
+    builder.applyCommand(new Command.StartEpoch(2));
+    builder.restoreState();
+    CatalogLimit restoredLimit =
+        new CatalogLimit(builder.getState().getCatalog(), maxBytes, 6_000, 2_000, _ -> false);
 
-    builder.commitChange("t_0", new CatalogChange.Drop(), 0);
-    assertThat(findRefusal("t_0", createTableWithHistory(100))).isNull();
+    for (String name : droppedNames) {
+      CatalogChange creation = createTableWithHistory(100);
+      assertThat(restoredLimit.findRefusal(name, PreparedJob.ofChange(creation))).isNull();
+      builder.commitChange(name, creation, 0);
+    }
+    assertThat(restoredLimit.findRefusal("c", PreparedJob.ofChange(createTableWithHistory(100))))
+        .matches(refusal -> (refusal == null) == (maxBytes == 300_000));
   }
 
   @Test
-  void droppedTableIsCreatedAgainAfterARestore() {
-    for (int index = 0; index < 10; index++) {
-      builder.commitChange("t_" + index, StateBuilder.createWideTable(index + 2), 0);
-    }
-    builder.commitChange("t_0", new CatalogChange.Drop(), 0);
-    ClusterState restored = new ClusterState(new StateListener() {});
-    restored.restoreSnapshot(builder.getState().createSnapshot());
-    CatalogLimit restoredLimit =
-        new CatalogLimit(restored.getCatalog(), 100_000, 3_000, _ -> false);
+  void restoreExemptsNoNameWhoseCreationWasRefused() {
+    builder.commitChange("missing", new CatalogChange.Drop(), 0);
+    long jobId = builder.startJob(StateBuilder.createJob("missing"));
+    JobOutcome refused = new JobOutcome(JobState.REFUSED, null, "full", JobOutcome.Counters.ZERO);
+    builder.applyCommand(
+        new Command.EndJob(jobId, 1, refused, new CatalogChange.None(), List.of()));
 
-    assertThat(restored.getCatalog().estimateTableBytes()).isGreaterThan(100_000);
-    assertThat(restoredLimit.findRefusal("t_0", PreparedJob.ofChange(StateBuilder.CREATE)))
-        .isNull();
-    assertThat(
-            restoredLimit.findRefusal("c", PreparedJob.ofChange(StateBuilder.createWideTable(99))))
-        .contains("limit of 100,000");
+    builder.restoreState();
+
+    assertThat(findRefusal("missing", StateBuilder.CREATE)).contains("limit of 20,000");
   }
 
   @Test
@@ -161,12 +187,20 @@ class CatalogLimitTest {
   }
 
   private static CatalogChange.Put createTableWithHistory(int historyLength) {
+    return createTable(TableDefinition.Managed.HISTORY_LENGTH, Integer.toString(historyLength));
+  }
+
+  private static CatalogChange.Put createTableWithNote(int noteLength) {
+    return createTable("note", "x".repeat(noteLength));
+  }
+
+  private static CatalogChange.Put createTable(String property, String value) {
     return new CatalogChange.Put(
         new TableDefinition.Managed(
             StateBuilder.createWideTable(0).definition().schema(),
             List.of(),
             List.of(),
-            Map.of(TableDefinition.Managed.HISTORY_LENGTH, Integer.toString(historyLength))));
+            Map.of(property, value)));
   }
 
   private @Nullable String findRefusal(String target, CatalogChange change) {

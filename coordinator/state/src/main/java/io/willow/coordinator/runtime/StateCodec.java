@@ -1,6 +1,5 @@
 package io.willow.coordinator.runtime;
 
-import java.util.Map;
 import io.willow.columnar.Schema;
 import io.willow.coordinator.state.BackupPart;
 import io.willow.coordinator.state.ClusterState;
@@ -20,6 +19,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.Set;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;

@@ -1,6 +1,5 @@
 package io.willow.coordinator.state;
 
-import java.util.function.Supplier;
 import io.willow.api.JobState;
 import io.willow.columnar.Schema;
 import io.willow.columnar.Since;
@@ -14,6 +13,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The life cycle of runs and jobs, with a bounded history of finished ones. */

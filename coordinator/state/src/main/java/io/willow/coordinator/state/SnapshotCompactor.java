@@ -2,11 +2,9 @@ package io.willow.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Supplier;
-import java.util.function.BiFunction;
-import java.util.ArrayList;
-import io.willow.rpc.codec.SharedRecords;
 import io.willow.columnar.Schema;
+import io.willow.rpc.codec.SharedRecords;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -16,6 +14,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 

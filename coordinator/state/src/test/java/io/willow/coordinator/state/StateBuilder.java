@@ -1,10 +1,10 @@
 package io.willow.coordinator.state;
 
-import io.willow.coordinator.runtime.StateCodec;
 import io.willow.api.JobState;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.coordinator.runtime.StateCodec;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WrittenBlock;
@@ -20,7 +20,7 @@ public final class StateBuilder {
   public static final CatalogChange CREATE =
       new CatalogChange.Put(new TableDefinition.Managed(Schema.of(), List.of("tenant")));
 
-  private final ClusterState state = new ClusterState(new StateListener() {});
+  private ClusterState state = new ClusterState(new StateListener() {});
   private long sequence;
 
   public ClusterState getState() {
@@ -46,8 +46,9 @@ public final class StateBuilder {
 
   /** Replaces the state by its stored snapshot, as a restart does. */
   public void restoreState() {
-    state.restoreSnapshot(
-        StateCodec.SNAPSHOT.decode(StateCodec.SNAPSHOT.encode(state.createSnapshot())));
+    byte[] bytes = StateCodec.SNAPSHOT.encode(state.createSnapshot());
+    state = new ClusterState(new StateListener() {});
+    state.restoreSnapshot(StateCodec.SNAPSHOT.decode(bytes));
     while (state.hasSteps()) {
       state.runStep();
     }

@@ -2,33 +2,28 @@ package io.willow.coordinator.driver.preparation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import io.willow.coordinator.state.JobOutcome;
 import io.willow.api.JobState;
 import io.willow.coordinator.state.CatalogChange;
-import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.ExternalUse;
+import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.StateBuilder;
-import io.willow.coordinator.state.StateListener;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.rpc.control.WrittenBlock;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A catalog that is above its limit, as an earlier release or a larger heap may leave it. */
 class CatalogLimitTest {
   private final StateBuilder builder = new StateBuilder();
-  private final CatalogLimit limit =
-      new CatalogLimit(
-          builder.getState().getCatalog(), 20_000, 20_000, 2_000, name -> name.startsWith("lake."));
 
   @BeforeEach
   void fillCatalog() {
@@ -182,7 +177,7 @@ class CatalogLimitTest {
             new PreparedJob.NoResult());
 
     assertThat(List.of("a", "c", "lake.db.c", "/data/c"))
-        .filteredOn(target -> limit.findRefusal(target, job) != null)
+        .filteredOn(target -> createLimit().findRefusal(target, job) != null)
         .containsExactly("c");
   }
 
@@ -204,6 +199,11 @@ class CatalogLimitTest {
   }
 
   private @Nullable String findRefusal(String target, CatalogChange change) {
-    return limit.findRefusal(target, PreparedJob.ofChange(change));
+    return createLimit().findRefusal(target, PreparedJob.ofChange(change));
+  }
+
+  private CatalogLimit createLimit() {
+    return new CatalogLimit(
+        builder.getState().getCatalog(), 20_000, 20_000, 2_000, name -> name.startsWith("lake."));
   }
 }
